@@ -30,8 +30,15 @@ leftovers that are cut off from the directory would then erase the live group, a
 turns away a member that the directory has forgotten in a later loss of the same generation. It exits and keeps its data, and must be emptied.
 The same run then lost none of 1,381. The revocations and tenants that only such a node knows are not recalled.
 
-**Still open.** A late node that the snapshots do list, and that was not restored, cannot be told from one that sat out a power loss. If a shard
-had moved to such nodes, it has two histories of which neither gives way. So it has if such a node tells the directory of the newer ones.
+**Late nodes that the snapshots list.** Such a node cannot be told from one that sat out a power loss. If a shard had moved to such nodes,
+it had two histories of which neither gave way. Letting one give way would lose the writes of either, so now there is no second one:
+a group in doubt waits until its node has seen the directory of every listed node, unless a control leader answers for it. The control
+group waits by the same rule, so its leader knows. Excusing one missing node was rejected, since it may bring newer ones with it.
 
-**Tests.** `LeftoverReplicaTest`, `LostHistoryTest`, `GatekeeperTest` and the simulator's drills. For what is open,
-`LeftoverReplicaTest.unmarkedSnapshotsAndNewerNodesThatStartMuchLaterEndWithOneHistory` is expected to fail.
+**Cost of that.** After a power loss that takes the control group, one missing node holds up every rebooted shard, and not only its own,
+until it is started or the disks are vouched for. So does a node that died long before and was never decommissioned. `status` says so after
+11 seconds. `LostHistoryTest.soItDoesAfterAPowerLoss` relied on going on without such a node, and now starts it.
+
+**Tests.** `LeftoverReplicaTest`, `LateMemberTest`, `LostHistoryTest`, `GatekeeperTest` and the simulator's drills.
+`LeftoverReplicaTest.unmarkedSnapshotsAndNewerNodesThatStartMuchLaterEndWithOneHistory` used to demand that the snapshots serve first. It
+now demands that they never do.

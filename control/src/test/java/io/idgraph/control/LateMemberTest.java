@@ -38,7 +38,9 @@ class LateMemberTest {
         assertThat(world.runUntil(() -> !ledBy(FOUNDERS).isEmpty(), 30_000)).isFalse();
 
         ClusterView view = cluster.ask("n3", Administration::cluster);
-        assertThat(ledBy(LATE)).doesNotHaveDuplicates().hasSizeGreaterThanOrEqualTo(view.shards().size());
+        assertThat(ledBy(LATE))
+                .doesNotHaveDuplicates()
+                .hasSizeGreaterThanOrEqualTo(view.shards().size());
     }
 
     @Test

@@ -154,7 +154,8 @@ class CheckpointTest {
         TestCluster young = TestCluster.ofThree(ReplicationSettings.defaults());
         young.ledger("b", 0).setReplayBytes(Integer.MAX_VALUE);
         young.world.runFor(2000);
-        young.drive("b").corrupt("checkpoint-0", restarts ? 30 : young.drive("b").lastNonZeroByte("checkpoint-0") - 20);
+        young.drive("b")
+                .corrupt("checkpoint-0", restarts ? 30 : young.drive("b").lastNonZeroByte("checkpoint-0") - 20);
         if (restarts) {
             young.machine("b").kill();
             young.start("b");

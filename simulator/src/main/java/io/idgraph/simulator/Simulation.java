@@ -96,6 +96,8 @@ public final class Simulation {
         if (!verdict.passed()) {
             throw new AssertionError("a promise was broken: " + tenant.plan().name() + ", " + verdict.violations());
         }
-        observer.count("publications checked", publications.check(tenant.id(), tenant.history().log()));
+        observer.count(
+                "publications checked",
+                publications.check(tenant.id(), tenant.history().log()));
     }
 }

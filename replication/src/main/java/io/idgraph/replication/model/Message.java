@@ -95,7 +95,7 @@ public sealed interface Message {
      */
     record PledgeRequest(int term, EntryId last) implements Message {}
 
-    /** @param nonce that of the roll call which the reopening may release */
+    /** The answer. Its nonce is that of the roll call which the reopening may release. */
     record Pledge(int term, boolean granted, long nonce) implements Message {}
 
     /** Says nothing but the sender's {@link Run}, to a peer that may hear nothing else from it. */

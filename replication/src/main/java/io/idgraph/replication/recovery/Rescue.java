@@ -148,12 +148,10 @@ public final class Rescue {
 
     /** The first of those that wait reports it, since the best log may be that of one which does not. */
     private @Nullable Stall stallInDoubt(Roster present) {
-        List<String> unproven = present.membersThatAre(Trust.UNPROVEN::equals).stream()
-                .sorted()
-                .toList();
-        List<String> awaited = present.isInDoubt() && unproven.indexOf(context.self()) == 0
-                ? admission.awaitedOutsiders()
-                : List.of();
+        List<String> unproven =
+                present.membersThatAre(Trust.UNPROVEN::equals).stream().sorted().toList();
+        List<String> awaited =
+                present.isInDoubt() && unproven.indexOf(context.self()) == 0 ? admission.awaitedOutsiders() : List.of();
         return awaited.isEmpty()
                 ? null
                 : new Stall(store.id(), Stall.Cause.UNPROVEN_DISKS, context.self(), awaited, List.of(), unproven);

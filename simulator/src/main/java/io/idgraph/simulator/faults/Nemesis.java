@@ -25,8 +25,13 @@ public final class Nemesis {
     private final Losses losses;
     private boolean isHealing;
 
-    /** @param onCall sees every call and reply, since the network has only one filter */
-    public Nemesis(World world, Observer observer, Cluster cluster, NetworkConditions usualNetwork, Consumer<SentCall> onCall) {
+    /** It shows every call and reply to {@code onCall}, since the network has only one filter. */
+    public Nemesis(
+            World world,
+            Observer observer,
+            Cluster cluster,
+            NetworkConditions usualNetwork,
+            Consumer<SentCall> onCall) {
         this.world = world;
         this.observer = observer;
         this.cluster = cluster;

@@ -273,10 +273,10 @@ public final class Tenant {
         long start = world.nanos();
         observer.trace(() -> plan.name() + " call " + number + " via " + via.name() + ": " + what);
         return via.call(what, node -> {
-            TenantEntry entry = node.administration().cachedTenant(plan.name());
-            id = entry == null ? id : entry.id();
-            return request.apply(node.service());
-        })
+                    TenantEntry entry = node.administration().cachedTenant(plan.name());
+                    id = entry == null ? id : entry.id();
+                    return request.apply(node.service());
+                })
                 .handle((answer, thrown) -> {
                     var span = new Span(number, start, world.nanos());
                     if (thrown == null) {
