@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param cursor where the next page starts; null at the end
  * @param lastBlock if the pairs are one identifier's, its last block, for {@link Hold#isDueToBlock}
  * @param blocked if the pairs are one identifier's, whether that block is in force
- * @param newestShown no part of the page was read at a later position, though a spread tenant's may be from earlier ones
+ * @param asOf the position at which the whole page holds
  */
 public record HeldPage(
-        List<Hold> held, @Nullable String cursor, @Nullable Long lastBlock, boolean blocked, long newestShown) {
+        List<Hold> held, @Nullable String cursor, @Nullable Long lastBlock, boolean blocked, long asOf) {
     public static HeldPage read(ByteReader in) {
         return new HeldPage(
                 in.list(Hold::read),
@@ -30,6 +30,6 @@ public record HeldPage(
                 .optionalString(cursor)
                 .optional(lastBlock, (block, to) -> to.zigzag(block))
                 .bool(blocked)
-                .varint(newestShown);
+                .varint(asOf);
     }
 }

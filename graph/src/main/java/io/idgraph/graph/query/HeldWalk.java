@@ -113,7 +113,7 @@ public final class HeldWalk {
                 nextKey == Keys.END ? null : Cursors.text(nextKey),
                 lastBlock,
                 blocked,
-                rounds.newestShown());
+                rounds.commonPosition());
     }
 
     /** Answers {@link ReadOp#HELD_PAIRS}: the pairs, the key to go on from, and whether the page is full. */

@@ -34,6 +34,7 @@ public final class Rounds {
     private final List<Runnable> afterRound = new ArrayList<>();
     private SortedMap<Integer, Message> next = new TreeMap<>();
     private SortedMap<Integer, Message> sent = new TreeMap<>();
+    private long oldestShown = Long.MAX_VALUE;
     private long newestShown;
 
     Rounds(Keys keys, Placement placement, long position) {
@@ -58,8 +59,11 @@ public final class Rounds {
         afterRound.add(step);
     }
 
-    /** No reply so far has shown a later position. */
-    long newestShown() {
+    /** The position of all the replies, for a read of records that have no versions to prove any other. */
+    long commonPosition() {
+        if (oldestShown != newestShown) {
+            throw new OvertakenException();
+        }
         return newestShown;
     }
 
@@ -75,6 +79,7 @@ public final class Rounds {
                 ByteReader in = new ByteReader(reply);
                 // A slice that is behind the position has had no write since, so it is exact there too.
                 long exactAt = Math.max(position, slicePosition);
+                oldestShown = Math.min(oldestShown, exactAt);
                 newestShown = Math.max(newestShown, exactAt);
                 Objects.requireNonNull(sent.get(shard)).replies.forEach(taker -> taker.take(in, exactAt));
             }

@@ -3,6 +3,7 @@ package io.idgraph.graph.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.answer.Explanation;
+import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.answer.ProfileLinks;
 import io.idgraph.graph.answer.Resolution;
@@ -60,6 +61,23 @@ class RacingReadsTest {
             atPosition.clear();
         }
         assertThat(overtaken).isPositive().isLessThan(movedAhead);
+    }
+
+    @Test
+    void soDoesEveryPageOfHeldPairs() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            random = new Random(seed);
+            TinyWorld world = new TinyWorld(seed, 0, 8 + random.nextInt(30));
+            recordHistory(new LocalTenant(new Keys(seed), new Memory()), world);
+            for (int i = 0; i < 400; i++) {
+                Identifier only = i % 2 == 0 ? null : Identifier.of(world.identifier());
+                int limit = 1 + random.nextInt(5);
+                race(reads -> reads.held(only, null, limit), HeldPage::asOf);
+            }
+            atPosition.forEach(LocalTenant::close);
+            atPosition.clear();
+        }
+        assertThat(movedAhead).isPositive();
     }
 
     private void recordHistory(LocalTenant tenant, TinyWorld world) {

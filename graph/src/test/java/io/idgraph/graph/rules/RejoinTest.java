@@ -328,7 +328,7 @@ class RejoinTest {
     private void rejoin(String identifier) {
         send(Op.UNBLOCK, identifier);
         HeldPage page = tenant.read(reads -> reads.held(LocalTenant.identifier(identifier), null, 100));
-        assertThat(page.newestShown()).isEqualTo(tenant.home.position());
+        assertThat(page.asOf()).isEqualTo(tenant.home.position());
         page.held().stream()
                 .filter(hold -> hold.isDueToBlock(page.lastBlock()))
                 .forEach(hold -> send(

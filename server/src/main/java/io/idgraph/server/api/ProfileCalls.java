@@ -85,8 +85,9 @@ record ProfileCalls(Tenants tenants) {
         return read(
                         call,
                         Query.held(only, call.text("cursor"), call.limit(DEFAULT_PAGE, PAGE_MAX)),
-                        HeldPage::newestShown)
+                        HeldPage::asOf)
                 .thenApply(page -> Response.json(json -> {
+                    json.writeNumberField("as_of", page.asOf());
                     JsonParts.holds(json, page, details);
                     if (details && only != null) {
                         json.writeBooleanField("blocked", page.blocked());

@@ -69,6 +69,7 @@ class GraphCallsTest {
                  {status:'stale'}]"""));
         assertThat(get("/held?identifier=login:b").get("held"))
                 .isEqualTo(json("[{pair:['login:b','device:k'], reason:'type_limit'}]"));
+        assertThat(get("/held").get("as_of")).isEqualTo(get("").get("position"));
         assertThat(get("/refusals").findValuesAsText("reason")).containsExactly("missing_ts");
     }
 
