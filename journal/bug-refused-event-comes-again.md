@@ -1,10 +1,11 @@
-# A Segment event that was refused for its time can undo an unlink (partly open)
+# A Segment event that was refused for its time could undo an unlink (partly open)
 
 - **Found by** the model that fixed the cases around it, by reading its fix.
-- **It shows** when an event from a clock over a day fast is refused as `future_ts`, the pair is unlinked, and the event comes again over 18 hours later. Its time is then believed, and outranks the unlink.
-- **Cause:** nothing of a refused event is stored, so the redelivery looks like a new event from a clock that is a little fast.
-- **Fix:** `sentAt` now counts on the SDK paths too, the batch's or the event's. A sender that stamps each attempt shows its fast clock again, and its link is `unsure`.
-- **Still open** for a delivery whose `sentAt` is the first one's, or absent.
-- **Failed attempt:** saving events up to 30 days ahead as `unsure` passed the test. But the pair's mark then lies that far ahead, and a `release` after an unlink was `stale`, with no way round for a month. A clock over 30 days fast kept the bug.
-- **Left to try:** the same, with the time of a pair's retraction stored apart from its mark, so that a `release` need outrank only that.
-- **Test:** `SegmentCallsTest.aLateRetryWhoseTimeOfSendingShowsAFastClockDoesNotUndoAnUnlink`, and `anEventThatWasRefusedForItsTimeDoesNotUndoAnUnlinkWhenItComesADayLater`, which is expected to fail.
+- **It showed** when an event from a clock over a day fast was refused as `future_ts`, the pair was unlinked, and the event came again over 18 hours later. Its time was then believed, and outranked the unlink.
+- **Cause:** nothing of a refused event is stored, so the redelivery looked like a new event from a clock that is a little fast.
+- **First fix:** `sentAt` counts on the SDK paths too. That helps only if the sender stamps each attempt.
+- **Failed attempt:** saving events up to 30 days ahead as `unsure`. The pair's mark then lay that far ahead, and a `release` after an unlink was `stale` for a month.
+- **Fix:** the same, but a retraction keeps its own time beside the mark, and a `release` need outrank only that. An unlink without a date still counts as at the mark.
+- **Cost:** until the fast clock's time has passed, links from right clocks do not retry or bring back that pair. A `release` or `retry` does. A few bytes for each retraction below its pair's mark.
+- **Still open** for a clock over 30 days fast, whose event comes again a month later with its first `sentAt`, or none. Any bound leaves that case. Without one, a single event dated 2099 would keep its pairs from ever being tried by a link, and make a placeholder look too slow to block.
+- **Tests:** in `SegmentCallsTest`, `aLateRetryWhoseTimeOfSendingShowsAFastClockDoesNotUndoAnUnlink` and those about a clock that is days fast; `OlderEventsTest.norDoesOneThatCameBeforeTheUnlink`. The one about a clock over a month fast is expected to fail.

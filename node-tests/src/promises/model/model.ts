@@ -240,7 +240,9 @@ export class Model {
         edge.mark = Math.max(edge.mark, ts);
       }
       if (op === "unlink") {
+        const date = Math.max(ts, edge.retractionDate ?? edge.retractedAt ?? -Infinity);
         this.set(edge, "retracted");
+        edge.retractionDate = ts >= FIRST_DATE ? date : edge.mark;
       } else if (isTried) {
         edge.isConfirmed ||= op === "release" || (op === "link" && (entry.confirmed === true || isClaimedAgain));
         this.attempt(edge, entry);
@@ -254,7 +256,7 @@ export class Model {
     if (op === "link") {
       return ts > edge.mark || (confirmed === true && awaitsConfirmation && ts > retractedAt);
     }
-    return op === "release" ? ts >= retractedAt : op === "retry" && edge.state === "held";
+    return op === "release" ? ts >= (edge.retractionDate ?? retractedAt) : op === "retry" && edge.state === "held";
   }
 
   private attempt(edge: Edge, { op, position, identifiers }: EventEntry): void {
@@ -269,6 +271,9 @@ export class Model {
     edge.isDoubted = !edge.isConfirmed && (wasDoubted || mayBeAGift || reason === "unconfirmed");
     this.tried.push(edge);
     this.set(edge, reason ? "held" : "linked", reason);
+    if (!edge.isConfirmed) {
+      delete edge.retractionDate;
+    }
     if (!reason && a !== b) {
       this.graph.merge(a, b, position);
     }

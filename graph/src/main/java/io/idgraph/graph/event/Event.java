@@ -12,6 +12,9 @@ public record Event(Op op, @Nullable String id, long ts, List<Identifier> identi
     /** How far the time of an event may be ahead of the clock that receives it. */
     public static final long AHEAD_MILLIS_MAX = Duration.ofHours(24).toMillis();
 
+    /** The same for a link that is {@link Flags#UNSURE}. */
+    public static final long UNSURE_AHEAD_MILLIS_MAX = Duration.ofDays(30).toMillis();
+
     public Event(Op op, @Nullable String id, long ts, List<Identifier> identifiers) {
         this(op, id, ts, identifiers, Flags.NONE);
     }

@@ -4,6 +4,7 @@ import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Outcomes;
@@ -89,16 +90,23 @@ final class Cutter {
         int edge = a.edgeTo(b);
         if (edge == Edges.ABSENT) {
             PairRecord before = pairs.read(a, b);
-            pairs.write(a, b, before, before.afterRetraction(ts));
+            pairs.write(a, b, before, dated(before.afterRetraction(ts), ts, before.retractedAt()));
             return;
         }
         Edges edges = a.profile().edges();
         long mark = Math.max(edges.mark(edge), ts);
-        pairs.write(a, b, PairRecord.NEVER_SEEN, PairRecord.retracted(PairState.FORMER, mark, false));
+        pairs.write(a, b, PairRecord.NEVER_SEEN, dated(PairRecord.retracted(PairState.FORMER, mark, false), ts, Marks.NONE));
         profiles.willChange(a.draft());
         edges.remove(edge);
         looseEndsOf(a).add(a.member);
         looseEndsOf(b).add(b.member);
+    }
+
+    /** An unlink without a date is only known to be as new as the mark. */
+    private PairRecord dated(PairRecord retracted, long ts, long lastRetraction) {
+        return home.edition() == Edition.CURRENT && Marks.isDate(ts)
+                ? retracted.withRetractionAt(Math.max(ts, lastRetraction))
+                : retracted;
     }
 
     private void holdAllLinks(End blocked) {

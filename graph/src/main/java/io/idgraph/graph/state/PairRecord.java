@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param reason null unless the pair is held
  * @param wasLinked whether it has been held ever since a block cut it
  * @param trust a retracted pair keeps only a doubt, which its ends have counted
- * @param retractedAt the mark as of its last retraction, or {@link Marks#NONE}. Where that is not known, the mark
+ * @param retractedAt the time of its last retraction, or {@link Marks#NONE}. Where that is not known, the mark. While the
+ *     pair is held and unconfirmed, the mark that it had when it was retracted, so that no older link confirms it
  * @param retractionIsAssumed whether an earlier edition held it, so that it may never have been retracted
  * @param block the position at which the block began that cut or holds it, or 0
  * @param partedAPerson whether that cut parted something personal from a login or an email, so that its ends have counted it
@@ -65,7 +66,7 @@ public record PairRecord(
 
     /** This pair after a try that held it. */
     public PairRecord heldAgain(HoldReason newReason, long newMark, Trust newTrust, long newBlock) {
-        long retraction = isHeld() ? retractedAt : mark;
+        long retraction = isHeld() || newTrust == Trust.CONFIRMED ? retractedAt : mark;
         return new PairRecord(
                 PairState.HELD,
                 newReason,
@@ -81,6 +82,11 @@ public record PairRecord(
     /** This pair, retracted, with a mark of at least this time. */
     public PairRecord afterRetraction(long ts) {
         return retracted(state == PairState.NONE ? state : PairState.FORMER, Math.max(mark, ts), isDoubted());
+    }
+
+    /** This retracted pair with the retraction's own time, which a mark from a fast clock may be far ahead of. */
+    public PairRecord withRetractionAt(long ts) {
+        return new PairRecord(state, null, mark, false, trust, ts, false, 0, false);
     }
 
     /** This retracted pair with a higher mark. The retraction keeps its time, so that a release need not wait. */

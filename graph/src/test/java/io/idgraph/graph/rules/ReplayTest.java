@@ -71,8 +71,8 @@ class ReplayTest {
     @CsvSource({
         "SECOND, true, 1491345170",
         "SECOND, false, 3712126851",
-        "CURRENT, true, 4245157534",
-        "CURRENT, false, 1676094595"
+        "CURRENT, true, 3046961498",
+        "CURRENT, false, 3607219989"
     })
     void confirmationsBlocksAndHubsGiveWhatTheirEditionFirstGave(Edition edition, boolean hashed, long expected) {
         Random random = new Random(1);

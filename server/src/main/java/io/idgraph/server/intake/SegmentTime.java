@@ -23,7 +23,7 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt, 
     private static final long FAST_CLOCK_MILLIS = Duration.ofHours(6).toMillis();
 
     /** The time of a clock this fast is not even kept. */
-    private static final long WRONG_CLOCK_MILLIS = Duration.ofDays(30).toMillis();
+    private static final long WRONG_CLOCK_MILLIS = Event.UNSURE_AHEAD_MILLIS_MAX;
 
     /** A receipt in seconds would put the event's own time decades in the future, unless that is in seconds too. */
     static SegmentTime of(long timestamp, long original, long sentAt, long receivedAt) {
@@ -56,7 +56,7 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt, 
 
     /** By today's date the same archive would be refused in one import, and believed in the next. */
     boolean wasInFutureAtReceipt() {
-        return isTime(receivedAt) && own() > receivedAt + Event.AHEAD_MILLIS_MAX;
+        return isTime(receivedAt) && own() > receivedAt + WRONG_CLOCK_MILLIS;
     }
 
     boolean isUnsure(long nowMillis) {

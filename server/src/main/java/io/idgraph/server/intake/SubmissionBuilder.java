@@ -254,7 +254,7 @@ final class SubmissionBuilder {
         if (op != Op.LINK) {
             restoreUnfitForLinks();
         }
-        RefusalReason refusal = judge(op, ts);
+        RefusalReason refusal = judge(op, ts, moreFlags == Flags.UNSURE);
         if (refusal == null) {
             if (losesToAnyUnlink) {
                 doubts.add(new Submission.Doubt(batchCount, remark(RefusalReason.STALE_WITHOUT_TS)));
@@ -341,7 +341,7 @@ final class SubmissionBuilder {
         return identifiers.overflowed() || invalidCount() > Event.IDENTIFIERS_MAX;
     }
 
-    private @Nullable RefusalReason judge(Op op, long ts) {
+    private @Nullable RefusalReason judge(Op op, long ts, boolean isUnsure) {
         if (idInvalid) {
             return RefusalReason.INVALID_ID;
         }
@@ -354,7 +354,7 @@ final class SubmissionBuilder {
         if (ts == Timestamps.INVALID) {
             return RefusalReason.INVALID_TS;
         }
-        if (ts > nowMillis + Event.AHEAD_MILLIS_MAX) {
+        if (ts > nowMillis + (isUnsure ? Event.UNSURE_AHEAD_MILLIS_MAX : Event.AHEAD_MILLIS_MAX)) {
             return RefusalReason.FUTURE_TS;
         }
         if (op == Op.UNLINK && Timestamps.looksLikeSeconds(ts)) {

@@ -254,7 +254,7 @@ class SegmentCallsTest {
             JsonNode answer = cluster.admin()
                     .post(tenant + "/events?format=segment", event)
                     .ok();
-            assertThat(answer.findValuesAsText("status")).containsExactly(hoursAgo == 24 ? "refused" : "stale");
+            assertThat(answer.findValuesAsText("status")).containsExactly("stale");
         }
     }
 
@@ -305,20 +305,45 @@ class SegmentCallsTest {
         cluster.client(key).post("/v1/batch", "{batch:[{userId:'null'}]}").ok();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "nothing of a refused event is stored, so its redelivery looks new",
-            withExceptions = AssertionError.class)
-    void anEventThatWasRefusedForItsTimeDoesNotUndoAnUnlinkWhenItComesADayLater() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 29})
+    void anEventFromAClockThatIsDaysFastUndoesNoUnlinkWhenItComesAgainAndDelaysNoRelease(int days) {
         long now = System.currentTimeMillis();
         String event = "{userId:'a', anonymousId:'c', originalTimestamp:%d, sentAt:%1$d, receivedAt:%d}";
         long deviceTime = now + Duration.ofHours(1).toMillis();
         String path = tenant + "/events?format=segment";
         sendInOrder("userId:'a', anonymousId:'c'");
-        cluster.admin()
-                .post(
-                        path,
-                        event.formatted(deviceTime, now - Duration.ofHours(24).toMillis()));
+        cluster.admin().post(path, event.formatted(deviceTime, now - Duration.ofDays(days).toMillis()));
+        cluster.admin().post(tenant + "/events", "{op:'unlink', id:'u', identifiers:['login:a','cookie:c']}");
+
+        cluster.admin().post(path, event.formatted(deviceTime, now));
+
+        assertThat(sizeOfProfile()).as("size after the redelivery").isOne();
+        cluster.admin().post(tenant + "/events", "{op:'release', id:'r', identifiers:['login:a','cookie:c']}");
+        assertThat(sizeOfProfile()).as("size after a release").isEqualTo(2);
+    }
+
+    @Test
+    void anSdksEventFromAClockThatIsDaysFastIsSaved() {
+        long deviceTime = System.currentTimeMillis() + Duration.ofDays(3).toMillis();
+
+        cluster.client(key)
+                .post("/v1/batch", "{batch:[{userId:'a', anonymousId:'c', timestamp:%d}]}".formatted(deviceTime))
+                .ok();
+
+        assertThat(sizeOfProfile()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nothing of such a time is stored, so the redelivery looks new",
+            withExceptions = AssertionError.class)
+    void anEventFromAClockThatIsOverAMonthFastUndoesNoUnlinkWhenItComesThatMuchLater() {
+        long now = System.currentTimeMillis();
+        String event = "{userId:'a', anonymousId:'c', originalTimestamp:%d, sentAt:%1$d, receivedAt:%d}";
+        long deviceTime = now + Duration.ofHours(1).toMillis();
+        String path = tenant + "/events?format=segment";
+        cluster.admin().post(path, event.formatted(deviceTime, now - Duration.ofDays(31).toMillis()));
         cluster.admin().post(tenant + "/events", "{op:'unlink', id:'u', identifiers:['login:a','cookie:c']}");
 
         cluster.admin().post(path, event.formatted(deviceTime, now));

@@ -273,13 +273,14 @@ class SegmentFormatTest {
     @Test
     void theFutureIsJudgedByTheVendorsTimeOfReceipt() {
         Submission parsed = batch("""
-                {"batch":[{"userId":"u","originalTimestamp":90000000,"sentAt":90000000,"timestamp":5000,"receivedAt":5000}]}""");
+                {"batch":[{"userId":"u","timestamp":2592005001,"receivedAt":5000}]}""");
         assertThat(parsed.remarks()).map(Remark::refusal).containsExactly(RefusalReason.FUTURE_TS);
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             "originalTimestamp":86400000,"sentAt":86400000,"receivedAt":5000 | 86400000  | true
+            "originalTimestamp":90000000,"sentAt":90000000,"receivedAt":5000 | 90000000  | true
             "originalTimestamp":9000,"sentAt":2592000000,"receivedAt":5000   | 9000      | true
             "originalTimestamp":3600000,"sentAt":3600000,"receivedAt":5000   | 3600000   | false
             "timestamp":180000000                                            | 180000000 | true

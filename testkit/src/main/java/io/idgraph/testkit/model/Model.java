@@ -33,6 +33,9 @@ public final class Model {
     /** The mark as of a pair's last retraction, while it is not linked. */
     private final Map<Pair, Long> retractions = new HashMap<>();
 
+    /** The retraction's own time, where it has a date, until the pair is linked or held unconfirmed. */
+    private final Map<Pair, Long> retractionDates = new HashMap<>();
+
     private final Set<Pair> retractedInDoubt = new HashSet<>();
     // Held pairs only.
     private final Set<Pair> doubted = new HashSet<>();
@@ -283,8 +286,12 @@ public final class Model {
             if (isInDoubt(pair)) {
                 retractedInDoubt.add(pair);
             }
+            long date = Math.max(ts, releasableFrom(pair));
             endHold(pair);
             takeAsRetracted(pair);
+            if (ts >= FIRST_DATE && !policy.firstRules()) {
+                retractionDates.put(pair, date);
+            }
             if (linked.remove(pair)) {
                 cut.add(spellings.shown(pair));
             }
@@ -297,7 +304,7 @@ public final class Model {
         for (Pair pair : pairs) {
             if (!policy.firstRules()) {
                 boolean isAfterUpgrade = heldBeforeUpgrade.contains(pair) && ts >= upgradedAt;
-                if (ts < retractions.getOrDefault(pair, Long.MIN_VALUE) && !isAfterUpgrade) {
+                if (ts < releasableFrom(pair) && !isAfterUpgrade) {
                     continue;
                 }
                 raiseMark(pair, ts);
@@ -307,6 +314,10 @@ public final class Model {
             }
         }
         return outcomeOf(pairs);
+    }
+
+    private long releasableFrom(Pair pair) {
+        return retractionDates.getOrDefault(pair, retractions.getOrDefault(pair, Long.MIN_VALUE));
     }
 
     private Outcome retry(List<Pair> pairs) {
@@ -385,6 +396,9 @@ public final class Model {
             confirmed.add(pair);
         }
         HoldReason reason = reasonToHold(pair, op, inDoubt);
+        if (reason == null || !confirmed.contains(pair)) {
+            retractionDates.remove(pair);
+        }
         if (reason != null) {
             held.put(pair, reason);
             if (reason == HoldReason.UNCONFIRMED) {
@@ -445,6 +459,7 @@ public final class Model {
 
     /** Nothing is known of the past of a pair that the first rules held, so it counts as retracted once too. */
     private void takeAsRetracted(Pair pair) {
+        retractionDates.remove(pair);
         retractions.put(pair, marks.getOrDefault(pair, Long.MIN_VALUE));
     }
 
