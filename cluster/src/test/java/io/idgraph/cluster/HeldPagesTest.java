@@ -3,7 +3,6 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.HeldPage;
@@ -27,10 +26,10 @@ class HeldPagesTest {
             var _ = keepHolding(tenant);
         }
 
-        for (int i = 0; i < 5; i++) {
-            cluster.world.runFor(20);
+        for (int i = 0; i < 40; i++) {
+            cluster.world.runFor(i == 0 ? 50 : i % 7);
             HeldPage page = cluster.call(
-                    "n1", service -> service.read(tenant, Query.held(null, null, 10_000), IdentityService.LATEST));
+                    "n1", service -> service.read(tenant, Query.held(null, null, 10_000), start));
 
             assertThat(page.cursor()).isNull();
             assertThat(page.held()).isNotEmpty().hasSize((int) (page.asOf() - start));
