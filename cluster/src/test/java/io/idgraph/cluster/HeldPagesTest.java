@@ -28,8 +28,7 @@ class HeldPagesTest {
 
         for (int i = 0; i < 40; i++) {
             cluster.world.runFor(i == 0 ? 50 : i % 7);
-            HeldPage page = cluster.call(
-                    "n1", service -> service.read(tenant, Query.held(null, null, 10_000), start));
+            HeldPage page = cluster.call("n1", service -> service.read(tenant, Query.held(null, null, 10_000), start));
 
             assertThat(page.cursor()).isNull();
             assertThat(page.held()).isNotEmpty().hasSize((int) (page.asOf() - start));

@@ -95,7 +95,11 @@ final class Cutter {
         }
         Edges edges = a.profile().edges();
         long mark = Math.max(edges.mark(edge), ts);
-        pairs.write(a, b, PairRecord.NEVER_SEEN, dated(PairRecord.retracted(PairState.FORMER, mark, false), ts, Marks.NONE));
+        pairs.write(
+                a,
+                b,
+                PairRecord.NEVER_SEEN,
+                dated(PairRecord.retracted(PairState.FORMER, mark, false), ts, Marks.NONE));
         profiles.willChange(a.draft());
         edges.remove(edge);
         looseEndsOf(a).add(a.member);

@@ -130,10 +130,13 @@ class OlderEventsTest {
         Event fast = flagged(Flags.UNSURE, now + Event.UNSURE_AHEAD_MILLIS_MAX, KIOSK, "cookie:c");
         tenant.apply(fast, event(Op.UNLINK, "u", now, KIOSK, "cookie:c"), event(Op.BLOCK, "b", now, KIOSK));
 
-        assertThat(tenant.status(event(Op.RELEASE, "old", now - 1, KIOSK, "cookie:c"))).isEqualTo(Status.STALE);
-        assertThat(tenant.status(event(Op.RELEASE, "early", now, KIOSK, "cookie:c"))).isEqualTo(Status.HELD);
+        assertThat(tenant.status(event(Op.RELEASE, "old", now - 1, KIOSK, "cookie:c")))
+                .isEqualTo(Status.STALE);
+        assertThat(tenant.status(event(Op.RELEASE, "early", now, KIOSK, "cookie:c")))
+                .isEqualTo(Status.HELD);
         tenant.apply(event(Op.UNBLOCK, "b", now, KIOSK));
-        assertThat(tenant.status(event(Op.RELEASE, "new", now, KIOSK, "cookie:c"))).isEqualTo(Status.APPLIED);
+        assertThat(tenant.status(event(Op.RELEASE, "new", now, KIOSK, "cookie:c")))
+                .isEqualTo(Status.APPLIED);
     }
 
     @Test

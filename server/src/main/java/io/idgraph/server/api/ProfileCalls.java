@@ -82,10 +82,7 @@ record ProfileCalls(Tenants tenants) {
     private CompletableFuture<Response> held(Call call, Tenant tenant) {
         Identifier only = call.text("identifier") == null ? null : tenant.identifier(call, "identifier");
         boolean details = call.flag("details");
-        return read(
-                        call,
-                        Query.held(only, call.text("cursor"), call.limit(DEFAULT_PAGE, PAGE_MAX)),
-                        HeldPage::asOf)
+        return read(call, Query.held(only, call.text("cursor"), call.limit(DEFAULT_PAGE, PAGE_MAX)), HeldPage::asOf)
                 .thenApply(page -> Response.json(json -> {
                     json.writeNumberField("as_of", page.asOf());
                     JsonParts.holds(json, page, details);

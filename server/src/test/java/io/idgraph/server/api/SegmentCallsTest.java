@@ -313,7 +313,10 @@ class SegmentCallsTest {
         long deviceTime = now + Duration.ofHours(1).toMillis();
         String path = tenant + "/events?format=segment";
         sendInOrder("userId:'a', anonymousId:'c'");
-        cluster.admin().post(path, event.formatted(deviceTime, now - Duration.ofDays(days).toMillis()));
+        cluster.admin()
+                .post(
+                        path,
+                        event.formatted(deviceTime, now - Duration.ofDays(days).toMillis()));
         cluster.admin().post(tenant + "/events", "{op:'unlink', id:'u', identifiers:['login:a','cookie:c']}");
 
         cluster.admin().post(path, event.formatted(deviceTime, now));
@@ -343,7 +346,10 @@ class SegmentCallsTest {
         String event = "{userId:'a', anonymousId:'c', originalTimestamp:%d, sentAt:%1$d, receivedAt:%d}";
         long deviceTime = now + Duration.ofHours(1).toMillis();
         String path = tenant + "/events?format=segment";
-        cluster.admin().post(path, event.formatted(deviceTime, now - Duration.ofDays(31).toMillis()));
+        cluster.admin()
+                .post(
+                        path,
+                        event.formatted(deviceTime, now - Duration.ofDays(31).toMillis()));
         cluster.admin().post(tenant + "/events", "{op:'unlink', id:'u', identifiers:['login:a','cookie:c']}");
 
         cluster.admin().post(path, event.formatted(deviceTime, now));
