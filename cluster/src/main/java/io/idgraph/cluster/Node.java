@@ -1,5 +1,6 @@
 package io.idgraph.cluster;
 
+import io.idgraph.cluster.recovery.Salvages;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.IdentityService;
@@ -108,6 +109,7 @@ public final class Node {
         control.reportProblems(setAside::problems);
         gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), questions, shards);
 
+new Salvages(homes, shards, gateway::readLog).serve(calls);
         shards.start(replicas, sequencers::leadershipChanged);
         control.start(replicas, groups, shards::ledLoads);
         replicas.start();

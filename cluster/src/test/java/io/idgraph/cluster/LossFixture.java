@@ -16,7 +16,15 @@ import java.util.stream.Stream;
 
 /** A simulated cluster, and the ways in which its disks are lost or go back. */
 abstract class LossFixture {
-    final TestCluster cluster = new TestCluster(TestCluster.TINY);
+    final TestCluster cluster;
+
+    LossFixture() {
+        this(TestCluster.TINY);
+    }
+
+    LossFixture(NodeSettings settings) {
+        cluster = new TestCluster(settings);
+    }
 
     static List<String> others(String node) {
         return Stream.of("n0", "n1", "n2").filter(other -> !other.equals(node)).toList();

@@ -43,7 +43,9 @@ public enum Method {
     ASK_COPYABLE,
     COPY_RECORDS,
     SURVEY_SLICE,
-    COPY_SLICE;
+    COPY_SLICE,
+    SALVAGE,
+    READ_REMAINS;
 
     /** Whether a lookup may be waiting for it. */
     boolean isExpress() {

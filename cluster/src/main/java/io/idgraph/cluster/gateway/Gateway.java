@@ -1,5 +1,6 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
@@ -87,6 +88,11 @@ public final class Gateway {
     /** How many lookups with a least position, and without members, this node could not answer by itself at once. */
     public long lookupsWaited() {
         return lookupsWaited;
+    }
+
+    /** Also of a tenant that is set aside. */
+    public CompletableFuture<List<HistoryRecord>> readLog(TenantEntry tenant, long after, int events, long deadline) {
+        return recovery.read(tenant, after, events, deadline);
     }
 
     public void endWaits() {
@@ -191,7 +197,12 @@ public final class Gateway {
         @Override
         public CompletableFuture<RecoveryProgress> recover(
                 TenantEntry tenant, boolean discard, @Nullable PolicyChange policyIfLost) {
-            return recovery.advance(tenant, discard, policyIfLost, deadline());
+            return recovery.advance(tenant, discard ? Recovery.Loss.ALL : Recovery.Loss.NONE, policyIfLost, deadline());
+        }
+
+        @Override
+        public CompletableFuture<RecoveryProgress> salvage(TenantEntry tenant, @Nullable PolicyChange policyIfLost) {
+            return recovery.advance(tenant, Recovery.Loss.SOME, policyIfLost, deadline());
         }
 
         @Override

@@ -1,10 +1,12 @@
 package io.idgraph.cluster.gateway;
 
+import java.util.function.Function;
+import io.idgraph.cluster.recovery.Salvages;
+import io.idgraph.cluster.recovery.Remains;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
-import io.idgraph.cluster.recovery.Copyability;
 import io.idgraph.cluster.recovery.LogEnd;
 import io.idgraph.cluster.recovery.RecordCopy;
 import io.idgraph.cluster.recovery.StandInProgress;
@@ -47,49 +49,56 @@ record Recovery(
     private static final int EVENTS_PER_PAGE = 5_000;
     private static final long REST_MILLIS = 20;
 
-    /** With {@code discard} nothing is replayed, so only the policy and the keys are left. */
+    /** What the caller agrees to lose. With {@code ALL}, only the policy and the keys are left. */
+    enum Loss {
+        NONE,
+        SOME,
+        ALL
+    }
+
+    private interface Way extends Function<Run, CompletableFuture<RecoveryProgress>> {}
+
     CompletableFuture<RecoveryProgress> advance(
-            TenantEntry tenant, boolean discard, @Nullable PolicyChange policyIfLost, long deadline) {
+            TenantEntry tenant, Loss loss, @Nullable PolicyChange policyIfLost, long deadline) {
         long pauseAt = loop.millis() + REPLAY_MILLIS_PER_CALL;
         return requireSetAside(tenant, deadline)
-                .thenCompose(
-                        _ -> discard ? CompletableFuture.completedFuture(Source.NONE) : chooseSource(tenant, deadline))
-                .thenCompose(source -> router.toLeader(
+                .thenCompose(_ -> chooseWay(tenant, loss, deadline))
+                .thenCompose(way -> router.toLeader(
                                 tenant, Method.STOP_HOME, (out, _) -> out.i64(tenant.seed()), deadline)
                         .thenApply(reply -> withPolicy(LogEnd.read(reply), policyIfLost))
                         .thenCompose(end -> directory
-                                .ensureStandIn(tenant, discard, deadline)
-                                .thenCompose(standIn -> {
-                                    var run = new Run(this, tenant, standIn, end, pauseAt, deadline);
-                                    return switch (source) {
-                                        case NONE -> run.finish();
-                                        case LOG -> run.replay(List.of());
-                                        case RECORDS -> run.copy();
-                                        case LOG_UNLESS_BEGUN, RECORDS_UNLESS_BEGUN ->
-                                            run.carryOn(source == Source.RECORDS_UNLESS_BEGUN);
-                                    };
-                                })));
+                                .ensureStandIn(tenant, loss == Loss.ALL, deadline)
+                                .thenCompose(standIn -> way.apply(new Run(this, tenant, standIn, end, pauseAt, deadline)))));
     }
 
-    /** The log is better, since the stand-in then has it too, and none of a failed command's causes in its records. */
-    private CompletableFuture<Source> chooseSource(TenantEntry tenant, long deadline) {
+    /** The log is best, since the stand-in then has it too, and none of a failed command's causes in its records. */
+    private CompletableFuture<Way> chooseWay(TenantEntry tenant, Loss loss, long deadline) {
+        if (loss == Loss.ALL) {
+            return CompletableFuture.completedFuture(Run::finish);
+        }
         return router.toLeader(tenant, Method.ASK_COPYABLE, (_, _) -> {}, deadline)
-                .thenApply(Copyability::read)
-                .thenCompose(records -> {
-                    if (!records.isCopyable()) {
-                        return directory.standInFor(tenant) != null
-                                ? CompletableFuture.completedFuture(Source.LOG)
-                                : page(tenant, 0, deadline).thenApply(_ -> Source.LOG);
+                .thenApply(Remains::read)
+                .thenCompose(remains -> isLogWhole(tenant, remains, deadline).<Way>thenApply(isWhole -> {
+                    if (remains.isCopyable()) {
+                        return isWhole ? run -> run.copyOrReplay(remains.needsItsShards()) : Run::copy;
                     }
-                    return Futures.all(records.startsOfLog().stream()
-                                    .map(after -> read(tenant, after, 1, deadline))
-                                    .toList())
-                            .thenApply(_ ->
-                                    records.needsItsShards() ? Source.RECORDS_UNLESS_BEGUN : Source.LOG_UNLESS_BEGUN)
-                            .exceptionallyCompose(thrown -> isLogMissing(thrown)
-                                    ? CompletableFuture.completedFuture(Source.RECORDS)
-                                    : CompletableFuture.failedFuture(thrown));
-                });
+                    if (!isWhole && loss == Loss.SOME) {
+                        return run -> run.salvage(remains);
+                    }
+                    // A replay that has begun may be past the part that has expired.
+                    if (!isWhole && directory.standInFor(tenant) == null) {
+                        throw logIsNotWhole();
+                    }
+                    return run -> run.replay(List.of());
+                }));
+    }
+
+    private CompletableFuture<Boolean> isLogWhole(TenantEntry tenant, Remains remains, long deadline) {
+        return Futures.all(remains.startsOfLog().stream().map(after -> read(tenant, after, 1, deadline)).toList())
+                .thenApply(_ -> !remains.startsOfLog().isEmpty())
+                .exceptionallyCompose(thrown -> isLogMissing(thrown)
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(thrown));
     }
 
     /** Under the default policy, the events that are sent again could merge strangers. */
@@ -139,7 +148,7 @@ record Recovery(
         return read(tenant, after, EVENTS_PER_PAGE, deadline).exceptionallyCompose(Recovery::explain);
     }
 
-    private CompletableFuture<List<HistoryRecord>> read(TenantEntry tenant, long after, int events, long deadline) {
+    CompletableFuture<List<HistoryRecord>> read(TenantEntry tenant, long after, int events, long deadline) {
         return history.page(tenant, new HistoryRequest(false, after, events), deadline)
                 // One page can use up the tenant's share of a node, and the call must get on to the next.
                 .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.OVERLOADED
@@ -155,23 +164,17 @@ record Recovery(
     /** A part of the log could bring back a link whose retraction it lacks, so it is all or nothing. */
     private static <T> CompletableFuture<T> explain(Throwable thrown) {
         if (isLogMissing(thrown)) {
-            return ServiceException.failed(
-                    Failure.CONFLICT,
-                    "the tenant's log is no longer kept whole, so it cannot be replayed; "
-                            + "with discard the tenant starts empty, and its events can be sent again");
+return CompletableFuture.failedFuture(logIsNotWhole());
         }
         return ServiceException.of(thrown).failure() == Failure.OVERTAKEN
                 ? ServiceException.failed(Failure.UNAVAILABLE, "another call is recovering the tenant")
                 : CompletableFuture.failedFuture(thrown);
     }
 
-    private enum Source {
-        NONE,
-        LOG,
-        RECORDS,
-        // Either would do. Room changes as a stand-in grows, so it decides only how one begins.
-        LOG_UNLESS_BEGUN,
-        RECORDS_UNLESS_BEGUN
+    private static ServiceException logIsNotWhole() {
+        return new ServiceException(Failure.CONFLICT,
+            "the tenant's log is no longer kept whole, and its shards do not show one moment; "
+             + "with salvage it keeps what they still have, under new profile IDs, and with discard it starts empty");
     }
 
     private record Run(
@@ -182,6 +185,9 @@ record Recovery(
                 if (reached > end.position()) {
                     return takeOverFinished(progress);
                 }
+                if (progress.isCopy()) {
+                    return startAfresh();
+                }
                 if (!records.isEmpty() && recovery.loop.millis() >= pauseAt) {
                     return CompletableFuture.completedFuture(unfinished(reached));
                 }
@@ -190,7 +196,8 @@ record Recovery(
             });
         }
 
-        CompletableFuture<RecoveryProgress> carryOn(boolean prefersCopy) {
+        /** Room changes as a stand-in grows, so it decides only how one begins. */
+        CompletableFuture<RecoveryProgress> copyOrReplay(boolean prefersCopy) {
             return send(0, List.of())
                     .thenCompose(reached ->
                             reached.isCopy() || (prefersCopy && reached.position() == 0) ? copy() : replay(List.of()));
@@ -227,9 +234,27 @@ record Recovery(
                     });
         }
 
-        /** An empty one may be what an interrupted discard has left. */
+        CompletableFuture<RecoveryProgress> salvage(Remains remains) {
+            ByteWriter request = new TenantRef(standIn.id(), standIn.seed()).writeTo(new Address(standIn.home(), tenant.id()).request());
+            return recovery.groups
+                    .toLeader(standIn.home(), Method.SALVAGE, remains.writeTo(end.writeTo(request)), deadline).exceptionallyCompose(Recovery::explain)
+                    .thenApply(ByteReader::zigzag)
+                    .thenCompose(percent -> {
+                        if (percent == Salvages.PERCENT) {
+                            return send(0, List.of()).thenCompose(this::takeOver);
+                        }
+                        if (percent == Salvages.SPOILT) {
+                            return startAfresh();
+                        }
+                        return recovery.loop.millis() < pauseAt
+                                ? salvage(remains)
+                                : CompletableFuture.completedFuture(unfinished(end.position() * percent / Salvages.PERCENT));
+                    });
+        }
+
+        /** An empty one may be what an interrupted discard has left, and one with another policy is half salvaged. */
         private CompletableFuture<RecoveryProgress> takeOverFinished(StandInProgress found) {
-            return found.isEmpty() ? startAfresh() : takeOver(found);
+            return found.isEmpty() || !Objects.equals(found.policy(), end.policy()) ? startAfresh() : takeOver(found);
         }
 
         private CompletableFuture<RecoveryProgress> startAfresh() {

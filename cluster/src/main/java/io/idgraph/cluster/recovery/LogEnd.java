@@ -17,7 +17,7 @@ public record LogEnd(
         return new LogEnd(in.varint(), in.varint(), in.optional(Policy::read));
     }
 
-    ByteWriter writeTo(ByteWriter out) {
+    public ByteWriter writeTo(ByteWriter out) {
         return out.varint(position).varint(repairedBefore).optional(policy, Policy::writeTo);
     }
 }

@@ -78,15 +78,18 @@ public record LogReplay(Shards shards, Capacity capacity) {
                     long after = reached.position();
                     for (HistoryRecord record : records) {
                         if (record.lastPosition() > after) {
-                            var body = new ByteWriter().varint(after).add(record::writeTo);
-                            replayed.add(shard.propose(Command.of(Command.Kind.REPLAY, standIn, body)));
-                            after = record.lastPosition();
+                            replayed.add(propose(shard, standIn, after, record));
+after = record.lastPosition();
                         }
                     }
                     return Futures.all(replayed);
                 })
                 .thenCompose(_ -> progressOf(shard, standIn))
                 .thenApply(progress -> progress.writeTo(new ByteWriter()));
+    }
+
+    static CompletableFuture<?> propose(Shard shard, TenantRef standIn, long after, HistoryRecord record) {
+        return shard.propose(Command.of(Command.Kind.REPLAY, standIn, new ByteWriter().varint(after).add(record::writeTo)));
     }
 
     static void requireRoom(Capacity capacity, Shard shard, TenantRef standIn) {
@@ -98,14 +101,14 @@ public record LogReplay(Shards shards, Capacity capacity) {
         }
     }
 
-    private static CompletableFuture<StandInProgress> progressOf(Shard shard, TenantRef standIn) {
+    static CompletableFuture<StandInProgress> progressOf(Shard shard, TenantRef standIn) {
         return shard.latestIfAny(standIn.id())
                 .thenApply(tenant -> new StandInProgress(
                         rulesOf(tenant).map(Home::position).orElse(0L),
                         tenant.filter(LogReplay::isCopy).isPresent(),
                         rulesOf(tenant)
                                 .map(home -> home.counts().identifiers() == 0)
-                                .orElse(true)));
+                                .orElse(true), rulesOf(tenant).map(Home::policy).orElse(null)));
     }
 
     /** A copy's home comes last, by a move. A replay makes its own, whose slice has epochs only after a loss. */

@@ -44,7 +44,7 @@ public record RecordCopy(LeaderContext context, Shards shards) {
                         tenant.ifPresent(LogReplay::leadOnToSuccessor);
                         return LogReplay.homeOf(tenant)
                                 .map(home -> survey(address, home))
-                                .orElse(CompletableFuture.completedFuture(Copyability.NONE));
+                                .orElse(CompletableFuture.completedFuture(Remains.withoutHome(address.shard())));
                     })
                     .thenApply(answer -> answer.writeTo(new ByteWriter()));
         });
@@ -57,45 +57,33 @@ public record RecordCopy(LeaderContext context, Shards shards) {
         });
     }
 
-    private CompletableFuture<Copyability> survey(Address address, HomeReplica home) {
+    private CompletableFuture<Remains> survey(Address address, HomeReplica home) {
         var needed = new CopiedTenant(home).shards();
-        if (needed.stream().anyMatch(shard -> context.directory().nodesOf(shard).isEmpty())) {
-            return CompletableFuture.completedFuture(Copyability.NONE);
-        }
+        List<Integer> listed = needed.stream().filter(shard -> !context.directory().nodesOf(shard).isEmpty()).toList();
         SortedMap<Integer, List<Long>> possible = home.epochsPossible();
-        return onEach(
-                        needed,
-                        shard -> context.groups()
-                                .toLeader(
-                                        shard,
-                                        Method.SURVEY_SLICE,
-                                        new Address(shard, address.tenant()).request(),
-                                        context.deadline())
-                                .thenApply(SliceSurvey::read))
-                .thenApply(slices -> {
-                    for (var slice : slices.entrySet()) {
-                        long epoch = slice.getValue().epoch();
-                        List<Long> before = possible.getOrDefault(slice.getKey(), List.of());
-                        // A home that has not stopped yet may have written to it since the question.
-                        boolean isLater = before.isEmpty() || epoch > before.getLast();
-                        if (!(isLater ? epoch <= home.view().epochOf(slice.getKey()) : before.contains(epoch))) {
-                            return Copyability.NONE;
-                        }
-                    }
-                    long bytes = slices.values().stream()
-                            .mapToLong(SliceSurvey::bytes)
-                            .sum();
-                    return new Copyability(
-                            Stream.concat(
-                                            Stream.of(0L),
-                                            home.formerHomes().stream().map(FormerHome::throughPosition))
-                                    .toList(),
-                            slices.size() > 1
-                                    && bytes > context.capacity().room(address.shard(), address.tenant(), true));
-                });
+        return SliceSurvey.ask(context, address.tenant(), listed).thenApply(slices -> {
+            boolean isCopyable = listed.size() == needed.size();
+            long allHaveLogTo = isCopyable ? Long.MAX_VALUE : 0;
+            for (var slice : slices.entrySet()) {
+                long epoch = slice.getValue().epoch();
+                long newest = home.view().epochOf(slice.getKey());
+                List<Long> before = possible.getOrDefault(slice.getKey(), List.of());
+                // A home that has not stopped yet may have written to it since the question.
+                isCopyable &= before.isEmpty() || epoch > before.getLast() ? epoch <= newest : before.contains(epoch);
+                allHaveLogTo = epoch < newest ? Math.min(allHaveLogTo, slice.getValue().position()) : allHaveLogTo;
+            }
+            long bytes = slices.values().stream().mapToLong(SliceSurvey::bytes).sum();
+            return new Remains(
+                    address.shard(),
+                    Stream.concat(Stream.of(0L), home.formerHomes().stream().map(FormerHome::throughPosition)).toList(),
+                    listed,
+                    allHaveLogTo,
+                    isCopyable,
+                    slices.size() > 1 && bytes > context.capacity().room(address.shard(), address.tenant(), true));
+        });
     }
 
-    private static <T> CompletableFuture<Map<Integer, T>> onEach(
+    static <T> CompletableFuture<Map<Integer, T>> onEach(
             Collection<Integer> shards, IntFunction<CompletableFuture<T>> call) {
         Map<Integer, T> answers = new TreeMap<>();
         return Futures.all(shards.stream()

@@ -1,20 +1,37 @@
 package io.idgraph.cluster.recovery;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.util.Collection;
+import io.idgraph.rpc.Method;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Optional;
 
 /** How far one shard's records of a tenant have got, and what they weigh. */
-public record SliceSurvey(long epoch, long position, long bytes) {
+record SliceSurvey(long epoch, long position, long bytes) {
     static SliceSurvey of(Optional<TenantReplica> tenant) {
         return tenant.map(here ->
                         new SliceSurvey(here.slice().epoch(), here.slice().position(), here.bytes()))
                 .orElse(new SliceSurvey(0, 0, 0));
     }
 
-    public static SliceSurvey read(ByteReader in) {
+    static CompletableFuture<Map<Integer, SliceSurvey>> ask(LeaderContext context, int tenant, Collection<Integer> shards) {
+        return RecordCopy.onEach(shards, shard -> context.groups()
+                .toLeader(shard, Method.SURVEY_SLICE, new Address(shard, tenant).request(), context.deadline())
+                .thenApply(SliceSurvey::read));
+    }
+
+    static SliceSurvey read(ByteReader in) {
         return new SliceSurvey(in.varint(), in.varint(), in.varint());
+    }
+
+    boolean isAt(@Nullable SliceSurvey other) {
+        return other != null && epoch == other.epoch && position == other.position;
     }
 
     ByteWriter writeTo(ByteWriter out) {

@@ -1,5 +1,7 @@
 package io.idgraph.cluster.recovery;
 
+import org.jspecify.annotations.Nullable;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 
@@ -9,13 +11,14 @@ import io.idgraph.wire.ByteWriter;
  * @param position 0 until it has a home
  * @param isCopy whether records have been copied to it
  * @param isEmpty whether it has no identifier
+ * @param policy null until it has a home
  */
-public record StandInProgress(long position, boolean isCopy, boolean isEmpty) {
+public record StandInProgress(long position, boolean isCopy, boolean isEmpty, @Nullable Policy policy) {
     public static StandInProgress read(ByteReader in) {
-        return new StandInProgress(in.varint(), in.bool(), in.bool());
+        return new StandInProgress(in.varint(), in.bool(), in.bool(), in.optional(Policy::read));
     }
 
     ByteWriter writeTo(ByteWriter out) {
-        return out.varint(position).bool(isCopy).bool(isEmpty);
+        return out.varint(position).bool(isCopy).bool(isEmpty).optional(policy, Policy::writeTo);
     }
 }

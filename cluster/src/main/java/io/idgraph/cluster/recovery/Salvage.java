@@ -1,0 +1,213 @@
+package io.idgraph.cluster.recovery;
+
+import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.recovery.SalvagedEvents.Cursor;
+import io.idgraph.cluster.recovery.SalvagedEvents.Part;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a new log from the records of shards that stopped at different moments. Two moments are never joined: the newest
+ * shards go first, and a profile from an older one loses the members that they have given. So each profile is part of one
+ * that the tenant once had. The end of the old log follows, for the sake of the shards that lack it.
+ */
+final class Salvage {
+    private static final int EVENTS_PER_PAGE = 2_000;
+
+    /** Does a little, and says whether that was the last. It may be run again if it fails. */
+    private interface Stage extends Supplier<CompletableFuture<Boolean>> {}
+
+    private record Source(int shard, Part part, long position) {}
+
+    private final LeaderContext context;
+    private final Salvages.Log log;
+    private final int tenant;
+    private final LogEnd end;
+    private final Remains remains;
+    private final SalvagedLog made;
+    private final Map<Integer, SliceSurvey> surveys = new TreeMap<>();
+    private final List<Stage> stages = new ArrayList<>(List.of(this::plan));
+
+    private CompletableFuture<Integer> step = CompletableFuture.completedFuture(0);
+    private int stagesDone;
+    private boolean sourceHasChanged;
+    private Cursor cursor = Cursor.START;
+    private long logAfter;
+
+    Salvage(LeaderContext context, Salvages.Log log, Shard shard, int tenant, TenantRef standIn, LogEnd end, Remains remains) {
+        this.context = context;
+        this.log = log;
+        this.tenant = tenant;
+        this.end = end;
+        this.remains = remains;
+        made = new SalvagedLog(context, shard, standIn, end.position());
+        logAfter = Math.min(remains.allHaveLogTo(), end.position());
+    }
+
+    boolean isInto(Shard shard, TenantRef standIn) {
+        return made.isOf(shard, standIn);
+    }
+
+    /** Gives the percentage done, or {@link Salvages#SPOILT}. */
+    CompletableFuture<Integer> step() {
+        if (step.isDone() && stagesDone < stages.size()) {
+            step = made.isAsLeft().thenCompose(isAsLeft -> {
+                if (!isAsLeft || sourceHasChanged) {
+                    return CompletableFuture.completedFuture(Salvages.SPOILT);
+                }
+                return stages.get(stagesDone).get().thenApply(wasLast -> {
+                    if (wasLast) {
+                        stagesDone++;
+                        cursor = Cursor.START;
+                        made.beginSource();
+                    }
+                    return Salvages.PERCENT * stagesDone / stages.size();
+                });
+            });
+        }
+        return step;
+    }
+
+    private CompletableFuture<Boolean> plan() {
+        var shards = new TreeSet<>(remains.slices());
+        shards.addAll(entry().wantedShards());
+        shards.addAll(List.of(remains.home(), entry().home()));
+        shards.removeIf(shard -> context.directory().nodesOf(shard).isEmpty());
+        return SliceSurvey.ask(context, tenant, shards).thenApply(answers -> {
+            surveys.putAll(answers);
+            addStages(Objects.requireNonNull(end.policy()));
+            return true;
+        });
+    }
+
+    private void addStages(Policy policy) {
+        List<Source> profiles = new ArrayList<>(sources(Part.PROFILES));
+        profiles.add(new Source(remains.home(), Part.GIANTS, end.position()));
+        profiles.sort(Comparator.comparingLong(Source::position).reversed());
+
+        // What was linked has been judged already, and what was held must stay so, whatever has been lost around it.
+        addPolicy(interim(policy, PolicyChange.PROFILE_SIZE_MAX));
+        addSources(List.of(new Source(remains.home(), Part.BLOCKS, end.position())));
+        addSources(sources(Part.RETRACTIONS));
+        addSources(profiles);
+        addPolicy(interim(policy, 1));
+        addSources(sources(Part.HOLDS));
+        if (logAfter < end.position()) {
+            addPolicy(unfinished(policy));
+            stages.add(this::replayMore);
+        }
+        addPolicy(policy);
+    }
+
+    private List<Source> sources(Part part) {
+        return surveys.entrySet().stream()
+                .map(survey -> new Source(survey.getKey(), part, survey.getValue().position()))
+                .toList();
+    }
+
+    private void addPolicy(Policy policy) {
+        stages.add(() -> made.append(policy).thenApply(_ -> true));
+    }
+
+    private void addSources(List<Source> sources) {
+        sources.forEach(source -> stages.add(() -> readMore(source)));
+    }
+
+    private CompletableFuture<Boolean> readMore(Source source) {
+        ByteWriter request = cursor.writeTo(new Address(source.shard(), tenant).request().constant(source.part()));
+        return context.groups()
+                .toLeader(source.shard(), Method.READ_REMAINS, request, context.deadline())
+                .thenCompose(reply -> {
+                    sourceHasChanged |= !SliceSurvey.read(reply).isAt(surveys.get(source.shard()));
+                    Cursor next = Cursor.read(reply);
+                    EventBatch page = reply.optional(EventBatch::of);
+                    List<Event> events = page == null ? List.of() : page.events();
+                    boolean isOfProfiles = source.part() == Part.PROFILES || source.part() == Part.GIANTS;
+                    return made.append(isOfProfiles ? made.withoutEarlierSources(events) : events).thenApply(_ -> {
+                        cursor = next;
+                        return next.isEnd();
+                    });
+                });
+    }
+
+    private CompletableFuture<Boolean> replayMore() {
+        return logPage(logAfter, EVENTS_PER_PAGE).thenCompose(records -> {
+            if (records == null) {
+                return firstKept(logAfter, end.position()).thenApply(kept -> (logAfter = kept) >= end.position());
+            }
+            List<Event> events = new ArrayList<>();
+            for (HistoryRecord record : records) {
+                for (LogEntry entry : LogEntry.decode(record)) {
+                    if (entry instanceof LogEntry.OfEvent saved && saved.position() > logAfter) {
+                        events.add(saved.event());
+                    }
+                }
+            }
+            return made.append(events).thenApply(_ -> {
+                logAfter = records.isEmpty() ? end.position() : records.getLast().lastPosition();
+                return logAfter >= end.position();
+            });
+        });
+    }
+
+    /** The log can be read after {@code kept}, and not after {@code gone}. */
+    private CompletableFuture<Long> firstKept(long gone, long kept) {
+        long middle = (gone + kept) >>> 1;
+        return middle == gone
+                ? CompletableFuture.completedFuture(kept)
+                : logPage(middle, 1).thenCompose(page -> page == null ? firstKept(middle, kept) : firstKept(gone, middle));
+    }
+
+    private CompletableFuture<@Nullable List<HistoryRecord>> logPage(long after, int events) {
+        return log.page(entry(), after, events, context.deadline()).handle((records, thrown) -> {
+            if (thrown != null && ServiceException.of(thrown).failure() != Failure.GONE) {
+                throw ServiceException.of(thrown);
+            }
+            return records;
+        });
+    }
+
+    private TenantEntry entry() {
+        TenantEntry entry = context.directory().cachedTenant(tenant);
+        if (entry == null) {
+            throw new ServiceException(Failure.UNAVAILABLE, "this node does not know the tenant that is being salvaged");
+        }
+        return entry;
+    }
+
+    private static Policy interim(Policy own, int maxProfileSize) {
+        return unfinished(new Policy(
+                maxProfileSize, Map.of(), List.of(), false, own.phoneRegion(), own.partitions(), false,
+                own.hashedEmails(), own.edition(), own.upgradedAt(), own.editionSince()));
+    }
+
+    /** A stand-in counts as finished once it has the tenant's own policy, so this differs in what no rule reads. */
+    private static Policy unfinished(Policy policy) {
+        return new Policy(
+                policy.maxProfileSize(), policy.limits(), policy.weakTypes(), policy.autoRepair(), policy.phoneRegion(),
+                policy.partitions() == 1 ? 2 : 1, policy.confirmEmails(), policy.hashedEmails(), policy.edition(),
+                policy.upgradedAt(), policy.editionSince());
+    }
+}

@@ -1,0 +1,168 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.link;
+import static io.idgraph.cluster.TestCluster.operator;
+import static io.idgraph.cluster.api.IdentityService.LATEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.api.RecoveryProgress;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.result.Status;
+import io.idgraph.rpc.Failure;
+import io.idgraph.simulated.Machine;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A spread tenant whose log has expired, and one of whose shards has gone back. */
+class SalvageTest extends LossFixture {
+    private static final int PEOPLE = 60;
+
+    private final TenantEntry tenant = tenantWithHistory(4);
+
+    SalvageTest() {
+        super(NodeSettings.defaults().withEventsKept(1_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatNoLostEntryTouchedIsKept(boolean homeGoesBack) {
+        each(i -> link(1, "login:" + i, "cookie:own" + i, "email:own" + i + "@example.org"));
+        each(i -> link(1, "login:" + i, "email:gift" + i + "@example.org", "cookie:own" + i));
+        each(i -> link(1, "login:other" + i, "cookie:own" + i));
+        each(i -> link(1, "login:" + i, "cookie:sold" + i));
+        each(i -> operator(Op.UNLINK, "u", 2, "login:" + i, "cookie:sold" + i));
+        each(i -> link(1, "login:partner" + i, "device:" + i));
+        each(i -> operator(Op.RELEASE, "r", 2, "login:" + i, "login:partner" + i));
+        each(i -> link(1, "login:" + i, "device:kiosk" + i));
+        each(i -> operator(Op.BLOCK, "b", 2, "device:kiosk" + i));
+        cluster.call("n0", service -> service.putTenant("t", new PolicyChange(2_000, null, null, null, null, null)));
+        write(tenant, 1_500, i -> link(1, "login:giant", "cookie:giant" + i));
+        var logins = Stream.concat(IntStream.range(0, PEOPLE).mapToObj(i -> "login:" + i), Stream.of("login:giant")).toList();
+        List<ProfileView> before = profilesOf(tenant, logins);
+        var policy = cluster.call("n0", service -> service.describe(tenant)).policy();
+        goBackOver(homeGoesBack, () -> each(i -> link(3, "cookie:late" + i, "device:late" + i)));
+
+        assertThat(cluster.failureOf("n1", service -> service.recover(tenant, false, null))).isEqualTo(Failure.CONFLICT);
+        TenantEntry salvaged = salvage();
+
+        List<ProfileView> after = profilesOf(salvaged, logins);
+        for (int i = 0; i < before.size(); i++) {
+            assertThat(after.get(i).members()).hasSameElementsAs(before.get(i).members());
+        }
+        assertThat(after).extracting(ProfileView::id).doesNotContainAnyElementsOf(before.stream().map(ProfileView::id).toList());
+        var info = cluster.call("n0", service -> service.describe(salvaged));
+        assertThat(info.policy()).isEqualTo(policy);
+        assertThat(info.counts().held()).as("with the other login, and with the kiosk").isEqualTo(2 * PEOPLE);
+        var again = cluster.write(
+                "n0",
+                salvaged,
+                link(1, "login:7", "cookie:sold7"),
+                link(1, "email:gift7@example.org", "cookie:own7"),
+                link(9, "login:7", "device:kiosk7"));
+        assertThat(IntStream.range(0, 3).mapToObj(again::status)).containsExactly(Status.STALE, Status.STALE, Status.HELD);
+        long late = IntStream.range(0, PEOPLE).filter(i -> idOf(salvaged, "cookie:late" + i) != null).count();
+        assertThat(late).isBetween(homeGoesBack ? PEOPLE / 2L : PEOPLE, (long) PEOPLE);
+        assertFeedsAreGone(salvaged, 5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDeviceThatChangedHandsJoinsNobody(boolean homeGoesBack) {
+        each(i -> link(1, "cookie:seller" + i, "device:" + i));
+        each(i -> link(1, "cookie:buyer" + i));
+        goBackOver(homeGoesBack, () -> {
+            each(i -> operator(Op.UNLINK, "u", 2, "cookie:seller" + i, "device:" + i));
+            each(i -> link(3, "cookie:buyer" + i, "device:" + i));
+        });
+
+        TenantEntry salvaged = salvage();
+
+        int withBuyer = 0;
+        for (int i = 0; i < PEOPLE; i++) {
+            String buyer = idOf(salvaged, "cookie:buyer" + i);
+            assertThat(buyer == null || !buyer.equals(idOf(salvaged, "cookie:seller" + i))).isTrue();
+            withBuyer += buyer != null && buyer.equals(idOf(salvaged, "device:" + i)) ? 1 : 0;
+        }
+        assertThat(withBuyer).isGreaterThanOrEqualTo(homeGoesBack ? PEOPLE / 2 : PEOPLE);
+    }
+
+    @Test
+    void halfASalvageIsNeverTakenForTheTenant() {
+        write(tenant, 5_000, i -> link(1, "cookie:" + i, "device:" + i));
+        goBackOver(false, () -> each(i -> link(3, "cookie:late" + i)));
+        long bytes = cluster.graphBytes("n0");
+        var interrupted = cluster.service("n0").salvage(tenant, null);
+        cluster.world.runUntil(() -> cluster.graphBytes("n0") > bytes + 50_000, TestCluster.CALL_MILLIS);
+        assertThat(interrupted).isNotDone();
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.startStopped();
+
+        assertThat(cluster.call("n1", service -> service.recover(tenant, false, null)).done()).isFalse();
+
+        TenantEntry salvaged = salvage();
+        assertThat(cluster.call("n0", service -> service.describe(salvaged)).counts().profiles())
+                .isEqualTo(5_000 + PEOPLE + 1 + PEOPLE);
+    }
+
+    @Test
+    void aTenantWhoseHomeIsLostKeepsTheProfilesOnItsSlices() {
+        each(i -> link(1, "cookie:" + i, "device:" + i));
+        cluster.world.runFor(1_000);
+        int successor = tenant.home() % 4 + 1;
+        cluster.starve("n0", shard -> shard == successor);
+        cluster.moveHome(tenant, successor, List.of(1, 2, 3, 4));
+        goBackToStarvedNode();
+        cluster.awaitSetAside(true);
+
+        TenantEntry salvaged = salvage();
+
+        assertThat(profilesOf(salvaged, IntStream.range(0, PEOPLE).mapToObj(i -> "cookie:" + i).toList()))
+                .allMatch(profile -> profile.size() == 2);
+    }
+
+    private void goBackOver(boolean homeGoesBack, Runnable lostOnOneShard) {
+        for (int round = 0; round < 100; round++) {
+            each(i -> link(1, "cookie:" + "long-".repeat(90) + i));
+        }
+        cluster.world.runFor(2_000);
+        int victim = homeGoesBack ? tenant.home() : tenant.home() % 4 + 1;
+        cluster.starve("n0", shard -> shard == victim);
+        lostOnOneShard.run();
+        for (int repeat = 0; repeat < 4; repeat++) {
+            long ts = 2 + repeat;
+            each(i -> link(ts, "cookie:" + "long-".repeat(90) + i));
+        }
+        goBackToStarvedNode();
+        cluster.awaitSetAside(true);
+    }
+
+    private TenantEntry salvage() {
+        RecoveryProgress progress;
+        do {
+            progress = cluster.call("n1", service -> service.salvage(tenant, null));
+        } while (!progress.done());
+        cluster.awaitSetAside(false);
+        return cluster.call("n1", service -> service.tenant("t"));
+    }
+
+    private void each(IntFunction<Event> event) {
+        write(tenant, PEOPLE, event);
+    }
+
+    private void write(TenantEntry to, int count, IntFunction<Event> event) {
+        cluster.write("n1", to, IntStream.range(0, count).mapToObj(event).toArray(Event[]::new));
+    }
+
+    private List<ProfileView> profilesOf(TenantEntry of, List<String> identifiers) {
+        return identifiers.stream().map(one -> cluster.resolve("n1", of, LATEST, one).profiles().getFirst()).toList();
+    }
+}
