@@ -108,10 +108,10 @@ class MemorySharesTest {
 
     @Test
     void aSpreadTenantThatNoShardCouldHoldIsRecoveredOnItsShards() {
-        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20, 9);
-        TenantEntry tenant = cluster.put("t", 9);
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20, 15);
+        TenantEntry tenant = cluster.put("t", 15);
         cluster.world.runFor(20_000);
-        for (int batch = 0; batch < 80; batch++) {
+        for (int batch = 0; batch < 150; batch++) {
             cluster.write(
                     "n0",
                     tenant,
@@ -128,7 +128,7 @@ class MemorySharesTest {
         assertThat(cluster.call("n0", service -> service.describe(recovered))
                         .counts()
                         .identifiers())
-                .isEqualTo(16_000);
+                .isEqualTo(30_000);
     }
 
     private static TenantEntry fullAndSetAside(TestCluster cluster) {
