@@ -37,7 +37,11 @@ final class FaultyPeer {
 
     /** Sends the request to every node, since any of them may lead, and tells how they refused it. */
     List<Failure> send(Method method, ByteWriter request) {
-        List<CompletableFuture<Failure>> answers = Stream.of("n0", "n1", "n2")
+        return send(Stream.of("n0", "n1", "n2"), method, request);
+    }
+
+    List<Failure> send(Stream<String> nodes, Method method, ByteWriter request) {
+        List<CompletableFuture<Failure>> answers = nodes
                 .map(node -> calls.call(node, method, request, ANSWER_MILLIS)
                         .handle((_, thrown) -> thrown == null
                                 ? null

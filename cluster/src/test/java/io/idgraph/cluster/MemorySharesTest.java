@@ -1,5 +1,6 @@
 package io.idgraph.cluster;
 
+import org.junit.jupiter.api.Tag;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -107,6 +108,7 @@ class MemorySharesTest {
     }
 
     @Test
+    @Tag("long")
     void aSpreadTenantThatNoShardCouldHoldIsRecoveredOnItsShards() {
         var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20, 15);
         TenantEntry tenant = cluster.put("t", 15);
@@ -141,7 +143,7 @@ class MemorySharesTest {
     private static void setAside(TestCluster cluster, TenantEntry tenant) {
         new FaultyPeer(cluster.world)
                 .send(
-                        Method.STOP_HOME,
+                        cluster.nodeMachines().stream().map(machine -> machine.name()), Method.STOP_HOME,
                         new Address(tenant.home(), tenant.id()).request().i64(tenant.seed()));
         cluster.awaitSetAside(true);
     }
