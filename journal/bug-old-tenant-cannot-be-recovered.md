@@ -5,6 +5,10 @@
 - **Cause:** recovery replayed the log from its start, and a shard keeps a million events.
 - **Fix, for a tenant on one shard:** its records show the position just before the failing entry, so its leader sends them to the stand-in as write sets, and then the home as in a move. Giving the records a new tenant ID in place would need no room, but a replica under a corrected release would have run the failing entry first.
 - **Cost:** `log` and `changes` before that position are gone, and the shard holds the tenant twice for a while.
-- **Still open, for a spread tenant.** When its shards have gone back to different moments, no exact recovery exists. A merge deletes a profile on one slice and writes its links on another. If only the first slice has that epoch, those links are on no disk, however old they are.
-  A salvage of what is left was designed and not built. It would give new IDs, could not keep held pairs without judging them again, and would have to leave out every identifier that two slices give to different profiles. A spread tenant whose slices agree could be copied slice by slice, which was not built either.
-- **Tests:** `FailingEntryTest.aWholeTenantWhoseLogHasExpiredKeepsItsProfilesAndRetractions`, and `RecoveryGapsTest.aTenantThatHasOutgrownItsLogCanBeRecovered`, whose `soCanOneThatIsSpread` is expected to fail. The test that demanded a refusal now uses a spread tenant.
+- **Fix, for a spread tenant whose slices agree:** each slice is copied on its own shard, gets the write sets that the home still owed it, and the home follows. The result is exact.
+- **Fix, when they disagree:** `--salvage` turns every shard's records back into events, newest shard first, and leaves out of an older profile the members that a newer one has. The end of the old log follows.
+  Mending the records in place would have kept the IDs, but two histories can share handles and ages, and a profile's holds must match pairs on other shards. Events need none of that to be right.
+  Without the rule about members, a device that had changed hands joined its seller and its buyer. On six real nodes of which three went back 2,000 events, 40,325 of 40,339 profiles came back as they were, or 39,738 if the home went back too, and none joined strangers.
+- **Cost of a salvage:** new IDs, other reasons for held pairs, and forgotten event IDs. It must be asked for, since it is not exact.
+- **What no fix can bring back.** A merge deletes a profile on one slice and writes its links on another. If only the first slice has that epoch, those links are on no disk, however old they are.
+- **Tests:** `FailingEntryTest.aWholeTenantWhoseLogHasExpiredKeepsItsProfilesAndRetractions`, `RecoveryGapsTest`, `SpreadRecoveryTest` and `SalvageTest`, whose `anOldLinkOutlivesALostMerge` is expected to fail. The test that demanded a refusal for any spread tenant now demands it in `SalvageTest`, for one whose shards disagree.

@@ -4,5 +4,6 @@
 - **It showed** as three nodes that died, and again at each start.
 - **Cause:** the log is replayed into one shard, with no check of room.
 - **Fix:** the replay stops with 409 when that shard is full.
-- **Still open, with no fix built:** the tenant must fit one shard, beside what that shard holds of the old one. Freeing the old records first would destroy the only other copy before the log is known to be whole. A spread stand-in would have to run old editions of the rules in epochs, and to resume in the middle of a batch.
-- **Test:** `MemorySharesTest.aReplayStopsWhenItsShardIsFull`, and `aTenantThatFitsItsNodesCanBeRecovered`, which is expected to fail.
+- **Later fix:** a spread tenant that the shard has no room for is [copied slice by slice](bug-old-tenant-cannot-be-recovered.md) if its slices agree, at the cost of its `log` and `changes`.
+- **Still open, with no fix built:** the nodes hold the tenant twice. Freeing the old records first would destroy the only other copy, which a corrected release may also change under the recovery. And a tenant whose shards disagree must fit one shard: a spread stand-in would have to run old editions of the rules in epochs, and to resume in the middle of a batch.
+- **Test:** `MemorySharesTest.aReplayStopsWhenItsShardIsFull`, `aSpreadTenantThatNoShardCouldHoldIsRecoveredOnItsShards`, and `aTenantThatFitsItsNodesCanBeRecovered`, which is expected to fail.

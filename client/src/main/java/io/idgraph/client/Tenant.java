@@ -171,9 +171,10 @@ public final class Tenant {
      * @param policyIfLost may be empty
      */
     public TenantInfo salvage(Map<String, ?> policyIfLost) {
-        return recoverWith(policyIfLost.isEmpty()
-                ? Map.of("discard", false, "salvage", true)
-                : Map.of("discard", false, "salvage", true, "policy", policyIfLost));
+        return recoverWith(
+                policyIfLost.isEmpty()
+                        ? Map.of("discard", false, "salvage", true)
+                        : Map.of("discard", false, "salvage", true, "policy", policyIfLost));
     }
 
     private TenantInfo recoverWith(Map<String, ?> body) {

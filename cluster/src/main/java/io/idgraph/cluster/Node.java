@@ -1,6 +1,5 @@
 package io.idgraph.cluster;
 
-import io.idgraph.cluster.recovery.Salvages;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.IdentityService;
@@ -21,6 +20,7 @@ import io.idgraph.cluster.read.Publisher;
 import io.idgraph.cluster.recovery.AgreementChecks;
 import io.idgraph.cluster.recovery.LogReplay;
 import io.idgraph.cluster.recovery.RecordCopy;
+import io.idgraph.cluster.recovery.Salvages;
 import io.idgraph.cluster.recovery.SetAsideTenants;
 import io.idgraph.cluster.recovery.SliceCopy;
 import io.idgraph.cluster.request.RecentResults;
@@ -109,7 +109,7 @@ public final class Node {
         control.reportProblems(setAside::problems);
         gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), questions, shards);
 
-new Salvages(homes, shards, gateway::readLog).serve(calls);
+        new Salvages(homes, shards, gateway::readLog).serve(calls);
         shards.start(replicas, sequencers::leadershipChanged);
         control.start(replicas, groups, shards::ledLoads);
         replicas.start();

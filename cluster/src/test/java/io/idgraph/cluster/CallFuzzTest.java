@@ -1,7 +1,5 @@
 package io.idgraph.cluster;
 
-import io.idgraph.cluster.recovery.LogEnd;
-import io.idgraph.cluster.recovery.Remains;
 import static io.idgraph.cluster.TestCluster.identifiers;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
@@ -15,6 +13,8 @@ import io.idgraph.cluster.api.Refusal;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.recovery.LogEnd;
+import io.idgraph.cluster.recovery.Remains;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.FormerHome;
@@ -207,8 +207,11 @@ class CallFuzzTest {
         add(Method.ASK_COPYABLE, home.request());
         add(Method.COPY_RECORDS, new TenantRef(903, 7).writeTo(home.request().varint(tenant.home())));
         add(Method.READ_REMAINS, home.request().u8(2).varint(0).varint(0).varint(0));
-        add(Method.SALVAGE, new Remains(tenant.home(), List.of(), List.of(), 0, false, false)
-            .writeTo(new LogEnd(1, 0, Policy.DEFAULT).writeTo(new TenantRef(905, 7).writeTo(home.request()))));
+        add(
+                Method.SALVAGE,
+                new Remains(tenant.home(), List.of(), List.of(), 0, false, false)
+                        .writeTo(new LogEnd(1, 0, Policy.DEFAULT)
+                                .writeTo(new TenantRef(905, 7).writeTo(home.request()))));
         add(Method.SURVEY_SLICE, home.request());
         add(Method.COPY_SLICE, new TenantRef(904, 7).writeTo(home.request()).bool(true));
         add(Method.CLOSE_EXPORT, new ByteWriter().i64(1));

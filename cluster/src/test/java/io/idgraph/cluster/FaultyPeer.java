@@ -41,8 +41,7 @@ final class FaultyPeer {
     }
 
     List<Failure> send(Stream<String> nodes, Method method, ByteWriter request) {
-        List<CompletableFuture<Failure>> answers = nodes
-                .map(node -> calls.call(node, method, request, ANSWER_MILLIS)
+        List<CompletableFuture<Failure>> answers = nodes.map(node -> calls.call(node, method, request, ANSWER_MILLIS)
                         .handle((_, thrown) -> thrown == null
                                 ? null
                                 : ServiceException.of(thrown).failure()))

@@ -1,6 +1,5 @@
 package io.idgraph.cluster;
 
-import org.junit.jupiter.api.Tag;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -143,7 +143,8 @@ class MemorySharesTest {
     private static void setAside(TestCluster cluster, TenantEntry tenant) {
         new FaultyPeer(cluster.world)
                 .send(
-                        cluster.nodeMachines().stream().map(machine -> machine.name()), Method.STOP_HOME,
+                        cluster.nodeMachines().stream().map(machine -> machine.name()),
+                        Method.STOP_HOME,
                         new Address(tenant.home(), tenant.id()).request().i64(tenant.seed()));
         cluster.awaitSetAside(true);
     }

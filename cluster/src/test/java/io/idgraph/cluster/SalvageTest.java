@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A spread tenant whose log has expired, and one of whose shards has gone back. */
 class SalvageTest extends LossFixture {
@@ -46,30 +47,40 @@ class SalvageTest extends LossFixture {
         each(i -> operator(Op.BLOCK, "b", 2, "device:kiosk" + i));
         cluster.call("n0", service -> service.putTenant("t", new PolicyChange(2_000, null, null, null, null, null)));
         write(tenant, 1_500, i -> link(1, "login:giant", "cookie:giant" + i));
-        var logins = Stream.concat(IntStream.range(0, PEOPLE).mapToObj(i -> "login:" + i), Stream.of("login:giant")).toList();
+        var logins = Stream.concat(IntStream.range(0, PEOPLE).mapToObj(i -> "login:" + i), Stream.of("login:giant"))
+                .toList();
         List<ProfileView> before = profilesOf(tenant, logins);
         var policy = cluster.call("n0", service -> service.describe(tenant)).policy();
         goBackOver(homeGoesBack, () -> each(i -> link(3, "cookie:late" + i, "device:late" + i)));
 
-        assertThat(cluster.failureOf("n1", service -> service.recover(tenant, false, null))).isEqualTo(Failure.CONFLICT);
+        assertThat(cluster.failureOf("n1", service -> service.recover(tenant, false, null)))
+                .isEqualTo(Failure.CONFLICT);
         TenantEntry salvaged = salvage();
 
         List<ProfileView> after = profilesOf(salvaged, logins);
         for (int i = 0; i < before.size(); i++) {
             assertThat(after.get(i).members()).hasSameElementsAs(before.get(i).members());
         }
-        assertThat(after).extracting(ProfileView::id).doesNotContainAnyElementsOf(before.stream().map(ProfileView::id).toList());
+        assertThat(after)
+                .extracting(ProfileView::id)
+                .doesNotContainAnyElementsOf(
+                        before.stream().map(ProfileView::id).toList());
         var info = cluster.call("n0", service -> service.describe(salvaged));
         assertThat(info.policy()).isEqualTo(policy);
-        assertThat(info.counts().held()).as("with the other login, and with the kiosk").isEqualTo(2 * PEOPLE);
+        assertThat(info.counts().held())
+                .as("with the other login, and with the kiosk")
+                .isEqualTo(2 * PEOPLE);
         var again = cluster.write(
                 "n0",
                 salvaged,
                 link(1, "login:7", "cookie:sold7"),
                 link(1, "email:gift7@example.org", "cookie:own7"),
                 link(9, "login:7", "device:kiosk7"));
-        assertThat(IntStream.range(0, 3).mapToObj(again::status)).containsExactly(Status.STALE, Status.STALE, Status.HELD);
-        long late = IntStream.range(0, PEOPLE).filter(i -> idOf(salvaged, "cookie:late" + i) != null).count();
+        assertThat(IntStream.range(0, 3).mapToObj(again::status))
+                .containsExactly(Status.STALE, Status.STALE, Status.HELD);
+        long late = IntStream.range(0, PEOPLE)
+                .filter(i -> idOf(salvaged, "cookie:late" + i) != null)
+                .count();
         assertThat(late).isBetween(homeGoesBack ? PEOPLE / 2L : PEOPLE, (long) PEOPLE);
         assertFeedsAreGone(salvaged, 5);
     }
@@ -89,10 +100,26 @@ class SalvageTest extends LossFixture {
         int withBuyer = 0;
         for (int i = 0; i < PEOPLE; i++) {
             String buyer = idOf(salvaged, "cookie:buyer" + i);
-            assertThat(buyer == null || !buyer.equals(idOf(salvaged, "cookie:seller" + i))).isTrue();
+            assertThat(buyer == null || !buyer.equals(idOf(salvaged, "cookie:seller" + i)))
+                    .isTrue();
             withBuyer += buyer != null && buyer.equals(idOf(salvaged, "device:" + i)) ? 1 : 0;
         }
         assertThat(withBuyer).isGreaterThanOrEqualTo(homeGoesBack ? PEOPLE / 2 : PEOPLE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a merge moves links between shards, so they are on no disk",
+            withExceptions = AssertionError.class)
+    void anOldLinkOutlivesALostMerge() {
+        each(i -> link(1, "cookie:a" + i, "device:a" + i));
+        each(i -> link(1, "cookie:b" + i, "device:b" + i));
+        goBackOver(false, () -> each(i -> link(2, "cookie:a" + i, "cookie:b" + i)));
+
+        assertThat(profilesOf(
+                        salvage(),
+                        IntStream.range(0, PEOPLE).mapToObj(i -> "device:b" + i).toList()))
+                .doesNotContainNull();
     }
 
     @Test
@@ -106,10 +133,14 @@ class SalvageTest extends LossFixture {
         cluster.nodeMachines().forEach(Machine::kill);
         cluster.startStopped();
 
-        assertThat(cluster.call("n1", service -> service.recover(tenant, false, null)).done()).isFalse();
+        assertThat(cluster.call("n1", service -> service.recover(tenant, false, null))
+                        .done())
+                .isFalse();
 
         TenantEntry salvaged = salvage();
-        assertThat(cluster.call("n0", service -> service.describe(salvaged)).counts().profiles())
+        assertThat(cluster.call("n0", service -> service.describe(salvaged))
+                        .counts()
+                        .profiles())
                 .isEqualTo(5_000 + PEOPLE + 1 + PEOPLE);
     }
 
@@ -125,7 +156,9 @@ class SalvageTest extends LossFixture {
 
         TenantEntry salvaged = salvage();
 
-        assertThat(profilesOf(salvaged, IntStream.range(0, PEOPLE).mapToObj(i -> "cookie:" + i).toList()))
+        assertThat(profilesOf(
+                        salvaged,
+                        IntStream.range(0, PEOPLE).mapToObj(i -> "cookie:" + i).toList()))
                 .allMatch(profile -> profile.size() == 2);
     }
 
@@ -163,6 +196,8 @@ class SalvageTest extends LossFixture {
     }
 
     private List<ProfileView> profilesOf(TenantEntry of, List<String> identifiers) {
-        return identifiers.stream().map(one -> cluster.resolve("n1", of, LATEST, one).profiles().getFirst()).toList();
+        return identifiers.stream()
+                .map(one -> cluster.resolve("n1", of, LATEST, one).profiles().getFirst())
+                .toList();
     }
 }

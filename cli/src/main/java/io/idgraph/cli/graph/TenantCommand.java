@@ -82,7 +82,9 @@ public final class TenantCommand {
         @Option(names = "--discard", description = "Delete its graph instead, and keep only its policy and keys.")
         private boolean discard;
 
-        @Option(names = "--salvage", description = "If it cannot be rebuilt exactly, keep what is left, under new profile IDs.")
+        @Option(
+                names = "--salvage",
+                description = "If it cannot be rebuilt exactly, keep what is left, under new profile IDs.")
         private boolean salvage;
 
         @Mixin

@@ -1,12 +1,12 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.Refusal;
 import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.request.RequestIds;
 import io.idgraph.cluster.shard.Shards;

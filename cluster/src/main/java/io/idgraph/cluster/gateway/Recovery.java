@@ -1,14 +1,13 @@
 package io.idgraph.cluster.gateway;
 
-import java.util.function.Function;
-import io.idgraph.cluster.recovery.Salvages;
-import io.idgraph.cluster.recovery.Remains;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.recovery.LogEnd;
 import io.idgraph.cluster.recovery.RecordCopy;
+import io.idgraph.cluster.recovery.Remains;
+import io.idgraph.cluster.recovery.Salvages;
 import io.idgraph.cluster.recovery.StandInProgress;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.CopiedSlice;
@@ -29,6 +28,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +68,8 @@ record Recovery(
                         .thenApply(reply -> withPolicy(LogEnd.read(reply), policyIfLost))
                         .thenCompose(end -> directory
                                 .ensureStandIn(tenant, loss == Loss.ALL, deadline)
-                                .thenCompose(standIn -> way.apply(new Run(this, tenant, standIn, end, pauseAt, deadline)))));
+                                .thenCompose(
+                                        standIn -> way.apply(new Run(this, tenant, standIn, end, pauseAt, deadline)))));
     }
 
     /** The log is best, since the stand-in then has it too, and none of a failed command's causes in its records. */
@@ -94,7 +95,9 @@ record Recovery(
     }
 
     private CompletableFuture<Boolean> isLogWhole(TenantEntry tenant, Remains remains, long deadline) {
-        return Futures.all(remains.startsOfLog().stream().map(after -> read(tenant, after, 1, deadline)).toList())
+        return Futures.all(remains.startsOfLog().stream()
+                        .map(after -> read(tenant, after, 1, deadline))
+                        .toList())
                 .thenApply(_ -> !remains.startsOfLog().isEmpty())
                 .exceptionallyCompose(thrown -> isLogMissing(thrown)
                         ? CompletableFuture.completedFuture(false)
@@ -164,7 +167,7 @@ record Recovery(
     /** A part of the log could bring back a link whose retraction it lacks, so it is all or nothing. */
     private static <T> CompletableFuture<T> explain(Throwable thrown) {
         if (isLogMissing(thrown)) {
-return CompletableFuture.failedFuture(logIsNotWhole());
+            return CompletableFuture.failedFuture(logIsNotWhole());
         }
         return ServiceException.of(thrown).failure() == Failure.OVERTAKEN
                 ? ServiceException.failed(Failure.UNAVAILABLE, "another call is recovering the tenant")
@@ -172,9 +175,10 @@ return CompletableFuture.failedFuture(logIsNotWhole());
     }
 
     private static ServiceException logIsNotWhole() {
-        return new ServiceException(Failure.CONFLICT,
-            "the tenant's log is no longer kept whole, and its shards do not show one moment; "
-             + "with salvage it keeps what they still have, under new profile IDs, and with discard it starts empty");
+        return new ServiceException(
+                Failure.CONFLICT,
+                "the tenant's log is no longer kept whole, and its shards do not show one moment; "
+                        + "with salvage it keeps what they still have, under new profile IDs, and with discard it starts empty");
     }
 
     private record Run(
@@ -235,9 +239,11 @@ return CompletableFuture.failedFuture(logIsNotWhole());
         }
 
         CompletableFuture<RecoveryProgress> salvage(Remains remains) {
-            ByteWriter request = new TenantRef(standIn.id(), standIn.seed()).writeTo(new Address(standIn.home(), tenant.id()).request());
+            ByteWriter request = new TenantRef(standIn.id(), standIn.seed())
+                    .writeTo(new Address(standIn.home(), tenant.id()).request());
             return recovery.groups
-                    .toLeader(standIn.home(), Method.SALVAGE, remains.writeTo(end.writeTo(request)), deadline).exceptionallyCompose(Recovery::explain)
+                    .toLeader(standIn.home(), Method.SALVAGE, remains.writeTo(end.writeTo(request)), deadline)
+                    .exceptionallyCompose(Recovery::explain)
                     .thenApply(ByteReader::zigzag)
                     .thenCompose(percent -> {
                         if (percent == Salvages.PERCENT) {
@@ -248,7 +254,8 @@ return CompletableFuture.failedFuture(logIsNotWhole());
                         }
                         return recovery.loop.millis() < pauseAt
                                 ? salvage(remains)
-                                : CompletableFuture.completedFuture(unfinished(end.position() * percent / Salvages.PERCENT));
+                                : CompletableFuture.completedFuture(
+                                        unfinished(end.position() * percent / Salvages.PERCENT));
                     });
         }
 

@@ -79,7 +79,7 @@ public record LogReplay(Shards shards, Capacity capacity) {
                     for (HistoryRecord record : records) {
                         if (record.lastPosition() > after) {
                             replayed.add(propose(shard, standIn, after, record));
-after = record.lastPosition();
+                            after = record.lastPosition();
                         }
                     }
                     return Futures.all(replayed);
@@ -89,7 +89,8 @@ after = record.lastPosition();
     }
 
     static CompletableFuture<?> propose(Shard shard, TenantRef standIn, long after, HistoryRecord record) {
-        return shard.propose(Command.of(Command.Kind.REPLAY, standIn, new ByteWriter().varint(after).add(record::writeTo)));
+        return shard.propose(Command.of(
+                Command.Kind.REPLAY, standIn, new ByteWriter().varint(after).add(record::writeTo)));
     }
 
     static void requireRoom(Capacity capacity, Shard shard, TenantRef standIn) {
@@ -108,7 +109,8 @@ after = record.lastPosition();
                         tenant.filter(LogReplay::isCopy).isPresent(),
                         rulesOf(tenant)
                                 .map(home -> home.counts().identifiers() == 0)
-                                .orElse(true), rulesOf(tenant).map(Home::policy).orElse(null)));
+                                .orElse(true),
+                        rulesOf(tenant).map(Home::policy).orElse(null)));
     }
 
     /** A copy's home comes last, by a move. A replay makes its own, whose slice has epochs only after a loss. */

@@ -59,7 +59,9 @@ public record RecordCopy(LeaderContext context, Shards shards) {
 
     private CompletableFuture<Remains> survey(Address address, HomeReplica home) {
         var needed = new CopiedTenant(home).shards();
-        List<Integer> listed = needed.stream().filter(shard -> !context.directory().nodesOf(shard).isEmpty()).toList();
+        List<Integer> listed = needed.stream()
+                .filter(shard -> !context.directory().nodesOf(shard).isEmpty())
+                .toList();
         SortedMap<Integer, List<Long>> possible = home.epochsPossible();
         return SliceSurvey.ask(context, address.tenant(), listed).thenApply(slices -> {
             boolean isCopyable = listed.size() == needed.size();
@@ -70,12 +72,14 @@ public record RecordCopy(LeaderContext context, Shards shards) {
                 List<Long> before = possible.getOrDefault(slice.getKey(), List.of());
                 // A home that has not stopped yet may have written to it since the question.
                 isCopyable &= before.isEmpty() || epoch > before.getLast() ? epoch <= newest : before.contains(epoch);
-                allHaveLogTo = epoch < newest ? Math.min(allHaveLogTo, slice.getValue().position()) : allHaveLogTo;
+                allHaveLogTo =
+                        epoch < newest ? Math.min(allHaveLogTo, slice.getValue().position()) : allHaveLogTo;
             }
             long bytes = slices.values().stream().mapToLong(SliceSurvey::bytes).sum();
             return new Remains(
                     address.shard(),
-                    Stream.concat(Stream.of(0L), home.formerHomes().stream().map(FormerHome::throughPosition)).toList(),
+                    Stream.concat(Stream.of(0L), home.formerHomes().stream().map(FormerHome::throughPosition))
+                            .toList(),
                     listed,
                     allHaveLogTo,
                     isCopyable,

@@ -56,7 +56,14 @@ final class Salvage {
     private Cursor cursor = Cursor.START;
     private long logAfter;
 
-    Salvage(LeaderContext context, Salvages.Log log, Shard shard, int tenant, TenantRef standIn, LogEnd end, Remains remains) {
+    Salvage(
+            LeaderContext context,
+            Salvages.Log log,
+            Shard shard,
+            int tenant,
+            TenantRef standIn,
+            LogEnd end,
+            Remains remains) {
         this.context = context;
         this.log = log;
         this.tenant = tenant;
@@ -123,7 +130,8 @@ final class Salvage {
 
     private List<Source> sources(Part part) {
         return surveys.entrySet().stream()
-                .map(survey -> new Source(survey.getKey(), part, survey.getValue().position()))
+                .map(survey ->
+                        new Source(survey.getKey(), part, survey.getValue().position()))
                 .toList();
     }
 
@@ -136,7 +144,8 @@ final class Salvage {
     }
 
     private CompletableFuture<Boolean> readMore(Source source) {
-        ByteWriter request = cursor.writeTo(new Address(source.shard(), tenant).request().constant(source.part()));
+        ByteWriter request =
+                cursor.writeTo(new Address(source.shard(), tenant).request().constant(source.part()));
         return context.groups()
                 .toLeader(source.shard(), Method.READ_REMAINS, request, context.deadline())
                 .thenCompose(reply -> {
@@ -145,10 +154,11 @@ final class Salvage {
                     EventBatch page = reply.optional(EventBatch::of);
                     List<Event> events = page == null ? List.of() : page.events();
                     boolean isOfProfiles = source.part() == Part.PROFILES || source.part() == Part.GIANTS;
-                    return made.append(isOfProfiles ? made.withoutEarlierSources(events) : events).thenApply(_ -> {
-                        cursor = next;
-                        return next.isEnd();
-                    });
+                    return made.append(isOfProfiles ? made.withoutEarlierSources(events) : events)
+                            .thenApply(_ -> {
+                                cursor = next;
+                                return next.isEnd();
+                            });
                 });
     }
 
@@ -166,7 +176,8 @@ final class Salvage {
                 }
             }
             return made.append(events).thenApply(_ -> {
-                logAfter = records.isEmpty() ? end.position() : records.getLast().lastPosition();
+                logAfter =
+                        records.isEmpty() ? end.position() : records.getLast().lastPosition();
                 return logAfter >= end.position();
             });
         });
@@ -177,7 +188,8 @@ final class Salvage {
         long middle = (gone + kept) >>> 1;
         return middle == gone
                 ? CompletableFuture.completedFuture(kept)
-                : logPage(middle, 1).thenCompose(page -> page == null ? firstKept(middle, kept) : firstKept(gone, middle));
+                : logPage(middle, 1)
+                        .thenCompose(page -> page == null ? firstKept(middle, kept) : firstKept(gone, middle));
     }
 
     private CompletableFuture<@Nullable List<HistoryRecord>> logPage(long after, int events) {
@@ -192,22 +204,40 @@ final class Salvage {
     private TenantEntry entry() {
         TenantEntry entry = context.directory().cachedTenant(tenant);
         if (entry == null) {
-            throw new ServiceException(Failure.UNAVAILABLE, "this node does not know the tenant that is being salvaged");
+            throw new ServiceException(
+                    Failure.UNAVAILABLE, "this node does not know the tenant that is being salvaged");
         }
         return entry;
     }
 
     private static Policy interim(Policy own, int maxProfileSize) {
         return unfinished(new Policy(
-                maxProfileSize, Map.of(), List.of(), false, own.phoneRegion(), own.partitions(), false,
-                own.hashedEmails(), own.edition(), own.upgradedAt(), own.editionSince()));
+                maxProfileSize,
+                Map.of(),
+                List.of(),
+                false,
+                own.phoneRegion(),
+                own.partitions(),
+                false,
+                own.hashedEmails(),
+                own.edition(),
+                own.upgradedAt(),
+                own.editionSince()));
     }
 
     /** A stand-in counts as finished once it has the tenant's own policy, so this differs in what no rule reads. */
     private static Policy unfinished(Policy policy) {
         return new Policy(
-                policy.maxProfileSize(), policy.limits(), policy.weakTypes(), policy.autoRepair(), policy.phoneRegion(),
-                policy.partitions() == 1 ? 2 : 1, policy.confirmEmails(), policy.hashedEmails(), policy.edition(),
-                policy.upgradedAt(), policy.editionSince());
+                policy.maxProfileSize(),
+                policy.limits(),
+                policy.weakTypes(),
+                policy.autoRepair(),
+                policy.phoneRegion(),
+                policy.partitions() == 1 ? 2 : 1,
+                policy.confirmEmails(),
+                policy.hashedEmails(),
+                policy.edition(),
+                policy.upgradedAt(),
+                policy.editionSince());
     }
 }

@@ -59,7 +59,9 @@ final class SalvagedLog {
     }
 
     CompletableFuture<Void> append(Policy policy) {
-        long last = position == 0 ? Leap.firstPositionAfter(oldEnd, context.directory().roughMillis()) : position + 1;
+        long last = position == 0
+                ? Leap.firstPositionAfter(oldEnd, context.directory().roughMillis())
+                : position + 1;
         return append(last, LogEntry.encode(policy, false));
     }
 

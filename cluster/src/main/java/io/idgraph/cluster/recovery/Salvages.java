@@ -47,7 +47,12 @@ public final class Salvages {
     public void serve(Calls calls) {
         calls.serve(Method.SALVAGE, (_, in) -> {
             var address = Address.read(in);
-            return step(shards.leader(address.shard()), address.tenant(), TenantRef.read(in), LogEnd.read(in), Remains.read(in))
+            return step(
+                            shards.leader(address.shard()),
+                            address.tenant(),
+                            TenantRef.read(in),
+                            LogEnd.read(in),
+                            Remains.read(in))
                     .thenApply(percent -> new ByteWriter().zigzag(percent));
         });
         calls.serve(Method.READ_REMAINS, (_, in) -> {

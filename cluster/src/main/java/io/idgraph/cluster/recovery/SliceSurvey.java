@@ -1,16 +1,16 @@
 package io.idgraph.cluster.recovery;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import java.util.Collection;
-import io.idgraph.rpc.Method;
-import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.Collection;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** How far one shard's records of a tenant have got, and what they weigh. */
 record SliceSurvey(long epoch, long position, long bytes) {
@@ -20,10 +20,13 @@ record SliceSurvey(long epoch, long position, long bytes) {
                 .orElse(new SliceSurvey(0, 0, 0));
     }
 
-    static CompletableFuture<Map<Integer, SliceSurvey>> ask(LeaderContext context, int tenant, Collection<Integer> shards) {
-        return RecordCopy.onEach(shards, shard -> context.groups()
-                .toLeader(shard, Method.SURVEY_SLICE, new Address(shard, tenant).request(), context.deadline())
-                .thenApply(SliceSurvey::read));
+    static CompletableFuture<Map<Integer, SliceSurvey>> ask(
+            LeaderContext context, int tenant, Collection<Integer> shards) {
+        return RecordCopy.onEach(
+                shards,
+                shard -> context.groups()
+                        .toLeader(shard, Method.SURVEY_SLICE, new Address(shard, tenant).request(), context.deadline())
+                        .thenApply(SliceSurvey::read));
     }
 
     static SliceSurvey read(ByteReader in) {

@@ -1,9 +1,9 @@
 package io.idgraph.cluster.recovery;
 
-import org.jspecify.annotations.Nullable;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a stand-in has got.
@@ -13,7 +13,11 @@ import io.idgraph.wire.ByteWriter;
  * @param isEmpty whether it has no identifier
  * @param policy null until it has a home
  */
-public record StandInProgress(long position, boolean isCopy, boolean isEmpty, @Nullable Policy policy) {
+public record StandInProgress(
+        long position,
+        boolean isCopy,
+        boolean isEmpty,
+        @Nullable Policy policy) {
     public static StandInProgress read(ByteReader in) {
         return new StandInProgress(in.varint(), in.bool(), in.bool(), in.optional(Policy::read));
     }

@@ -58,7 +58,11 @@ record TenantCalls(Tenants tenants) {
         JsonBody.require(salvage.isMissingNode() || salvage.isBoolean(), "salvage must be true or false");
         boolean salvages = salvage.isBoolean() && salvage.booleanValue();
         JsonBody.require(!salvages || !discard.booleanValue(), "salvage and discard cannot both be true");
-        return tenants.onLoop(call, (service, tenant) -> salvages ? service.salvage(tenant, policyIfLost) : service.recover(tenant, discard.booleanValue(), policyIfLost))
+        return tenants.onLoop(
+                        call,
+                        (service, tenant) -> salvages
+                                ? service.salvage(tenant, policyIfLost)
+                                : service.recover(tenant, discard.booleanValue(), policyIfLost))
                 .thenApply(progress -> Response.json(json -> {
                     json.writeBooleanField("done", progress.done());
                     json.writeNumberField("position", progress.position());
