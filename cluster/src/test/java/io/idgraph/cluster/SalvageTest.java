@@ -169,9 +169,11 @@ class SalvageTest extends LossFixture {
         cluster.world.runFor(2_000);
         int victim = homeGoesBack ? tenant.home() : tenant.home() % 4 + 1;
         cluster.starve("n0", shard -> shard == victim);
+        // Until it stops leading, it would keep what it proposes.
+        cluster.world.runFor(5_000);
         lostOnOneShard.run();
         for (int repeat = 0; repeat < 4; repeat++) {
-            long ts = 2 + repeat;
+            long ts = 2L + repeat;
             each(i -> link(ts, "cookie:" + "long-".repeat(90) + i));
         }
         goBackToStarvedNode();

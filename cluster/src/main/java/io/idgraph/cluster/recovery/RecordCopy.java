@@ -71,7 +71,8 @@ public record RecordCopy(LeaderContext context, Shards shards) {
                 long newest = home.view().epochOf(slice.getKey());
                 List<Long> before = possible.getOrDefault(slice.getKey(), List.of());
                 // A home that has not stopped yet may have written to it since the question.
-                isCopyable &= before.isEmpty() || epoch > before.getLast() ? epoch <= newest : before.contains(epoch);
+                boolean isLater = before.isEmpty() || epoch > before.getLast();
+                isCopyable &= isLater ? epoch <= newest : before.contains(epoch);
                 allHaveLogTo =
                         epoch < newest ? Math.min(allHaveLogTo, slice.getValue().position()) : allHaveLogTo;
             }

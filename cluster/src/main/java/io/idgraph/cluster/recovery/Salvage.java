@@ -100,7 +100,7 @@ final class Salvage {
     private CompletableFuture<Boolean> plan() {
         var shards = new TreeSet<>(remains.slices());
         shards.addAll(entry().wantedShards());
-        shards.addAll(List.of(remains.home(), entry().home()));
+        shards.addAll(List.of(remains.home(), entry().home(), entry().wantedHome()));
         shards.removeIf(shard -> context.directory().nodesOf(shard).isEmpty());
         return SliceSurvey.ask(context, tenant, shards).thenApply(answers -> {
             surveys.putAll(answers);
