@@ -6,5 +6,8 @@
 - **Fix:** in the third edition a profile whose pairs take over 512 KiB is a giant too, so 16 that travel come to under 20 MiB. The lookup table's step ends with the profile that fills it.
 - **Cost:** such profiles take the home's heap, not the slices' memory.
 - **Tests:** `EntrySizeTest.profilesWithManyHeldPairsDoNotTravel` and `aStepOfTheLookupTableEndsWithTheProfileThatFillsIt`.
-- **Still open** for such profiles that an earlier release stored in slices: each goes to the home only when it next changes. Until then an event that names over 31 MiB of them gets 503, and must be sent as pairs. `thoseThatTheSecondEditionStoredDoNotTravelAfterTheUpgrade` is expected to fail.
-- **Considered and dropped:** an epoch without events that lifts them to the home. A reader holds the home only to a position, which such an epoch would not raise, so a replica that lacked it would answer that the identifier is unknown. The read set would have to come in several entries instead.
+- **Profiles that an earlier release stored** in slices went to the home only when they next changed, so an event that named over 31 MiB of them still got 503.
+  - **Dropped:** an epoch without events that lifts them. A reader holds the home only to a position, which such an epoch would not raise, so a replica that lacked it would answer that the identifier is unknown.
+  - **Fix:** the lift is an event. If one event's read set passes 28 MiB, the leader first logs a `retry` for each of its identifiers, of a pair that nobody holds. The rules save a heavy profile that an event names, which brings it to the home.
+  - **Cost:** up to 16 entries `auto-lift-…` in the log, once. The first try of the event may time out while they run.
+  - **Tests:** `EntrySizeTest.thoseThatTheSecondEditionStoredDoNotTravelOnceTheyAreLifted`, and `HeavyProfilesTest`.

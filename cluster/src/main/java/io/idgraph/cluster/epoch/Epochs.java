@@ -13,6 +13,8 @@ import io.idgraph.cluster.state.View;
 import io.idgraph.graph.epoch.EpochDraft;
 import io.idgraph.graph.epoch.EpochPlan;
 import io.idgraph.graph.epoch.EpochPlanner;
+import io.idgraph.graph.epoch.Lifts;
+import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.placement.ScatterGather;
@@ -217,6 +219,11 @@ public final class Epochs {
         if (found == null) {
             eventsMax = Math.max(1, events / 4);
             dropDrafts();
+            if (events == 1) {
+                EventBatch lifts = Lifts.before(draft.parts().getFirst().events(), home.rules().position());
+                var unrequested = new RequestPart(null, 0, lifts.count());
+                queue.addFirst(new Write(lifts, unrequested, home.spelling(), context.loop().millis()));
+            }
             return;
         }
         eventsMax = Math.min(context.settings().epochEventsMax(), eventsMax + eventsMax / 4 + 1);

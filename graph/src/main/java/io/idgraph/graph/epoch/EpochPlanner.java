@@ -29,7 +29,7 @@ import java.util.function.ObjLongConsumer;
 /**
  * Gathers, in two rounds, everything the rules can read while they run some batches. If the slices change
  * meanwhile, the draft needs a {@link CatchUp}. The result is empty if the events must be planned again, fewer at a
- * time, which a single event never must.
+ * time, or a single event after its {@link Lifts}.
  *
  * <p>An event reads only the index entries of its identifiers, the profiles those lead to, and the records of its own
  * pairs and op. What it finds there is either from before the epoch, and so in the read set, or was written by an
@@ -39,6 +39,9 @@ import java.util.function.ObjLongConsumer;
  */
 public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
     static final int READ_SET_BYTES_MAX = 16 << 20;
+
+    /** Fits an entry of the log. The profiles that the current rules leave in slices come to less. */
+    private static final int ONE_EVENT_BYTES_MAX = 28 << 20;
 
     /** One slice may send this many times its even share of the read set. */
     private static final int UNEVENNESS = 4;
@@ -54,6 +57,7 @@ public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
     private final Placement placement;
     private final List<EventBatch> batches;
     private final int readSetBytesMax;
+    private final int sliceBytesMax;
     private final IndexProbe[] probes;
     private final ProfileRequest[] fetches;
 
@@ -80,7 +84,9 @@ public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
         this.keys = keys;
         this.placement = placement;
         this.batches = List.copyOf(batches);
-        this.readSetBytesMax = events > 1 ? readSetBytesMax : Integer.MAX_VALUE;
+        this.readSetBytesMax = events > 1 ? readSetBytesMax : ONE_EVENT_BYTES_MAX;
+        long share = (long) readSetBytesMax * UNEVENNESS / placement.shards().size();
+        sliceBytesMax = events > 1 ? (int) Math.min(readSetBytesMax, share) : ONE_EVENT_BYTES_MAX;
         identifierKeys = new LongArrayList(events * 3);
         firstIdentifiers = new IntArrayList(events + 1);
         probes = new IndexProbe[placement.shards().size()];
@@ -192,10 +198,9 @@ public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
                 fetch(number, event);
             }
         }
-        int share = (int) Math.min(readSetBytesMax, (long) readSetBytesMax * UNEVENNESS / fetches.length);
         for (int slice = 0; slice < fetches.length; slice++) {
             if (!fetches[slice].isEmpty()) {
-                questions.put(placement.shards().get(slice), fetches[slice].question(share));
+                questions.put(placement.shards().get(slice), fetches[slice].question(sliceBytesMax));
             }
         }
     }

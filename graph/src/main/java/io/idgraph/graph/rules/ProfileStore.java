@@ -9,6 +9,7 @@ import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Counters;
+import io.idgraph.graph.state.GiantLine;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.TopList;
 import io.idgraph.wire.ByteWriter;
@@ -60,6 +61,13 @@ final class ProfileStore {
             for (int member = 0; member < draft.profile.members().slots(); member++) {
                 draft.profile.raiseSeen(member, home.policy().upgradedAt() + Event.AHEAD_MILLIS_MAX);
             }
+        }
+    }
+
+    /** Has a profile saved, and so brought to the home, if an earlier edition left it in a slice though it is heavy. */
+    void liftIfHeavy(Draft draft) {
+        if (!draft.isUnborn() && !Slice.isGiant(draft.handle) && GiantLine.isHeavy(draft.profile, home.edition())) {
+            willChange(draft);
         }
     }
 

@@ -187,6 +187,7 @@ public final class Rules {
         }
         for (int i = 0; op != Op.UNBLOCK && i < workspace.draftCount(); i++) {
             decision.profiles().giveSeenTimes(workspace.draft(i));
+            decision.profiles().liftIfHeavy(workspace.draft(i));
         }
     }
 

@@ -48,8 +48,9 @@ public final class GiantLine {
     }
 
     /** Whether its pairs make a profile too large to travel, however few members it has. */
-    private static boolean isHeavy(Profile profile) {
-        return profile.holds().listBytes() + (long) BYTES_PER_LINKED_PAIR * profile.linkedPairs() > PAIR_BYTES_MAX;
+    public static boolean isHeavy(Profile profile, Edition edition) {
+        return edition.compareTo(Edition.SECOND) > 0
+                && profile.holds().listBytes() + (long) BYTES_PER_LINKED_PAIR * profile.linkedPairs() > PAIR_BYTES_MAX;
     }
 
     public boolean allowsTwinOf(int members) {
@@ -66,7 +67,7 @@ public final class GiantLine {
 
     /** Whether a profile that is being written goes to the home. */
     public boolean place(Profile profile, Edition edition) {
-        if (profile.size() > size() || (edition.compareTo(Edition.SECOND) > 0 && isHeavy(profile))) {
+        if (profile.size() > size() || isHeavy(profile, edition)) {
             return true;
         }
         profilesSent++;

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An epoch is one entry of a log, so its plan must stay small whatever the tenant holds. */
 class EntrySizeTest {
@@ -82,11 +81,12 @@ class EntrySizeTest {
     }
 
     @Test
-    @ExpectedToFail("a profile that an earlier release left in a slice goes to the home only when it next changes")
-    void thoseThatTheSecondEditionStoredDoNotTravelAfterTheUpgrade() {
+    void thoseThatTheSecondEditionStoredDoNotTravelOnceTheyAreLifted() {
         tenant.home.changePolicy(cap().underSecondEdition());
         holdPairsBetweenFullProfiles();
         tenant.home.changePolicy(PolicyChange.upgrade(1));
+
+        tenant.submit(List.of(Lifts.before(unlinkOfAll(), tenant.home.position())));
 
         assertThat(tenant.draft(List.of(unlinkOfAll())).plan().byteSize()).isLessThan(PAIR_RECORDS_BYTES);
     }
