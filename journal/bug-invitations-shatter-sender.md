@@ -7,6 +7,11 @@
   1. In a profile with a login, emails in doubt counted only as far as there were as many other partners, at over 2 a day. Receipts bring no browser, so a till was never blocked.
   2. Besides, 100 of them counted without browsers, unless they came within two days. Strangers still joined before the 100th, and a slow or a very busy till was never blocked.
 - **Rejected:** never counting them. A login that strangers share meets just such emails, and would have gathered a thousand browsers before its block.
-- **No fix that merges nobody:** a login, a first email, and 19 more emails from one browser are also a till with one terminal and its first 20 customers. Leaving it unblocked leaves the first customer in the till's profile, with every phone and browser that comes later. That rules out waiting for three emails or phones. Blocking at the next linked partner would merge nobody more, but the sender's next browser is such a partner, so it only puts off her split.
-- **Lessened:** if her email is linked with her login, the block no longer [hands her to somebody else](bug-block-hands-person-to-stranger.md), so `unblock --rejoin` can undo it.
+- **No fix that merges nobody.** Take a login with a first email and one browser, and 19 more emails from that browser. These are Ann's invitations, or a till with one terminal and its first 20 customers. The events can be the same to the last time stamp, so any rule leaves the same profile after both. It has three choices:
+  1. Keep the login, the email and the browser together, and let them grow. Ann is whole, but at the till the first customer gets the next one's phone or card.
+  2. Part any two of them, as the block does. The till is safe, and Ann is split.
+  3. Keep them together, but link nothing more. Ann's next browser or phone is then split from her, since it is also the next customer's. And the till's login and terminal go on showing the first customer's email, which the block ends.
+
+  So each rule splits her or merges strangers, and a wrong merge is worse. Waiting for more emails, or for a rate, only moves the point at which the two stories are the same. Only the sender knows, by leaving recipients out of links or by an `unblock` in advance.
+- **Lessened:** the block [hands nothing that was known of her to somebody else](bug-block-hands-person-to-stranger.md), so `unblock --rejoin` can undo it.
 - **Test:** `SecondEmailTest.invitationsBlockNobody`, `norDoGiftsFromANewBrowserEveryFewWeeks` and `anAddressBookThatIsInvitedAtOnceBlocksNobody`, expected to fail.

@@ -35,9 +35,11 @@ class HeavyProfilesTest {
 
     @Test
     void anEventThatNamesThemAllIsSaved() {
-        var directory = FieldSupport.extraction().fieldValue("directory", Directory.class, cluster.administration("n0"));
+        var directory =
+                FieldSupport.extraction().fieldValue("directory", Directory.class, cluster.administration("n0"));
         var loop = FieldSupport.extraction().fieldValue("loop", Loop.class, cluster.administration("n0"));
-        TenantEntry tenant = cluster.world.await(directory.ensureTenant("t", 1, loop.millis() + CALL_MILLIS), CALL_MILLIS);
+        TenantEntry tenant =
+                cluster.world.await(directory.ensureTenant("t", 1, loop.millis() + CALL_MILLIS), CALL_MILLIS);
         cluster.world.runFor(10_000);
         storeUnderSecondEdition(tenant);
         cluster.put("t", 4);
@@ -66,13 +68,18 @@ class HeavyProfilesTest {
         byte[] entry = Entries.of(
                 Command.of(Command.Kind.POLICY, ref, new ByteWriter().add(policy::writeTo)),
                 Command.ofEvents(ref, EventBatch.of(events)));
-        var home = cluster.node(cluster.node("n0").replicas().group(tenant.home()).leader()).replicas().group(tenant.home());
+        var home = cluster.node(
+                        cluster.node("n0").replicas().group(tenant.home()).leader())
+                .replicas()
+                .group(tenant.home());
         cluster.world.await(home.propose(entry), CALL_MILLIS);
         cluster.world.runFor(5_000);
     }
 
     private static String[] oneOfEach(int member) {
-        return IntStream.range(0, PROFILES).mapToObj(profile -> member(profile, member)).toArray(String[]::new);
+        return IntStream.range(0, PROFILES)
+                .mapToObj(profile -> member(profile, member))
+                .toArray(String[]::new);
     }
 
     private static String member(int profile, int member) {

@@ -2,6 +2,7 @@ package io.idgraph.cluster.epoch;
 
 import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.admission.WriteQueue;
+import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
@@ -14,7 +15,6 @@ import io.idgraph.graph.epoch.EpochDraft;
 import io.idgraph.graph.epoch.EpochPlan;
 import io.idgraph.graph.epoch.EpochPlanner;
 import io.idgraph.graph.epoch.Lifts;
-import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.placement.ScatterGather;
@@ -220,9 +220,11 @@ public final class Epochs {
             eventsMax = Math.max(1, events / 4);
             dropDrafts();
             if (events == 1) {
-                EventBatch lifts = Lifts.before(draft.parts().getFirst().events(), home.rules().position());
+                EventBatch lifts = Lifts.before(
+                        draft.parts().getFirst().events(), home.rules().position());
                 var unrequested = new RequestPart(null, 0, lifts.count());
-                queue.addFirst(new Write(lifts, unrequested, home.spelling(), context.loop().millis()));
+                queue.addFirst(new Write(
+                        lifts, unrequested, home.spelling(), context.loop().millis()));
             }
             return;
         }

@@ -28,7 +28,8 @@ final class ProfileResponder {
     static final int BYTES_LISTED_MAX = 16 << 20;
 
     private static final int PATH_LINKS_MAX = 10_000;
-    private static final int HELD_PAIRS_LISTED_MAX = 512;
+    /** As many as a step of repair judges. A profile with more calls for a sweep of all the tenant's. */
+    private static final int HELD_PAIRS_LISTED_MAX = 2048;
     /** A step of repair asks about so many profiles that their lists together must fit one reply. */
     private static final int HELD_BYTES_LISTED_MAX = BYTES_LISTED_MAX / RepairBacklog.PIECES_PER_STEP;
 

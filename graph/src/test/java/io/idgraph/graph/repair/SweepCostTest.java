@@ -14,18 +14,23 @@ class SweepCostTest {
     private static final String KIOSK = "device:kiosk";
 
     @Test
-    @ExpectedToFail(
-            value = "a long list of held pairs is found by a sweep of all the tenant's",
-            withExceptions = AssertionError.class)
     void repairingOneSplitTakesNoLongerAmongOtherPeoplesHeldPairs() {
-        assertThat(stepsToRepairASplit(20_000)).isLessThanOrEqualTo(2 * stepsToRepairASplit(0));
+        assertThat(stepsToRepairASplit(600, 20_000)).isLessThanOrEqualTo(2 * stepsToRepairASplit(600, 0));
     }
 
-    private static int stepsToRepairASplit(int unrelatedHeldPairs) {
+    @Test
+    @ExpectedToFail(
+            value = "a member with too many held partners to list is found by a sweep of all the tenant's",
+            withExceptions = AssertionError.class)
+    void norIfOneMemberHasThousands() {
+        assertThat(stepsToRepairASplit(2000, 20_000)).isLessThanOrEqualTo(2 * stepsToRepairASplit(2000, 0));
+    }
+
+    private static int stepsToRepairASplit(int heldPairs, int unrelatedHeldPairs) {
         LocalTenant tenant = new LocalTenant();
         tenant.apply(link(1, KIOSK, "cookie:first"), event(Op.UNBLOCK, "vouched", 0, KIOSK));
         tenant.home.changePolicy(LocalTenant.maxProfileSize(1));
-        IntStream.range(0, 600).forEach(i -> tenant.apply(link(1, KIOSK, "cookie:waiting" + i)));
+        IntStream.range(0, heldPairs).forEach(i -> tenant.apply(link(1, KIOSK, "cookie:waiting" + i)));
         IntStream.range(0, unrelatedHeldPairs).forEach(i -> tenant.apply(link(1, "login:" + i, "cookie:" + i)));
         tenant.apply(event(Op.UNLINK, "split", 2, KIOSK, "cookie:first"));
 
