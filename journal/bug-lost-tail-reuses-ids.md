@@ -18,9 +18,22 @@ No rule at the start can mend it. Take three rebooted disks, of which only A has
 | B had the entry too, it was acknowledged, and B's disk went back | Bob, since one disk may go back |
 | A died, B and C gave 7 to Alice, and both disks went back | Nobody |
 
-The disks hold the same bytes in both cases. Only a change to ordinary work would tell them apart, and neither was built:
+The disks hold the same bytes in both cases. Only a change to ordinary work would tell them apart.
+
+**Tried and undone: a leap at every election** but a handover, so that Alice never gets 7. It made the test pass, as did 200 simulator
+seeds and 100 drills, but it failed 3 of the other 222 tests of `cluster`:
+
+- It brought a worse bug. Elections come closer together than the second that a leap counts in, and each then puts the counters up to 18 hours ahead
+  of the clock. A marked restore goes by the clock, so in `oneBackupRestoredTwiceServesWithoutAWordAndRepeatsNothing` positions went back by 27 billion.
+- An event no longer took the next position after a failover, even in the middle of one request, as `RetriedRequestTest` and `FailingEntryTest` demand.
+
+A small fixed step for each term should avoid the first. It needs a third kind of leap that a replay of the log can recognise, and still breaks the second.
+
+**Not built:**
 
 - Acknowledge a write, and show it to readers, only once two disks have synced its commit too. Every write then waits for two rounds of syncs.
-- Leap at every election that lacks a voter, so that Alice never gets 7. Every failover would then leave a gap in each tenant's positions.
+  A start in doubt must also drop what no disk knows to be committed, even from a replica that is proven. Only a reopening can do that, and every power loss would then fetch its shards again.
+- Take an ID's series from the identifier that founds the profile, so that Bob's 7 is not Alice's. That changes the IDs that a stored log
+  replays to, so it needs a new edition. A mirror at Alice's position would still go on.
 
 `aWriteThatOnlyADeadLeaderHadTakesNothingAfterUnmarkedSnapshots` is expected to fail.
