@@ -1,6 +1,6 @@
 # A second reopening that returned late undid acknowledged writes
 
-- **Found by** a model testing restores, by reading [the fix for two reopenings](bug-restore-reopens-twice.md). It was shown in the simulated cluster.
+- **Found by** a model testing restores, by reading [the fix for two reopenings](bug-restore-reopens-twice.md). It was shown in the simulated cluster, and then on real nodes by pausing each heir as it began.
 - **It showed** when a was cut off while it reopened, and `accept-loss --gone a` had b reopen too. Then b was paused or cut off, a returned, and a and c served. If b returned, even a minute later, at a moment without a leader, it was elected, and every write since the restore was gone.
 - **Cause:** the later reopening outranks every log of the earlier one, and only a leader's word made it give up. To c, its new writes looked like the entries whose loss was accepted.
 - **Fix:** a reopening writes its checkpoint only once the survivors have pledged. A survivor does so if its log is the one that was counted and it knows no later term. It votes for the heir, marks its replica as old and starts a new roll call, which only that heir's reopening releases. So b either finds that c has gone on and gives up, or has kept c from serving with a.

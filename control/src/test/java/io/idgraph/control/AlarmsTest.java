@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ClusterView;
+import io.idgraph.control.api.ControlSettings;
 import io.idgraph.platform.Network;
+import io.idgraph.replication.model.Envelope;
+import io.idgraph.replication.model.Message;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,5 +76,26 @@ class AlarmsTest {
                 before.controlLeader(), 10_000, view -> BareCluster.count(view, ClusterView.State.RECOVERING) > 0);
         world.network().heal();
         cluster.awaitView("n0", 10_000, view -> BareCluster.count(view, ClusterView.State.UP) == 3);
+    }
+
+    @Test
+    void norIsOneWhoseEmptyReplicaIsBeingRebuiltElsewhere() {
+        cluster.up(4);
+        world.runFor(20_000);
+        world.network()
+                .setFilter(sent -> sent.lane() != Network.Lane.REPLICATION
+                        || !(Envelope.decode(sent.bytes()).message() instanceof Message.CheckpointChunk));
+        world.machine("n3").kill();
+        world.machine("n3").drive().wipe();
+        world.runFor(ControlSettings.defaults().rebuildAfterMillis() + 5_000);
+
+        cluster.start("n3");
+        world.runFor(10_000);
+
+        ClusterView view = cluster.ask("n0", Administration::cluster);
+        assertThat(BareCluster.replicasOn(view, "n3")).isPositive();
+        assertThat(BareCluster.count(view, ClusterView.State.RECOVERING)).isOne();
+        world.network().setFilter(_ -> true);
+        cluster.awaitView("n0", 30_000, later -> BareCluster.count(later, ClusterView.State.UP) == 4);
     }
 }

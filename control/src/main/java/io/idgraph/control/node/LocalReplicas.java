@@ -65,8 +65,8 @@ public final class LocalReplicas {
     /** @param steady whether the node has caught up since its start, and is not about to stop */
     Report report(boolean steady, IntPredicate isLed, List<Problem> problems) {
         Member member = replicas.self();
-        boolean complete = copy.ownGroups().stream()
-                .allMatch(shard -> !shard.open() || !shard.staysOn(self.id()) || isCaughtUp(shard.id(), isLed));
+        // A replica that is to leave counts too, since it is one of the three until its successor has the data.
+        boolean complete = copy.ownGroups().stream().allMatch(shard -> !shard.open() || isCaughtUp(shard.id(), isLed));
         return new Report(
                 self,
                 member == null ? OptionalLong.empty() : OptionalLong.of(member.incarnation()),
