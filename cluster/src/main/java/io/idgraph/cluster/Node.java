@@ -1,5 +1,6 @@
 package io.idgraph.cluster;
 
+import io.idgraph.graph.table.Stash;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.IdentityService;
@@ -178,9 +179,9 @@ public final class Node {
         return replicas;
     }
 
-    /** What the tables have taken from the system, outside the heap. */
+    /** What tables and stashes have taken from the system, outside the heap. Any thread. */
     public long tableBytes() {
-        return memory.pooledBytes();
+        return memory.pooledBytes() + Stash.bytesInProcess();
     }
 
     public long graphBytes() {

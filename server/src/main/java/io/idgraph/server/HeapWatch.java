@@ -1,14 +1,16 @@
 package io.idgraph.server;
 
-import io.idgraph.platform.Loop;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
  * Collects the heap's old garbage before it takes the process past its memory. Left alone, the collector lets the heap
  * grow to its maximum first, which a node with nearly full tables has no room for.
  */
-final class HeapWatch implements Runnable {
-    private static final long PERIOD_MILLIS = 50;
+final class HeapWatch implements Runnable, AutoCloseable {
+    private static final long PERIOD_MILLIS = 20;
 
     /** Compiled code, threads, the buffers of sockets and files, and what the heap can grow by between two looks. */
     private static final long OTHER_BYTES = 288 << 20;
@@ -20,10 +22,12 @@ final class HeapWatch implements Runnable {
     private final LongSupplier tableBytes;
     private final LongSupplier heapBytes;
     private final Runnable collect;
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("heap-watch").daemon().factory());
     private long heapAfterLast;
 
     /**
-     * @param tableBytes what the tables have taken outside the heap
+     * @param tableBytes what tables and stashes have taken outside the heap
      * @param heapBytes what the heap has taken from the system, garbage and free room included
      */
     HeapWatch(long memoryBytes, LongSupplier tableBytes, LongSupplier heapBytes, Runnable collect) {
@@ -34,8 +38,14 @@ final class HeapWatch implements Runnable {
         heapAfterLast = heapBytes.getAsLong();
     }
 
-    void startOn(Loop loop) {
-        loop.execute(() -> loop.every(PERIOD_MILLIS, this));
+    /** Not on the loop, since one long task of that can fill the heap, and so can the HTTP threads meanwhile. */
+    void start() {
+        var _ = thread.scheduleWithFixedDelay(this, 0, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void close() {
+        thread.shutdown();
     }
 
     @Override

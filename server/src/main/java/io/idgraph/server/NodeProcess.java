@@ -46,6 +46,7 @@ public final class NodeProcess implements AutoCloseable {
     private final CountDownLatch closed = new CountDownLatch(1);
     private @Nullable FileDisk disk;
     private @Nullable Drain drain;
+    private @Nullable HeapWatch heapWatch;
     private volatile @Nullable String stopReason;
 
     private NodeProcess(NodeOptions options) {
@@ -143,6 +144,9 @@ public final class NodeProcess implements AutoCloseable {
         if (closed.getCount() == 0) {
             return;
         }
+        if (heapWatch != null) {
+            heapWatch.close();
+        }
         listener.close();
         loop.close();
         lastWrite.run();
@@ -189,8 +193,8 @@ public final class NodeProcess implements AutoCloseable {
             loop.execute(() -> node.reportProblems(() -> certificate.problems(Instant.now())));
             NodeGauges.register(metrics, certificate);
         }
-        new HeapWatch(options.memoryBytes(), node::tableBytes, Runtime.getRuntime()::totalMemory, System::gc)
-                .startOn(loop);
+        heapWatch = new HeapWatch(options.memoryBytes(), node::tableBytes, Runtime.getRuntime()::totalMemory, System::gc);
+        heapWatch.start();
         var backend = new Api.Backend(
                 node.service(), node.administration(), node.health(), credentials.adminKey(), options.openMetrics());
         Rehearsal.run(listener, backend);

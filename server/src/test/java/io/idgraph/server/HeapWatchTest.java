@@ -2,11 +2,9 @@ package io.idgraph.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.platform.system.SystemLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapWatchTest {
     private long tableMebibytes;
@@ -44,22 +42,15 @@ class HeapWatchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the watch is a timer on the loop", withExceptions = AssertionError.class)
-    void garbageIsCollectedWhileTheLoopStandsStill() {
+    void garbageIsCollectedWithoutTheLoop() {
         var collected = new CompletableFuture<Void>();
-        var goOn = new CompletableFuture<Void>();
-        var ofFullNode = new HeapWatch(
-                4096L << 20, () -> 3000L << 20, () -> heapMebibytes << 20, () -> collected.complete(null));
-        heapMebibytes = 1000;
+        try (var ofFullNode = new HeapWatch(
+                4096L << 20, () -> 3000L << 20, () -> heapMebibytes << 20, () -> collected.complete(null))) {
+            heapMebibytes = 1000;
 
-        try (var loop = new SystemLoop()) {
-            loop.execute(goOn::join);
-            ofFullNode.startOn(loop);
-            try {
-                assertThat(collected).succeedsWithin(Duration.ofMillis(500));
-            } finally {
-                goOn.complete(null);
-            }
+            ofFullNode.start();
+
+            assertThat(collected).succeedsWithin(Duration.ofSeconds(10));
         }
     }
 }

@@ -92,8 +92,7 @@ public final class ReadMeter {
         });
     }
 
-    /** For a read that has had its {@link #rest}. */
-    public ByteWriter runAdmitted(int tenant, Supplier<ByteWriter> read) {
+    private ByteWriter runAdmitted(int tenant, Supplier<ByteWriter> read) {
         long began = loop.nanoTime();
         int bytes = 0;
         try {
@@ -114,10 +113,26 @@ public final class ReadMeter {
     }
 
     /**
-     * Completes once the tenant has rested. It is for the parts of a spread tenant's read, which would never end if its
-     * first parts could have its later ones refused.
+     * Runs a read once the tenant has rested and the state is there, both at one moment. It is for the parts of a
+     * spread tenant's read, which would never end if its first parts could have its later ones refused.
      */
-    public CompletableFuture<Void> rest(int tenant) {
+    public <S> CompletableFuture<ByteWriter> runInTurn(
+            int tenant, Supplier<CompletableFuture<S>> state, Function<S, ByteWriter> read) {
+        return runInTurn(tenant, state, read, loop.millis() + WAIT_MILLIS_MAX);
+    }
+
+    /** All reads that wait for a state wake together, so each then needs a turn again. */
+    private <S> CompletableFuture<ByteWriter> runInTurn(
+            int tenant, Supplier<CompletableFuture<S>> state, Function<S, ByteWriter> read, long until) {
+        return rest(tenant, until).thenCompose(_ -> {
+            CompletableFuture<S> awaited = state.get();
+            return awaited.isDone()
+                    ? awaited.thenApply(ready -> runAdmitted(tenant, () -> read.apply(ready)))
+                    : awaited.thenCompose(_ -> runInTurn(tenant, state, read, until));
+        });
+    }
+
+    private CompletableFuture<Void> rest(int tenant, long until) {
         if (restLeftNanos(tenant) <= 0 && !waiting.containsKey(tenant)) {
             return CompletableFuture.completedFuture(null);
         }
@@ -128,7 +143,7 @@ public final class ReadMeter {
         if (line.size() >= WAITING_MAX) {
             throw overShare();
         }
-        line.add(new Waiter(loop.millis() + WAIT_MILLIS_MAX, new CompletableFuture<>()));
+        line.add(new Waiter(until, new CompletableFuture<>()));
         return line.getLast().turn();
     }
 

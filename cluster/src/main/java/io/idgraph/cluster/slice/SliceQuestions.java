@@ -1,5 +1,7 @@
 package io.idgraph.cluster.slice;
 
+import java.util.function.Function;
+import io.idgraph.rpc.Futures;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -124,18 +126,13 @@ public final class SliceQuestions {
         var need = Need.read(in);
         boolean waits = in.bool();
         boolean canBeLong = in.bool();
-        return turnOf(address, canBeLong)
-                .thenCompose(_ -> sliceHaving(address, waits ? need.sliceEpoch() : 0))
-                .thenApply(tenant -> {
-                    if (!need.isMetBy(tenant.slice())) {
-                        shards.replica(address.shard()).group().hurry();
-                        throw new ServiceException(Failure.OVERTAKEN, "the slice is behind, or a range has moved");
-                    }
-                    return charged(
-                            address,
-                            canBeLong,
-                            () -> read(tenant.slice(), in.blob()).encode());
-                });
+        return inTurn(address, canBeLong, () -> sliceHaving(address, waits ? need.sliceEpoch() : 0), tenant -> {
+            if (!need.isMetBy(tenant.slice())) {
+                shards.replica(address.shard()).group().hurry();
+                throw new ServiceException(Failure.OVERTAKEN, "the slice is behind, or a range has moved");
+            }
+            return read(tenant.slice(), in.blob()).encode();
+        });
     }
 
     private CompletableFuture<ByteWriter> answerForHome(ByteReader in) {
@@ -143,18 +140,12 @@ public final class SliceQuestions {
         long position = in.varint();
         boolean waits = in.bool();
         boolean canBeLong = in.bool();
-        return turnOf(address, canBeLong)
-                .thenCompose(_ -> homeReaching(address, position, waits))
-                .thenApply(home ->
-                        charged(address, canBeLong, () -> read(home, in.blob()).encode()));
+        return inTurn(address, canBeLong, () -> homeReaching(address, position, waits), home -> read(home, in.blob()).encode());
     }
 
-    private CompletableFuture<Void> turnOf(Address address, boolean canBeLong) {
-        return canBeLong ? meter.rest(address.tenant()) : CompletableFuture.completedFuture(null);
-    }
-
-    private ByteWriter charged(Address address, boolean canBeLong, Supplier<ByteWriter> read) {
-        return canBeLong ? meter.runAdmitted(address.tenant(), read) : read.get();
+    private <S> CompletableFuture<ByteWriter> inTurn(
+            Address address, boolean canBeLong, Supplier<CompletableFuture<S>> state, Function<S, ByteWriter> read) {
+        return canBeLong ? meter.runInTurn(address.tenant(), state, read) : Futures.attempt(state).thenApply(read);
     }
 
     private CompletableFuture<HomeReplica> homeReaching(Address address, long position, boolean waits) {

@@ -1,5 +1,6 @@
 package io.idgraph.graph.table;
 
+import java.util.concurrent.atomic.AtomicLong;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.ref.Cleaner;
 import java.util.Arrays;
@@ -31,7 +32,7 @@ public final class Memory {
     private int nextChunkBytes = FIRST_CHUNK_BYTES;
     private long usedBytes;
     private long heapBytes;
-    private long pooledBytes;
+    private final AtomicLong pooledBytes = new AtomicLong();
 
     public Memory() {
         this(Runtime.getRuntime().maxMemory() / SPARE_BELOW_ONE_IN);
@@ -58,9 +59,9 @@ public final class Memory {
         return heapBytes < spareBelowBytes;
     }
 
-    /** All pages ever handed out. Free ones are used again, and stay resident until then. */
+    /** All pages ever handed out. Free ones are used again, and stay resident until then. Any thread may ask. */
     public long pooledBytes() {
-        return pooledBytes;
+        return pooledBytes.get();
     }
 
     /** The size of the smallest block that holds this much, or of a page if none does. */
@@ -111,7 +112,7 @@ public final class Memory {
             chunkEnd = chunk + nextChunkBytes;
             nextChunkBytes = Math.min(nextChunkBytes * 2, LARGEST_CHUNK_BYTES);
         }
-        pooledBytes += PAGE_BYTES;
+        pooledBytes.addAndGet(PAGE_BYTES);
         nextPage += PAGE_BYTES;
         return nextPage - PAGE_BYTES;
     }

@@ -1,5 +1,6 @@
 package io.idgraph.graph.table;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -17,6 +18,7 @@ public final class Stash {
     public static final int PARTS_ON_HEAP = 32;
 
     private static final Cleaner CLEANER = Cleaner.create();
+    private static final AtomicLong BYTES_IN_PROCESS = new AtomicLong();
 
     private final LongArrayList addresses = new LongArrayList();
     private final IntArrayList lengths = new IntArrayList();
@@ -25,7 +27,16 @@ public final class Stash {
 
     public Stash() {
         LongArrayList toFree = addresses;
-        cleanable = CLEANER.register(this, () -> toFree.forEach(Native::free));
+        IntArrayList toUncount = lengths;
+        cleanable = CLEANER.register(this, () -> {
+            toFree.forEach(Native::free);
+            BYTES_IN_PROCESS.addAndGet(-toUncount.intStream().asLongStream().sum());
+        });
+    }
+
+    /** What all stashes hold. Any thread may ask. */
+    public static long bytesInProcess() {
+        return BYTES_IN_PROCESS.get();
     }
 
     public int count() {
@@ -80,6 +91,7 @@ public final class Stash {
         long address = Native.allocate((length / Native.CACHE_LINE_BYTES + 1L) * Native.CACHE_LINE_BYTES);
         addresses.add(address);
         lengths.add(length);
+        BYTES_IN_PROCESS.addAndGet(length);
         try {
             Native.write(address, bytes, 0, length);
         } finally {
