@@ -204,10 +204,11 @@ public final class GroupCalls {
         /** Ends the call if this failure is final or time is up. */
         boolean endsWith(ServiceException error) {
             mayHaveRun |= error.failure() == Failure.UNAVAILABLE;
-            boolean passing = error.failure() == Failure.UNAVAILABLE || error.failure() == Failure.TRY_OTHER_NODE;
-            // "Overloaded" promises that nothing was saved, which an unanswered attempt makes unknowable.
-            boolean unknowable = mayHaveRun && error.failure() == Failure.OVERLOADED;
-            if (unknowable || (passing && (millisLeft() <= pauseMillis() || hopeless.getAsBoolean()))) {
+            // "Overloaded" promises that nothing was saved. After an unanswered attempt, only getting through can tell.
+            boolean passing = error.failure() == Failure.UNAVAILABLE
+                    || error.failure() == Failure.TRY_OTHER_NODE
+                    || (mayHaveRun && error.failure() == Failure.OVERLOADED);
+            if (passing && (millisLeft() <= pauseMillis() || hopeless.getAsBoolean())) {
                 giveUp();
             } else if (!passing) {
                 result.completeExceptionally(error);

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 /** Gets calls to a tenant's home: where the directory has it, or where a former home has pointed since. */
 final class HomeRouter {
     private static final long PAUSE_MILLIS = 10;
+    private static final long OVERLOAD_PAUSE_MILLIS = 100;
 
     private final Loop loop;
     private final GroupCalls groups;
@@ -119,12 +120,13 @@ final class HomeRouter {
                 }
                 return CompletableFuture.failedFuture(error);
             }
-            if (inDoubt || loop.millis() + PAUSE_MILLIS >= deadline) {
-                remember(from, inDoubt);
+            remember(from, inDoubt);
+            long pauseMillis = inDoubt ? OVERLOAD_PAUSE_MILLIS : PAUSE_MILLIS;
+            if (loop.millis() + pauseMillis >= deadline) {
                 return ServiceException.failed(Failure.UNAVAILABLE, "the tenant is moving to another shard");
             }
             Address next = moved ? new Address(Integer.parseInt(error.getMessage()), from.tenant()) : from;
-            return Futures.sleep(loop, hops == 0 ? 0 : PAUSE_MILLIS).thenCompose(_ -> attempt(next, hops + 1));
+            return Futures.sleep(loop, hops == 0 ? 0 : pauseMillis).thenCompose(_ -> attempt(next, hops + 1));
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.server.http;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Callers without a key share one account. When it is full, a client that has fallen behind gives way, or else the
  * youngest of an address that holds more than that of the one in need. Failing that, it is the youngest that is younger
- * than the one in need or holds far more. So the uploads nearest their end do end.
+ * than the one in need, holds far more or comes far more slowly. So the uploads nearest their end do end.
  */
 final class MemoryBudget {
     static final long DISPLACE_AFTER_NANOS = 250_000_000;
@@ -25,6 +26,7 @@ final class MemoryBudget {
 
     private static final String NO_ADDRESS = "";
     private static final int FAR_MORE_TIMES = 8;
+    private static final int FAR_FASTER_TIMES = 4;
     private static final int PROBES_ONE_IN = 16;
     private static final int FREE_PER_STRONGER = 3;
     private static final int RANKS = Rank.values().length;
@@ -148,7 +150,8 @@ final class MemoryBudget {
                 continue;
             }
             boolean holdsFarMore = lease.held() > FAR_MORE_TIMES * neededInAll;
-            if ((isYounger || holdsFarMore) && now - lease.sinceNanos >= DISPLACE_AFTER_NANOS && lease.tryDisplace()) {
+            boolean isFarSlower = inNeed != null && inNeed.speedAt(now) > FAR_FASTER_TIMES * lease.speedAt(now);
+            if ((isYounger || holdsFarMore || isFarSlower) && now - lease.sinceNanos >= DISPLACE_AFTER_NANOS && lease.tryDisplace()) {
                 return true;
             }
         }
@@ -174,6 +177,7 @@ final class MemoryBudget {
         private BooleanSupplier giveWay = () -> false;
         private long sinceNanos;
         private volatile long behindAtNanos;
+        private final AtomicLong sentWorthNanos = new AtomicLong();
 
         private Lease(Account account, Rank rank, long bytes, String address) {
             this.address = address;
@@ -197,6 +201,7 @@ final class MemoryBudget {
         void noteProgress(long worthNanos) {
             if (rank == Rank.KEYLESS) {
                 long now = nanos.getAsLong();
+                sentWorthNanos.addAndGet(worthNanos);
                 behindAtNanos = now + Math.min(Math.max(0, behindAtNanos - now) + worthNanos, PAUSE_NANOS_MAX);
             }
         }
@@ -282,6 +287,11 @@ final class MemoryBudget {
                     leave();
                 }
             }
+        }
+
+        /** In multiples of the least rate. The first bytes come all at once, and prove little. */
+        private double speedAt(long now) {
+            return (double) sentWorthNanos.get() / Math.max(DISPLACE_AFTER_NANOS, now - sinceNanos);
         }
 
         private long held() {

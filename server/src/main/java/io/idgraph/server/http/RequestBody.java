@@ -18,6 +18,7 @@ public final class RequestBody {
     private final int limit;
     private final boolean gzipped;
     private final MemoryBudget.Lease lease;
+    private int expectedLength;
     private byte[] bytes = EMPTY;
     private int length;
 
@@ -27,6 +28,7 @@ public final class RequestBody {
         this.lease = lease;
         long declared = request.declaredLength();
         checkSize(declared);
+        expectedLength = declared > 0 ? (int) declared : limit;
         resize(admission.trusted() ? (int) declared : 0);
     }
 
@@ -91,6 +93,7 @@ public final class RequestBody {
         }
         var packed = new ByteArrayInputStream(bytes, 0, length);
         int guess = (int) Math.min(limit, 4L * length);
+        expectedLength = limit;
         length = 0;
         bytes = EMPTY;
         resize(guess);
@@ -112,8 +115,12 @@ public final class RequestBody {
     private void makeRoom(int more) {
         if (more > bytes.length - length) {
             checkSize((long) length + more);
-            resize(Math.max(length + more, Math.min(limit, 2 * bytes.length)));
+            resize(grownCapacity(bytes.length, length + more, expectedLength));
         }
+    }
+
+    static int grownCapacity(int capacity, int needed, int expected) {
+        return Math.max(needed, Math.min(expected, 2 * capacity));
     }
 
     private void resize(int capacity) {

@@ -117,6 +117,27 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void fromOneAddressTheyGiveWayToABatchThatComesFarFaster() {
+        List<Integer> gaveWay = new ArrayList<>();
+        for (int i = 0; i < 7; i++) {
+            int number = i;
+            MemoryBudget.Lease stranger = budget.lease(KEYLESS, Rank.KEYLESS, 2_000);
+            stranger.giveWayBy(() -> gaveWay.add(number));
+            stranger.noteProgress(MemoryBudget.DISPLACE_AFTER_NANOS);
+        }
+        nanos += MemoryBudget.DISPLACE_AFTER_NANOS;
+        MemoryBudget.Lease batch = budget.lease(KEYLESS, Rank.KEYLESS, 100);
+        batch.giveWayBy(() -> false);
+
+        batch.noteProgress(2 * MemoryBudget.DISPLACE_AFTER_NANOS);
+        assertThatThrownBy(() -> batch.growTo(2_500)).isInstanceOf(HttpError.class);
+        batch.noteProgress(3 * MemoryBudget.DISPLACE_AFTER_NANOS);
+        batch.growTo(2_500);
+
+        assertThat(gaveWay).containsExactly(6);
+    }
+
+    @Test
     @ExpectedToFail(
             value = "behind one proxy nothing tells a sender from a stranger before its key has come",
             withExceptions = HttpError.class)

@@ -8,7 +8,6 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Far more senders than there is room for, on a clock that the test moves. They take room as {@link RequestBody} does. */
 class UploadOverloadTest {
@@ -23,10 +22,6 @@ class UploadOverloadTest {
     private long nanos;
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "an upload without a key takes its room as it comes, so some is spent on those that are then refused",
-            withExceptions = AssertionError.class)
     void aboutAsManyBatchesAreSavedWithTheKeyInTheBodyAsInTheHeader() {
         assertThat(batchesSaved(Rank.KEYLESS)).isGreaterThan(batchesSaved(Rank.WRITE) * 9 / 10);
     }
@@ -95,7 +90,7 @@ class UploadOverloadTest {
             sent += STEP_BYTES;
             lease.noteProgress(STEP_NANOS);
             if (sent > capacity) {
-                capacity = Math.max(sent, 2 * capacity);
+                capacity = RequestBody.grownCapacity(capacity, sent, BODY_BYTES);
                 lease.growTo(RequestBody.OVERHEAD_BYTES + capacity);
             }
             if (sent == BODY_BYTES) {
