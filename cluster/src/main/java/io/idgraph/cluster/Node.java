@@ -1,6 +1,5 @@
 package io.idgraph.cluster;
 
-import io.idgraph.graph.table.Stash;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.IdentityService;
@@ -37,6 +36,7 @@ import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.graph.table.Stash;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.Platform;
@@ -148,9 +148,9 @@ public final class Node {
         return replicas.groups().stream().anyMatch(Group::isLeader);
     }
 
-    /** Whether a stop now would break an export, which may be read through another node. */
+    /** Whether a stop now would break an export, which is read from this node or through it. */
     public boolean holdsExports() {
-        return exports.isBeingRead();
+        return exports.isBeingRead() || gateway.servesExports();
     }
 
     /** Answers the long polls now, and later ones at once. */

@@ -160,6 +160,21 @@ class FeedsTest {
     }
 
     @Test
+    void aNodeThatOnlyPassesAnExportOnWouldBreakItByStopping() {
+        var cluster = new TestCluster(NodeSettings.defaults());
+        TenantEntry tenant = cluster.put("t", 1);
+        cluster.write("n0", tenant, people(0, 100));
+        String gateway = cluster.lastingLeaderOfHome(tenant).equals("n0") ? "n1" : "n0";
+        IdentityService.Export read = cluster.call(gateway, service -> service.export(tenant));
+        IdentityService.Export dropped = cluster.call(gateway, service -> service.export(tenant));
+
+        dropped.close();
+        assertThat(cluster.node(gateway).holdsExports()).isTrue();
+        assertThat(profilesIn(cluster, read)).isEqualTo(100);
+        assertThat(cluster.node(gateway).holdsExports()).isFalse();
+    }
+
+    @Test
     void anExportGoesRoundABrokenLink() {
         var cluster = new TestCluster(NodeSettings.defaults());
         TenantEntry tenant = cluster.put("t", 1);

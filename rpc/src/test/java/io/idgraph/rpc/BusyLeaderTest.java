@@ -50,7 +50,9 @@ class BusyLeaderTest {
         });
         return world.await(
                 groups.toLeader(1, Method.WRITE_EVENTS, new ByteWriter(), start + LIMIT_MILLIS)
-                        .handle((_, thrown) -> thrown == null ? null : ServiceException.of(thrown).failure()),
+                        .handle((_, thrown) -> thrown == null
+                                ? null
+                                : ServiceException.of(thrown).failure()),
                 LIMIT_MILLIS + 100);
     }
 

@@ -55,6 +55,7 @@ final class Drain {
         long stoppedNanos = System.nanoTime();
         await(LAST_ANSWERS, () -> isQuiet() && listener.requestsInFlight() == 0);
         await(EXPORTS.minusNanos(System.nanoTime() - stoppedNanos), () -> !holds(node::holdsExports));
+        await(QUIET, () -> listener.requestsInFlight() == 0); // An export's last line.
     }
 
     private boolean isQuiet() {

@@ -193,7 +193,8 @@ public final class NodeProcess implements AutoCloseable {
             loop.execute(() -> node.reportProblems(() -> certificate.problems(Instant.now())));
             NodeGauges.register(metrics, certificate);
         }
-        heapWatch = new HeapWatch(options.memoryBytes(), node::tableBytes, Runtime.getRuntime()::totalMemory, System::gc);
+        heapWatch =
+                new HeapWatch(options.memoryBytes(), node::tableBytes, Runtime.getRuntime()::totalMemory, System::gc);
         heapWatch.start();
         var backend = new Api.Backend(
                 node.service(), node.administration(), node.health(), credentials.adminKey(), options.openMetrics());

@@ -93,9 +93,13 @@ final class ExportStream implements IdentityService.Export {
         sources.clear();
     }
 
+    boolean hasEnded() {
+        return sources.isEmpty();
+    }
+
     /** Lets the nodes tell a slow reader from one that is gone. */
     private void keepPins() {
-        if (sources.isEmpty()) {
+        if (hasEnded()) {
             return;
         }
         if (loop.millis() - usedAtMillis >= ExportPins.IDLE_MILLIS_MAX) {

@@ -26,6 +26,7 @@ import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.TimeLimit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ public final class Gateway {
     private final Refusals refusals;
     private final Recovery recovery;
     private final Readers readers;
+    private final List<ExportStream> exports = new ArrayList<>();
 
     private long lookupsWaited;
 
@@ -97,6 +99,10 @@ public final class Gateway {
 
     public void endWaits() {
         changeWatch.close();
+    }
+
+    public boolean servesExports() {
+        return !exports.stream().allMatch(ExportStream::hasEnded);
     }
 
     private final class Service implements IdentityService {
@@ -191,7 +197,11 @@ public final class Gateway {
         @Override
         public CompletableFuture<Export> export(TenantEntry tenant) {
             return router.toLeader(tenant, Method.OPEN_EXPORT, (_, _) -> {}, readDeadline())
-                    .thenApply(opened -> new ExportStream(loop, calls, groups, tenant.home(), opened));
+                    .thenApply(opened -> {
+                        exports.removeIf(ExportStream::hasEnded);
+                        exports.add(new ExportStream(loop, calls, groups, tenant.home(), opened));
+                        return exports.getLast();
+                    });
         }
 
         @Override

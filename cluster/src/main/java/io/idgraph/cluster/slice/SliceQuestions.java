@@ -1,7 +1,5 @@
 package io.idgraph.cluster.slice;
 
-import java.util.function.Function;
-import io.idgraph.rpc.Futures;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -18,12 +16,14 @@ import io.idgraph.graph.query.AnswerTooLargeException;
 import io.idgraph.graph.query.ReadResponder;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -140,12 +140,18 @@ public final class SliceQuestions {
         long position = in.varint();
         boolean waits = in.bool();
         boolean canBeLong = in.bool();
-        return inTurn(address, canBeLong, () -> homeReaching(address, position, waits), home -> read(home, in.blob()).encode());
+        return inTurn(
+                address,
+                canBeLong,
+                () -> homeReaching(address, position, waits),
+                home -> read(home, in.blob()).encode());
     }
 
     private <S> CompletableFuture<ByteWriter> inTurn(
             Address address, boolean canBeLong, Supplier<CompletableFuture<S>> state, Function<S, ByteWriter> read) {
-        return canBeLong ? meter.runInTurn(address.tenant(), state, read) : Futures.attempt(state).thenApply(read);
+        return canBeLong
+                ? meter.runInTurn(address.tenant(), state, read)
+                : Futures.attempt(state).thenApply(read);
     }
 
     private CompletableFuture<HomeReplica> homeReaching(Address address, long position, boolean waits) {

@@ -42,7 +42,8 @@ class ReadMeterTest {
         }
 
         assertThatThrownBy(() -> meter.runInSteps(TENANT, _ -> fromDisk)).isInstanceOf(ServiceException.class);
-        assertThat(meter.runInSteps(TENANT + 1, _ -> completedFuture(longReply))).isCompleted();
+        assertThat(meter.runInSteps(TENANT + 1, _ -> completedFuture(longReply)))
+                .isCompleted();
         fromDisk.complete(new ByteWriter());
         assertThat(meter.runInSteps(TENANT, _ -> fromDisk)).isCompleted();
     }

@@ -1,9 +1,9 @@
 package io.idgraph.graph.table;
 
-import java.util.concurrent.atomic.AtomicLong;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.ref.Cleaner;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A node's pool of pages, shared by all its tables and used by one thread.

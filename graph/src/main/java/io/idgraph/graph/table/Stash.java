@@ -1,12 +1,12 @@
 package io.idgraph.graph.table;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Numbered parts of something too large for the Java heap, such as the writes of a block that makes a quarter of a

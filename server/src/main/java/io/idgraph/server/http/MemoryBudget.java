@@ -1,10 +1,10 @@
 package io.idgraph.server.http;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -151,7 +151,9 @@ final class MemoryBudget {
             }
             boolean holdsFarMore = lease.held() > FAR_MORE_TIMES * neededInAll;
             boolean isFarSlower = inNeed != null && inNeed.speedAt(now) > FAR_FASTER_TIMES * lease.speedAt(now);
-            if ((isYounger || holdsFarMore || isFarSlower) && now - lease.sinceNanos >= DISPLACE_AFTER_NANOS && lease.tryDisplace()) {
+            if ((isYounger || holdsFarMore || isFarSlower)
+                    && now - lease.sinceNanos >= DISPLACE_AFTER_NANOS
+                    && lease.tryDisplace()) {
                 return true;
             }
         }

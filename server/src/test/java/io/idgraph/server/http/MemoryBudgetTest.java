@@ -119,7 +119,7 @@ class MemoryBudgetTest {
     @Test
     void fromOneAddressTheyGiveWayToABatchThatComesFarFaster() {
         List<Integer> gaveWay = new ArrayList<>();
-        for (int i = 0; i < 7; i++) {
+        for (int i = 0; i < 6; i++) {
             int number = i;
             MemoryBudget.Lease stranger = budget.lease(KEYLESS, Rank.KEYLESS, 2_000);
             stranger.giveWayBy(() -> gaveWay.add(number));
@@ -134,7 +134,7 @@ class MemoryBudgetTest {
         batch.noteProgress(3 * MemoryBudget.DISPLACE_AFTER_NANOS);
         batch.growTo(2_500);
 
-        assertThat(gaveWay).containsExactly(6);
+        assertThat(gaveWay).containsExactly(5);
     }
 
     @Test

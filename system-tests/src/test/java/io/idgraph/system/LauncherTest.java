@@ -1,0 +1,48 @@
+package io.idgraph.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The script, laid out as in a release, but with no classes: the JVM prints its settings and ends. */
+class LauncherTest {
+    @TempDir
+    private Path release;
+
+    @ParameterizedTest
+    @CsvSource({"--memory 1g, 128, 64", "--memory=2048M, 256, 128", "--memory 4g, 512, 256"})
+    void aNodesHeapIsSizedByItsMemoryAndNotByItsMachines(String option, long initialMebibytes, long youngMebibytes)
+            throws IOException {
+        Path lib = Files.createDirectory(release.resolve("lib"));
+        Files.createFile(lib.resolve("idgraph-cli.jar"));
+        Files.copy(Path.of("../cli/src/main/resources/node.jvm-options"), lib.resolve("node.jvm-options"));
+        Path script = Files.copy(Path.of("../idgraph"), release.resolve("idgraph"), StandardCopyOption.COPY_ATTRIBUTES);
+        List<String> command = new ArrayList<>(List.of(script.toString(), "node"));
+        command.addAll(List.of(option.split(" ", -1)));
+        var launcher = new ProcessBuilder(command).redirectErrorStream(true);
+        launcher.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        launcher.environment().put("IDGRAPH_JAVA_OPTIONS", "-XX:+PrintFlagsFinal -version");
+
+        String flags = new String(launcher.start().getInputStream().readAllBytes(), UTF_8);
+
+        assertThat(mebibytes(flags, "InitialHeapSize")).isEqualTo(initialMebibytes);
+        assertThat(mebibytes(flags, "MaxNewSize")).isEqualTo(youngMebibytes);
+    }
+
+    private static long mebibytes(String flags, String name) {
+        Matcher flag = Pattern.compile(" " + name + " += (\\d+)").matcher(flags);
+        assertThat(flag.find()).as(flags).isTrue();
+        return Long.parseLong(flag.group(1)) >> 20;
+    }
+}
