@@ -253,7 +253,9 @@ final class TestCluster {
 
     void acceptLoss(List<String> gone) {
         List<Integer> all = IntStream.range(0, histories.size()).boxed().toList();
-        running().forEach(node -> host(node).acceptLoss(all, gone));
+        running().stream()
+                .filter(node -> !machine(node).isPaused())
+                .forEach(node -> host(node).acceptLoss(all, gone));
     }
 
     /** Restarts the node on a copy of its disk that is a few writes old. */
