@@ -91,8 +91,8 @@ public final class Node {
         new Drafting(homes).serve(calls);
         new Delivery(homes).serve(calls);
         var sequencers = new Sequencers(homes);
-        Rivals.serve(calls, shards);
-        new HomeWrites(shards, sequencers).serve(calls);
+        Rivals.serve(calls, homes, shards);
+        new HomeWrites(control.directory(), shards, sequencers).serve(calls);
         new MixedWrites(homes, shards, sequencers).serve(calls);
         new SliceWrites(shards, capacity).serve(calls);
         exports = new ExportPins(loop, calls, groups, questions, meter);

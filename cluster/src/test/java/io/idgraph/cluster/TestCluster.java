@@ -173,13 +173,14 @@ public final class TestCluster {
 
     /** Asks for a move, as the planner would. */
     void wish(TenantEntry tenant, int to, List<Integer> slices) {
-        var wish = new Change.PlacementWanted(tenant.id(), to, slices);
+        wish(new Change.PlacementWanted(tenant.id(), to, slices));
+    }
+
+    void wish(Change wish) {
         String leader =
                 nodes.get("n1").replicas().group(ShardEntry.CONTROL_GROUP).leader();
-        byte[] entry = new ByteWriter()
-                .u8(1)
-                .list(List.<Change>of(wish), Change::writeTo)
-                .toBytes();
+        byte[] entry =
+                new ByteWriter().u8(1).list(List.of(wish), Change::writeTo).toBytes();
         world.await(nodes.get(leader).replicas().group(ShardEntry.CONTROL_GROUP).propose(entry), CALL_MILLIS);
     }
 

@@ -25,6 +25,7 @@ import io.idgraph.control.node.LocalAdministration;
 import io.idgraph.control.node.LocalDirectory;
 import io.idgraph.control.node.LocalReplicas;
 import io.idgraph.control.node.LostHistoryScreen;
+import io.idgraph.control.node.LostShardWatch;
 import io.idgraph.control.node.PeerNews;
 import io.idgraph.control.node.PeerWatch;
 import io.idgraph.control.node.Problems;
@@ -118,6 +119,9 @@ public final class Control {
         replicas.consult(new CatalogGuide(loop, copy, news, heartbeats, clock));
         news.start();
         reportProblems(() -> StallSurvey.problems(replicas, copy.catalog(), heartbeats::isKnownToBeLed));
+        var lostShards = new LostShardWatch(link, copy, replicas, heartbeats);
+        lostShards.start(loop);
+        reportProblems(lostShards::problems);
         var local = new LocalReplicas(self, seeds, copy, replicas, loads);
         heartbeats.start(local, readiness::isSteady);
         groupCalls.giveUpWhile(peers::isCutOff);

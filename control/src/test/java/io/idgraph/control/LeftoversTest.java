@@ -12,6 +12,7 @@ import io.idgraph.control.message.Ask;
 import io.idgraph.control.node.StallSurvey;
 import io.idgraph.platform.Network;
 import io.idgraph.replication.Group;
+import io.idgraph.replication.Stall;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
@@ -133,6 +134,7 @@ class LeftoversTest {
         var order = new ByteWriter().zigzag(millisLeft);
         Lists.writeShards(List.of(1), order);
         Lists.writeNodes(List.of(), order);
+        order.list(List.<Stall>of(), Stall::write);
         StallSurvey.answer(Ask.ACCEPT_LOSS, order.reader(), cluster.replicas("n0"), new Catalog(), 0, new ByteWriter());
     }
 

@@ -42,6 +42,12 @@ public interface Replicas {
      */
     void acceptLoss(Collection<Integer> groups, Collection<String> gone);
 
+    /** The groups of whose logs this disk has any. None until it has been read. */
+    List<Integer> copies();
+
+    /** The same acceptance for a group of which no copy is left. It is reopened from here with an empty state. */
+    void acceptTotalLoss(int id, List<String> members, Collection<String> gone);
+
     /**
      * True from the start until each state machine has what this disk knew to be committed. When peers are starting
      * too, so that this node must lead, it ends once every group that is still loading here has a leader elsewhere.

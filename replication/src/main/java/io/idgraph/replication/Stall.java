@@ -23,7 +23,9 @@ public record Stall(
         /** A leader was elected, but no majority stores its first entry. */
         TERM_NOT_OPEN,
         /** The loss has been accepted, and the group will soon serve. */
-        REOPENING
+        REOPENING,
+        /** No node that answers has any of its log. The best is then the one that would found it again. */
+        NO_COPY
     }
 
     public boolean isReopening() {
@@ -47,6 +49,9 @@ public record Stall(
                                 forgetful.isEmpty() ? "checkpoints" : String.join(", ", forgetful),
                                 absent.isEmpty() ? "Bring back a current disk" : start,
                                 accept);
+            case NO_COPY ->
+                "no copy of it is left on the nodes that answer. %s, or let it start empty with %s"
+                        .formatted(absent.isEmpty() ? "Bring back one of its disks" : start, accept);
             case TERM_NOT_OPEN ->
                 best
                         + " was elected, but no follower stores its entries. Their disks may be full or failing; see their logs";

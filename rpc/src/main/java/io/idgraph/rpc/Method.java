@@ -45,7 +45,8 @@ public enum Method {
     SURVEY_SLICE,
     COPY_SLICE,
     SALVAGE,
-    READ_REMAINS;
+    READ_REMAINS,
+    KEEP_HOME;
 
     /** Whether a lookup may be waiting for it. */
     boolean isExpress() {

@@ -78,11 +78,13 @@ public final class AcceptLossCommand implements Callable<Integer> {
 
     private void describe(JsonNode stall) {
         int id = stall.path("id").asInt();
-        terminal.say("%s %s: best copy on %s; forgetful: %s; absent: %s"
+        terminal.say("%s %s: %s; forgetful: %s; absent: %s"
                 .formatted(
                         VouchCommand.nameOf(id),
                         stall.path("reopening").asBoolean() ? "reopens" : "waits",
-                        stall.path("best").asText(),
+                        stall.path("cause").asText().equals("no_copy")
+                                ? "no copy is left"
+                                : "best copy on " + stall.path("best").asText(),
                         names(stall.path("forgetful")),
                         names(stall.path("absent"))));
         if (!yes && stall.path("cause").asText().equals("unproven_disks")) {

@@ -61,7 +61,7 @@ record Recovery(
     CompletableFuture<RecoveryProgress> advance(
             TenantEntry tenant, Loss loss, @Nullable PolicyChange policyIfLost, long deadline) {
         long pauseAt = loop.millis() + REPLAY_MILLIS_PER_CALL;
-        return requireSetAside(tenant, deadline)
+        return requireSetAside(tenant, loss, deadline)
                 .thenCompose(_ -> chooseWay(tenant, loss, deadline))
                 .thenCompose(way -> router.toLeader(
                                 tenant, Method.STOP_HOME, (out, _) -> out.i64(tenant.seed()), deadline)
@@ -122,7 +122,7 @@ record Recovery(
     }
 
     /** A home does not know when one of its slices is. */
-    private CompletableFuture<Void> requireSetAside(TenantEntry tenant, long deadline) {
+    private CompletableFuture<Void> requireSetAside(TenantEntry tenant, Loss loss, long deadline) {
         return describer
                 .latest(tenant, deadline)
                 .thenCompose(info -> Futures.all(Stream.of(
@@ -140,7 +140,9 @@ record Recovery(
                             ? new ServiceException(
                                     Failure.CONFLICT, "the tenant is not set aside, so there is nothing to recover")
                             : ServiceException.of(thrown);
-                    if (failure.failure() != Failure.SET_ASIDE) {
+                    // A home that is lost without trace sets nothing aside, and may yet have left slices.
+                    boolean hasNoHome = loss == Loss.SOME && failure.failure() == Failure.UNKNOWN_TENANT;
+                    if (failure.failure() != Failure.SET_ASIDE && !hasNoHome) {
                         throw failure;
                     }
                     return null;

@@ -10,9 +10,12 @@ import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.control.api.Directory;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.replication.Counters;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
@@ -25,10 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the calls that add to a shard's log. */
 public final class HomeWrites {
+    private final Directory directory;
     private final Shards shards;
     private final Sequencers sequencers;
 
-    public HomeWrites(Shards shards, Sequencers sequencers) {
+    public HomeWrites(Directory directory, Shards shards, Sequencers sequencers) {
+        this.directory = directory;
         this.shards = shards;
         this.sequencers = sequencers;
     }
@@ -107,9 +112,12 @@ public final class HomeWrites {
     }
 
     private CompletableFuture<ByteWriter> adopt(ByteReader in) {
-        return shards.leader(in.smallVarint())
-                .propose(Command.ofChunk(Command.Kind.ADOPT, in))
-                .thenApply(_ -> new ByteWriter());
+        Shard shard = shards.leader(in.smallVarint());
+        var tenant = TenantRef.read(in);
+        var body = new ByteWriter()
+                .varint(Counters.secondsSince2025(directory.roughMillis()))
+                .add(Chunk.read(in)::writeTo);
+        return shard.propose(Command.of(Command.Kind.ADOPT_AT, tenant, body)).thenApply(_ -> new ByteWriter());
     }
 
     private static @Nullable TenantReplica withHomeHere(Shard shard, int tenantId) {

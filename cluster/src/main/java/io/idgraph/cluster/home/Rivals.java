@@ -1,17 +1,23 @@
 package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.recovery.Remains;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.EpochHeader;
+import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Collection;
@@ -39,7 +45,7 @@ public final class Rivals {
         this.tenant = tenant;
     }
 
-    public static void serve(Calls calls, Shards shards) {
+    public static void serve(Calls calls, LeaderContext context, Shards shards) {
         calls.serve(Method.ASK_STANDING, (_, in) -> {
             var address = Address.read(in);
             return standingOn(shards.leader(address.shard()), address.tenant())
@@ -47,8 +53,17 @@ public final class Rivals {
         });
         calls.serve(
                 Method.CLAIM_HOME,
-                (_, in) -> giveWay(shards.leader(in.smallVarint()), TenantRef.read(in), in.varint(), Standing.read(in))
+                (_, in) -> giveWay(
+                                context,
+                                shards.leader(in.smallVarint()),
+                                TenantRef.read(in),
+                                in.varint(),
+                                Standing.read(in))
                         .thenApply(_ -> new ByteWriter()));
+        calls.serve(Method.KEEP_HOME, (_, in) -> {
+            var address = Address.read(in);
+            return keepHome(shards.leader(address.shard()), address.tenant()).thenApply(new ByteWriter()::bool);
+        });
     }
 
     boolean mayExist(@Nullable TenantEntry entry) {
@@ -96,7 +111,7 @@ public final class Rivals {
         Standing best = rivals.stream().reduce(own, (a, b) -> b.outranks(a) ? b : a);
         return best.equals(own)
                 ? Futures.all(rivals.stream().map(rival -> claim(rival, own)).toList())
-                : giveWay(shard, tenant, own.lastMove(), best);
+                : giveWay(context, shard, tenant, own.lastMove(), best);
     }
 
     private CompletableFuture<ByteReader> claim(Standing rival, Standing own) {
@@ -105,10 +120,50 @@ public final class Rivals {
         return context.groups().toLeader(rival.shard(), Method.CLAIM_HOME, own.writeTo(request), context.deadline());
     }
 
-    private static CompletableFuture<Void> giveWay(Shard loser, TenantRef tenant, long lastMove, Standing winner) {
-        return loser.propose(
-                        Command.of(Command.Kind.GIVE_WAY, tenant, winner.writeTo(new ByteWriter().varint(lastMove))))
+    private static CompletableFuture<Void> giveWay(
+            LeaderContext context, Shard loser, TenantRef tenant, long lastMove, Standing winner) {
+        var body = winner.writeTo(new ByteWriter().varint(lastMove));
+        return requireHeir(context, loser, tenant, winner)
+                .thenCompose(_ -> loser.propose(Command.of(Command.Kind.GIVE_WAY, tenant, body)))
                 .thenAccept(_ -> {});
+    }
+
+    /** A restored home may have the only sound records, if the restore has taken slices from a home that it predates. */
+    private static CompletableFuture<Void> requireHeir(
+            LeaderContext context, Shard loser, TenantRef tenant, Standing winner) {
+        TenantReplica here = loser.tenant(tenant.id());
+        HomeReplica home = here == null ? null : here.ownership().active();
+        if (home == null || !home.hasPendingLeap() || !winner.isInOffice()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var request = new Address(winner.shard(), tenant.id()).request();
+        return context.directory()
+                .wasShardLost(winner.shard(), context.deadline())
+                .thenCompose(wasLost -> !wasLost
+                        ? CompletableFuture.completedFuture(null)
+                        : context.groups()
+                                .toLeader(winner.shard(), Method.ASK_COPYABLE, request, context.deadline())
+                                .thenAccept(reply -> {
+                                    if (!Remains.read(reply).isCopyable()) {
+                                        throw new ServiceException(
+                                                Failure.UNAVAILABLE,
+                                                "the tenant's later home lacks some of its slices");
+                                    }
+                                }));
+    }
+
+    /** Says whether the home is here. If it has yet to take its leap it does so, and then outranks any from before the loss. */
+    private static CompletableFuture<Boolean> keepHome(Shard shard, int tenantId) {
+        return shard.latestEvenIfSetAside(tenantId).thenCompose(_ -> {
+            TenantReplica tenant = shard.tenant(tenantId);
+            HomeReplica home = tenant == null ? null : tenant.ownership().active();
+            if (tenant == null || home == null || !home.hasPendingLeap()) {
+                return CompletableFuture.completedFuture(home != null);
+            }
+            var noChange = new ByteWriter().add(PolicyChange.NONE::writeTo);
+            return shard.propose(Command.of(Command.Kind.POLICY, tenant.ref(), noChange))
+                    .thenApply(_ -> true);
+        });
     }
 
     private static CompletableFuture<Standing> standingOn(Shard shard, int tenant) {

@@ -8,6 +8,7 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +104,8 @@ public final class AgreementChecks {
                 .toLeader(slice, Method.CHECK_SLICE, request, context.deadline())
                 .thenCompose(agrees -> agrees.bool()
                         ? CompletableFuture.completedFuture(null)
-                        : shard.setAside(
+                        : giveUp(
+                                shard,
                                 tenant,
                                 "shards " + shard.id() + " and " + slice + " have gone back to different moments")));
     }
@@ -115,11 +118,49 @@ public final class AgreementChecks {
         long now = context.loop().millis();
         Futures.detach(context.directory()
                 .isShardLost(needed, context.deadline())
-                .thenCompose(isLost -> isLost
-                                && now - unlistedSince.computeIfAbsent(needed, _ -> now) >= UNLISTED_MILLIS_MAX
-                        ? shard.setAside(
-                                tenant, "shard " + needed + " was lost with the last changes of the control group")
-                        : CompletableFuture.completedFuture(null)));
+                .thenCompose(isLost ->
+                        isLost && now - unlistedSince.computeIfAbsent(needed, _ -> now) >= UNLISTED_MILLIS_MAX
+                                ? giveUp(
+                                        shard,
+                                        tenant,
+                                        "shard " + needed + " was lost with the last changes of the control group")
+                                : CompletableFuture.completedFuture(null)));
+    }
+
+    /** A home that a restore has left behind leaves the tenant to the restored one, to which it will then give way. */
+    private CompletableFuture<Void> giveUp(Shard shard, TenantRef tenant, String cause) {
+        return context.directory()
+                .wasShardLost(shard.id(), context.deadline())
+                .thenCompose(
+                        wasLost -> wasLost ? hasOtherHome(shard, tenant) : CompletableFuture.completedFuture(false))
+                .thenCompose(hasOther -> {
+                    TenantReplica here = shard.tenant(tenant.id());
+                    boolean hasGivenWay = here != null
+                            && here.ownership().active() == null
+                            && here.ownership().leaving() == null;
+                    return hasOther || hasGivenWay
+                            ? CompletableFuture.completedFuture(null)
+                            : shard.setAside(tenant, cause);
+                });
+    }
+
+    private CompletableFuture<Boolean> hasOtherHome(Shard shard, TenantRef tenant) {
+        TenantEntry entry = context.directory().cachedTenant(tenant.id());
+        List<Integer> others = Stream.ofNullable(entry)
+                .flatMap(known -> Stream.of(known.home(), known.wantedHome()))
+                .filter(other -> other != shard.id() && isListed(other))
+                .distinct()
+                .toList();
+        return RecordCopy.onEach(
+                        others,
+                        other -> context.groups()
+                                .toLeader(
+                                        other,
+                                        Method.KEEP_HOME,
+                                        new Address(other, tenant.id()).request(),
+                                        context.deadline())
+                                .thenApply(ByteReader::bool))
+                .thenApply(answers -> answers.containsValue(true));
     }
 
     private boolean isListed(int shard) {

@@ -126,6 +126,8 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         /** The position before which the tenant that a stand-in replaces had repaired every split. */
         REPAIRED_BEFORE,
         /** A page for the list of the largest profiles. */
-        REFILL_LARGEST
+        REFILL_LARGEST,
+        /** The seconds since 2025, and the same as for {@link #ADOPT}, which it replaces. */
+        ADOPT_AT
     }
 }

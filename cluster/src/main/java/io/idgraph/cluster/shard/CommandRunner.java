@@ -29,6 +29,7 @@ import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,6 +146,10 @@ final class CommandRunner {
             case REFILL_LARGEST -> ownership.require().rules().refillLargest(TopListRefill.Page.read(body));
             case HAND_OVER -> ownership.handOver(EpochHeader.read(body), slice);
             case ADOPT -> ownership.adopt(Chunk.read(body), slice);
+            case ADOPT_AT -> {
+                var nowSeconds = OptionalLong.of(body.varint());
+                ownership.adopt(Chunk.read(body), nowSeconds, slice);
+            }
             case FORGET -> ownership.forget(body.smallVarint());
             case LEAP -> ownership.resumeAfterLoss(Leap.read(body), slice);
             case GIVE_WAY -> giveWay(body.varint(), Standing.read(body));

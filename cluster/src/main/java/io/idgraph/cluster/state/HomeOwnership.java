@@ -12,6 +12,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -180,6 +181,11 @@ public final class HomeOwnership {
     }
 
     public void adopt(Chunk chunk, SliceReplica own) {
+        adopt(chunk, OptionalLong.empty(), own);
+    }
+
+    /** The seconds are since 2025, by the clock of the leader that took the chunk */
+    public void adopt(Chunk chunk, OptionalLong nowSeconds, SliceReplica own) {
         long movesBefore = moves.completedSerial();
         if (phase == Phase.ACTIVE && chunk.serial() > movesBefore) {
             throw new ServiceException(Failure.INVALID, "the tenant's home is already here");
@@ -212,7 +218,9 @@ public final class HomeOwnership {
         if (chunk.last()) {
             phase = Phase.ACTIVE;
             if (owedLeap != null && !owedLeap.isLegacy()) {
-                arriving.resumeAfterLoss(owedLeap, own);
+                boolean isOvertaken = nowSeconds.isPresent() && owedLeap.seconds() <= arriving.era();
+                arriving.resumeAfterLoss(
+                        isOvertaken ? Leap.justAfter(arriving.era(), nowSeconds.getAsLong()) : owedLeap, own);
             }
             owedLeap = null;
         }

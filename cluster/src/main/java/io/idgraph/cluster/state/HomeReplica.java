@@ -70,6 +70,13 @@ public final class HomeReplica {
         return pendingLeap != null || unearnedPositions != 0;
     }
 
+    /** The seconds of its latest leap, taken or not. */
+    long era() {
+        return Math.max(
+                Math.max(Leap.eraOf(rules.position()), view.epoch() / Leap.LEAST),
+                pendingLeap == null ? 0 : pendingLeap.seconds());
+    }
+
     /** The position by which it compares with a rival. Entries from before a loss count as they were given out. */
     long rank() {
         return rules.position() - unearnedPositions;

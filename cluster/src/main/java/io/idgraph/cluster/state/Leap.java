@@ -27,6 +27,7 @@ public record Leap(long seconds, boolean isLegacy) {
     /** How far past a whole second a leap ends, by which a log's gap shows that it was no legacy one. */
     private static final long MARK = 1;
 
+    private static final long SKEW_SECONDS_MAX = 60;
     private static final long STORED_IF_NOT_LEGACY = 1L << 40;
 
     public Leap(long seconds) {
@@ -35,12 +36,21 @@ public record Leap(long seconds, boolean isLegacy) {
 
     /** For a tenant that takes over from one that had reached this position, and may have given out more. */
     public static long firstPositionAfter(long position, long wallMillis) {
-        return new Leap(Counters.secondsSince2025(wallMillis) + 1L).pastPosition(position) + 1;
+        return justAfter(eraOf(position), Counters.secondsSince2025(wallMillis)).pastPosition(position) + 1;
     }
 
     /** For a tenant that is made now, and may have existed in what the directory has lost. */
     public static Leap ofNewTenant(int lossSeconds, long wallMillis) {
-        return new Leap(Counters.secondsSince2025(wallMillis) + 1L).after(new Leap(lossSeconds));
+        return justAfter(lossSeconds, Counters.secondsSince2025(wallMillis)).after(new Leap(lossSeconds));
+    }
+
+    /**
+     * A leap by the present time. One that did not pass a recent leap would take that for the work of a fast clock, and
+     * go hours ahead, beyond where a later restore leaps to.
+     */
+    static Leap justAfter(long earlierSeconds, long nowSeconds) {
+        return new Leap(1
+                + (earlierSeconds - nowSeconds < SKEW_SECONDS_MAX ? Math.max(earlierSeconds, nowSeconds) : nowSeconds));
     }
 
     /** Two positions with a leap between them lie in different eras. */

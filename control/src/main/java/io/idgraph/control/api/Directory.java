@@ -24,6 +24,9 @@ public interface Directory {
     /** Whether the control group confirms that it has no such shard. One that has a leader is soon listed again. */
     CompletableFuture<Boolean> isShardLost(int shard, long deadline);
 
+    /** Whether the control group has ever lost the shard, though it may be listed again. It is then newer than a restore. */
+    CompletableFuture<Boolean> wasShardLost(int shard, long deadline);
+
     /** The nodes believed to hold a group's replicas. Empty if unknown. */
     List<String> nodesOf(int group);
 

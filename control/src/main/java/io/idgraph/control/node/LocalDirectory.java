@@ -79,6 +79,14 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
+    public CompletableFuture<Boolean> wasShardLost(int shard, long deadline) {
+        return link.refresh(deadline).thenApply(_ -> {
+            ShardEntry listed = copy.catalog().group(shard);
+            return listed == null || listed.founders().isEmpty();
+        });
+    }
+
+    @Override
     public List<String> nodesOf(int group) {
         ShardEntry shard = copy.catalog().group(group);
         if (shard != null) {

@@ -38,6 +38,7 @@ public final class StallSurvey {
     private final ControlLink link;
     private final List<Stall> stalls = new ArrayList<>();
     private final Set<Integer> led = new HashSet<>();
+    private final Copies copies = new Copies();
     private final List<String> silent;
 
     /** When each node answered, by its own loop's clock. */
@@ -56,7 +57,10 @@ public final class StallSurvey {
                     Failure.UNAVAILABLE, "the order came too late, or the node is still reading its disk");
         }
         if (ask == Ask.ACCEPT_LOSS) {
-            replicas.acceptLoss(Lists.readShards(in), Lists.readNodes(in));
+            List<Integer> groups = Lists.readShards(in);
+            List<String> gone = Lists.readNodes(in);
+            replicas.acceptLoss(groups, gone);
+            in.list(Stall::read).forEach(stall -> Copies.acceptLoss(stall, gone, replicas, catalog));
         } else if (ask == Ask.VOUCH) {
             replicas.vouch();
         }
@@ -67,17 +71,22 @@ public final class StallSurvey {
                         .map(Group::id)
                         .toList(),
                 out);
+        Copies.write(replicas, catalog, out);
     }
 
     public static List<Problem> problems(Replicas replicas, Catalog catalog, IntPredicate isLed) {
         return stallsOf(replicas, catalog)
                 .filter(stall -> !isLed.test(stall.group()))
-                .map(stall -> new Problem(
-                        "stalled_shard",
-                        (stall.group() == ShardEntry.CONTROL_GROUP ? "The control group" : "Shard " + stall.group())
-                                + " serves nothing: "
-                                + stall.explanation()))
+                .map(StallSurvey::problemOf)
                 .toList();
+    }
+
+    static Problem problemOf(Stall stall) {
+        return new Problem(
+                "stalled_shard",
+                (stall.group() == ShardEntry.CONTROL_GROUP ? "The control group" : "Shard " + stall.group())
+                        + " serves nothing: "
+                        + stall.explanation());
     }
 
     /** A shard that never opened has no tenant, and another is made in its stead. */
@@ -91,7 +100,7 @@ public final class StallSurvey {
 
     StallReport report() {
         return new StallReport(
-                stalls.stream()
+                Stream.concat(stalls.stream(), copies.ofShardsWithoutAny().stream())
                         .filter(stall -> !led.contains(stall.group()))
                         .sorted(Comparator.comparingInt(Stall::group))
                         .toList(),
@@ -104,6 +113,7 @@ public final class StallSurvey {
         return order(Ask.ACCEPT_LOSS, link.knownNodes(), out -> {
             Lists.writeShards(groups, out);
             Lists.writeNodes(gone, out);
+            out.list(copies.ofShardsWithoutAny(), Stall::write);
         });
     }
 
@@ -134,6 +144,7 @@ public final class StallSurvey {
                             answerMillis.put(node, reply.zigzag());
                             stalls.addAll(reply.list(Stall::read));
                             led.addAll(Lists.readShards(reply));
+                            copies.read(node, reply);
                             return silent.remove(node);
                         })
                         .exceptionally(Futures.fallingBackTo(() -> false)))

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class Rescue {
     private static final Logger LOG = LoggerFactory.getLogger(Rescue.class);
     private static final int PRESENT_SILENCES = 2;
+    private static final int ORDER_SILENCES = 10;
 
     private final NodeContext context;
     private final GroupStore store;
@@ -28,6 +29,9 @@ public final class Rescue {
     private @Nullable Reopening reopening;
     private @Nullable Stall accepted;
     private List<String> members = List.of();
+    private @Nullable Order waitingOrder;
+
+    private record Order(List<String> gone, long untilMillis) {}
 
     public Rescue(NodeContext context, GroupStore store, RecoveryOwner owner, Admission admission) {
         this.context = context;
@@ -39,6 +43,10 @@ public final class Rescue {
 
     /** Null unless the group is stalled and its best log is here, so that it is reported once. A restore is no stall. */
     public @Nullable Stall stall() {
+        if (waitingOrder != null) {
+            return new Stall(
+                    store.id(), Stall.Cause.REOPENING, context.self(), waitingOrder.gone(), List.of(), List.of());
+        }
         if (reopening != null || !admission.isLonely()) {
             return accepted;
         }
@@ -53,6 +61,13 @@ public final class Rescue {
                 reopen(survivors);
             }
         }
+    }
+
+    /** For a replica that was made for this just now, and has yet to hear the others. */
+    public void acceptLossOnceStalled(Collection<String> gone) {
+        waitingOrder = new Order(
+                List.copyOf(gone),
+                context.now() + ORDER_SILENCES * context.settings().silenceMillis());
     }
 
     /** Whether the message is for no other part of the replica. */
@@ -82,6 +97,11 @@ public final class Rescue {
     }
 
     public void heartbeat() {
+        Order order = waitingOrder;
+        if (order != null) {
+            acceptLoss(order.gone());
+            waitingOrder = reopening == null && context.now() < order.untilMillis() ? order : null;
+        }
         if (reopening == null) {
             giveUpIfTooLate();
             reopenIfRestored();

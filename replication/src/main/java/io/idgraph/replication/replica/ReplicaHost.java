@@ -18,6 +18,7 @@ import io.idgraph.replication.log.Scrub;
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message;
+import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.recovery.RunCheck;
 import java.util.Collection;
@@ -132,6 +133,20 @@ public final class ReplicaHost implements Replicas {
                 .map(replicas::get)
                 .filter(Objects::nonNull)
                 .forEach(replica -> replica.rescue().acceptLoss(gone));
+    }
+
+    @Override
+    public List<Integer> copies() {
+        return replicas.keySet().stream().filter(id -> store.group(id).hasLog()).toList();
+    }
+
+    @Override
+    public void acceptTotalLoss(int id, List<String> members, Collection<String> gone) {
+        if (self != null && !store.group(id).hasLog()) {
+            store.group(id).found(new Membership(members, List.of()), Trust.LOST);
+            replica(id).start();
+            replica(id).rescue().acceptLossOnceStalled(gone);
+        }
     }
 
     @Override

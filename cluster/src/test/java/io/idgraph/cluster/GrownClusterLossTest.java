@@ -1,0 +1,142 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.api.RecoveryProgress;
+import io.idgraph.cluster.state.Leap;
+import io.idgraph.control.api.ClusterView;
+import io.idgraph.control.api.StallReport;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.replication.Stall;
+import io.idgraph.simulated.Drive;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Losses in a cluster whose newer nodes have shards of their own. */
+class GrownClusterLossTest extends LossFixture {
+    private static final List<String> NEWCOMERS = List.of("n3", "n4", "n5");
+
+    private final TenantEntry tenant = tenantWithHistory(1);
+
+    @Test
+    void aHomeThatMovesAfterAPowerLossStaysWithTheClock() {
+        rebootOn(backUp());
+        long before = write(tenant, "cookie:before");
+        long startMillis = cluster.world.millis();
+
+        cluster.moveHome(tenant, tenant.home() % 4 + 1, List.of(tenant.home()));
+
+        long secondsLeapt = Leap.eraOf(write(tenant, "cookie:after")) - Leap.eraOf(before);
+        assertThat(secondsLeapt).isBetween(1L, (cluster.world.millis() - startMillis) / 1000 + 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLateHomeWhoseSlicesWereRestoredLeavesTheTenantToTheRestoredOne(boolean isWrittenFirst) {
+        String id = idOf(tenant, "cookie:kept");
+        List<Drive.Image> backups = backUp();
+        int successor = grow();
+        cluster.moveHome(tenant, successor, List.of(successor, tenant.home() % 4 + 1));
+        IntStream.range(0, 20).forEach(i -> write(tenant, "cookie:after" + i));
+        NEWCOMERS.forEach(node -> cluster.world.machine(node).kill());
+        for (int i = 0; i < backups.size(); i++) {
+            cluster.nodeMachines().get(i).kill();
+            cluster.nodeMachines().get(i).drive().restore(backups.get(i), false);
+        }
+        cluster.startStoppedWithoutWaiting();
+        cluster.world.runFor(20_000);
+        if (isWrittenFirst) {
+            write(tenant, "cookie:since");
+        }
+
+        NEWCOMERS.forEach(cluster::start);
+        cluster.world.runFor(40_000);
+
+        assertThat(idOf(tenant, "cookie:kept")).isEqualTo(id);
+        assertThat(idOf("n4", tenant, "cookie:kept")).isEqualTo(id);
+        write(tenant, "cookie:last");
+        assertThat(view().problems().toString()).doesNotContain("tenant_set_aside");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aShardWithoutAnyCopyIsListedAndCanStartEmpty(boolean oneStaysAway) {
+        int lost = grow();
+        cluster.wish(tenant, tenant.home(), List.of(tenant.home(), lost));
+        cluster.world.runFor(10_000);
+        IntStream.range(0, 20).forEach(i -> write(tenant, "cookie:" + i));
+        String id = idOf(tenant, "cookie:19");
+
+        loseEveryCopy(oneStaysAway ? List.of("n5") : List.of());
+
+        cluster.world.runFor(10_000);
+        cluster.recover(tenant, false);
+        assertThat(idOf(cluster.call("n1", service -> service.tenant("t")), "cookie:19"))
+                .isEqualTo(id);
+    }
+
+    @Test
+    void aTenantWhoseHomeHasNoCopyIsSalvagedFromItsSlices() {
+        int lost = grow();
+        TenantEntry born = IntStream.range(0, 20)
+                .mapToObj(i -> cluster.put("born" + i, 1))
+                .filter(other -> other.home() == lost)
+                .findFirst()
+                .orElseThrow();
+        cluster.wish(born, lost, List.of(tenant.home()));
+        cluster.world.runFor(10_000);
+        long position = write(born, "cookie:a");
+        loseEveryCopy(List.of());
+
+        RecoveryProgress progress;
+        do {
+            progress = cluster.call("n1", service -> service.salvage(born, PolicyChange.NONE));
+        } while (!progress.done());
+
+        assertThat(progress.position()).isGreaterThan(position);
+        assertThat(idOf(cluster.call("n1", service -> service.tenant(born.name())), "cookie:a"))
+                .isNotNull();
+    }
+
+    private void loseEveryCopy(List<String> gone) {
+        for (String node : NEWCOMERS) {
+            cluster.world.machine(node).kill();
+            cluster.world.machine(node).drive().wipe();
+        }
+        NEWCOMERS.stream().filter(node -> !gone.contains(node)).forEach(cluster::start);
+        cluster.world.runFor(20_000);
+        assertThat(view().problems().toString()).contains("stalled_shard", "no copy");
+        if (!gone.isEmpty()) {
+            assertThat(acceptLoss(List.of()).stalls()).noneMatch(Stall::isReopening);
+        }
+        assertThat(acceptLoss(gone).stalls()).isNotEmpty().allMatch(Stall::isReopening);
+        cluster.world.runFor(20_000);
+        assertThat(view().problems().toString()).doesNotContain("stalled_shard");
+    }
+
+    private StallReport acceptLoss(List<String> gone) {
+        return cluster.world.await(cluster.administration("n1").acceptLoss(gone), CALL_MILLIS);
+    }
+
+    /** Gives a new shard that lies on the new nodes alone. */
+    private int grow() {
+        NEWCOMERS.forEach(cluster.world::addMachine);
+        NEWCOMERS.forEach(cluster::start);
+        cluster.world.runFor(60_000);
+        int shard = view().shards().getLast().id();
+        cluster.wish(new Change.ReplicasWanted(shard, NEWCOMERS));
+        cluster.world.runFor(20_000);
+        assertThat(view().shards().getLast().replicas()).isEqualTo(NEWCOMERS);
+        return shard;
+    }
+
+    private ClusterView view() {
+        return cluster.world.await(cluster.administration("n0").cluster(), CALL_MILLIS);
+    }
+}
