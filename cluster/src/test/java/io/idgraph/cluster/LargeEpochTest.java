@@ -9,8 +9,10 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.table.Stash;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +24,23 @@ class LargeEpochTest {
             .toList();
 
     private final TestCluster cluster = new TestCluster(TestCluster.TINY);
+
+    @Test
+    void itsWritesAreFreedThoughNoEpochFollows() {
+        TenantEntry tenant = cluster.put("t", 4);
+        cluster.world.runFor(10_000);
+        cluster.write(
+                "n0",
+                tenant,
+                COOKIES.stream().map(cookie -> link(1, HUB, cookie)).toArray(Event[]::new));
+        cluster.world.runFor(10_000);
+        long before = Stash.bytesInProcess();
+
+        cluster.write("n0", tenant, operator(Op.BLOCK, "b", 2, HUB));
+        cluster.world.runFor(20_000);
+
+        assertThat(Stash.bytesInProcess()).isLessThanOrEqualTo(before);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {10, 40, 150, 400, 1000})

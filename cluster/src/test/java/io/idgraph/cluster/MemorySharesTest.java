@@ -56,6 +56,34 @@ class MemorySharesTest {
         assertThat(graphBytes(cluster)).isBetween(4L << 20, partitions == 1 ? 9L << 20 : 10L << 20);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a block is weighed by its size, not by the pairs that it cuts",
+            withExceptions = AssertionError.class)
+    void aBlockOfALargeStarLeavesRoomForANeighbour() {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+        TenantEntry greedy = cluster.put("greedy", 1);
+        TenantEntry neighbour = cluster.put("neighbour", 1);
+        String hub = "device:" + "~".repeat(500);
+        var noCap = new PolicyChange(PolicyChange.PROFILE_SIZE_MAX, null, null, null, null, null);
+        cluster.call("n0", service -> service.putTenant("greedy", noCap));
+        for (int first = 0; first < 20_000; first += 1_000) {
+            cluster.write(
+                    "n0",
+                    greedy,
+                    IntStream.range(first, first + 1_000)
+                            .mapToObj(i -> link(1, hub, "cookie:" + i))
+                            .toArray(Event[]::new));
+        }
+
+        cluster.write("n0", greedy, operator(Op.BLOCK, "b", 2, hub));
+        cluster.world.runFor(1_000);
+
+        var batch = EventBatch.of(List.of(link(1, "cookie:a", "cookie:b")));
+        assertThat(cluster.failureOf("n0", service -> service.write(neighbour, "", batch)))
+                .isNull();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
     void aRepeatedLinkNeedsRoomOnlyOnce(int partitions) {

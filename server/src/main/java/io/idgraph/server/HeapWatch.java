@@ -18,6 +18,9 @@ final class HeapWatch implements Runnable, AutoCloseable {
     /** A collection stops the node, so the heap must have grown by this much since the last. */
     private static final long WORTH_COLLECTING_BYTES = 48 << 20;
 
+    /** What was alive at the last collection may have died since. Each further try waits twice as long. */
+    private static final long LOOKS_BEFORE_RETRY = 5_000 / PERIOD_MILLIS;
+
     private final long memoryBytes;
     private final LongSupplier tableBytes;
     private final LongSupplier heapBytes;
@@ -25,6 +28,8 @@ final class HeapWatch implements Runnable, AutoCloseable {
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("heap-watch").daemon().factory());
     private long heapAfterLast;
+    private long looksSinceLast;
+    private long looksBeforeRetry = Long.MAX_VALUE;
 
     /**
      * @param tableBytes what tables and stashes have taken outside the heap
@@ -52,10 +57,13 @@ final class HeapWatch implements Runnable, AutoCloseable {
     public void run() {
         long heap = heapBytes.getAsLong();
         heapAfterLast = Math.min(heapAfterLast, heap);
-        if (heap > heapAfterLast + WORTH_COLLECTING_BYTES
-                && tableBytes.getAsLong() + heap + OTHER_BYTES > memoryBytes) {
+        boolean hasGrown = heap > heapAfterLast + WORTH_COLLECTING_BYTES;
+        boolean isRetryDue = ++looksSinceLast >= looksBeforeRetry;
+        if ((hasGrown || isRetryDue) && tableBytes.getAsLong() + heap + OTHER_BYTES > memoryBytes) {
             collect.run();
             heapAfterLast = heapBytes.getAsLong();
+            looksSinceLast = 0;
+            looksBeforeRetry = hasGrown ? LOOKS_BEFORE_RETRY : 2 * looksBeforeRetry;
         }
     }
 }

@@ -42,6 +42,23 @@ class HeapWatchTest {
     }
 
     @Test
+    void whatDiesLaterIsCollectedThoughTheHeapGrowsNoMore() {
+        heapMebibytes = 1000;
+        liveMebibytes = 1000;
+        tableMebibytes = 3000;
+        for (int i = 0; i < 2_000; i++) {
+            watch.run();
+        }
+        liveMebibytes = 96;
+        for (int i = 0; i < 2_000; i++) {
+            watch.run();
+        }
+
+        assertThat(heapMebibytes).isEqualTo(96);
+        assertThat(collections).isLessThanOrEqualTo(5);
+    }
+
+    @Test
     void garbageIsCollectedWithoutTheLoop() {
         var collected = new CompletableFuture<Void>();
         try (var ofFullNode = new HeapWatch(

@@ -227,7 +227,8 @@ public final class Sequencer {
         if (eagerTicks == 0
                 && !inStep
                 && !epochs.isBusy()
-                && home.recent().bytes() > IDLE_EPOCH_BYTES_MAX
+                && (home.recent().bytes() > IDLE_EPOCH_BYTES_MAX
+                        || home.recent().hasOverflows())
                 && sender.owesNothing(home)) {
             var delivered = new ByteWriter().varint(sender.deliveredEpoch());
             Futures.detach(commitExclusively(Command.of(Command.Kind.FORGET_EPOCHS, tenant.ref(), delivered)));

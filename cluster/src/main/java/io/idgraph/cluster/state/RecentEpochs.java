@@ -96,6 +96,11 @@ public final class RecentEpochs {
         return bytes;
     }
 
+    /** Whether it has writes outside the heap, which {@link #bytes} leaves out. */
+    public boolean hasOverflows() {
+        return outboxes.stream().anyMatch(outbox -> !outbox.overflows().isEmpty());
+    }
+
     int size() {
         return outboxes.size();
     }
