@@ -38,11 +38,12 @@ class SavedDirectoryTest {
             TestClient admin = cluster.admin();
             JsonNode answers = facts.get("answers");
             assertThat(answers.findValues("redirected_from")).isNotEmpty();
+            boolean isOfCurrentEdition = archive.getFileName().toString().startsWith("0.4.");
             Map<String, Upgrade> upgrades = new HashMap<>();
             answers.forEachEntry((path, saved) -> {
                 String tenant = path.replaceFirst("^(/v1/tenants/[^/]+).*", "$1");
                 Upgrade upgrade =
-                        upgrades.computeIfAbsent(tenant, _ -> Upgrade.await(admin, tenant, answers.get(tenant)));
+                        upgrades.computeIfAbsent(tenant, _ -> isOfCurrentEdition ? Upgrade.none(answers.get(tenant)) : Upgrade.await(admin, tenant, answers.get(tenant)));
                 assertThat(Answers.shapedLike(saved, upgrade.takenOutOf(Answers.ask(admin, path))))
                         .as(path)
                         .isEqualTo(saved);

@@ -35,6 +35,11 @@ record Upgrade(JsonNode savedPosition, long position) {
         return new Upgrade(end, entry.get("position").asLong());
     }
 
+    /** For a tenant that was saved under the current edition, whose log must not grow. */
+    static Upgrade none(JsonNode saved) {
+        return new Upgrade(saved.get("position"), -1);
+    }
+
     /** The answer as it would be without the entry. */
     JsonNode takenOutOf(JsonNode answer) {
         if (answer.get("events") instanceof ArrayNode log) {
