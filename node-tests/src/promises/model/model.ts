@@ -27,6 +27,8 @@ export class Model {
   /** By {@link keyOf}, each with the highest time of its blocks, or 0. */
   readonly blocked = new Map<string, number>();
   readonly held = new Set<Edge>();
+  /** The position at which each identifier's last block began. */
+  private readonly lastBlocks = new Map<string, number>();
   private readonly addresses = new Map<string, string>();
   private readonly remembered = new Set<string>();
   private readonly linkCounts = new WeakMap<Component, number>();
@@ -223,6 +225,9 @@ export class Model {
       } else if (op === "unblock" && (this.blocked.get(keyOf(identifier)) ?? 0) <= Math.max(ts, 0)) {
         this.blocked.delete(keyOf(identifier));
       } else if (op === "block") {
+        if (!this.blocked.has(keyOf(identifier))) {
+          this.lastBlocks.set(identifier, position);
+        }
         this.blocked.set(keyOf(identifier), Math.max(ts, this.blocked.get(keyOf(identifier)) ?? 0));
         const ties = this.personalTies(identifier);
         for (const edge of this.graph.edgesAt([identifier], "linked")) {
@@ -262,8 +267,10 @@ export class Model {
   private attempt(edge: Edge, { op, position, identifiers }: EventEntry): void {
     const named = op === "link" ? identifiers : [];
     const logins = named.filter((identifier) => kindOf(identifier) === "login");
-    const reason = this.obstacle(edge, op, logins);
+    const obstacle = this.obstacle(edge, op, logins);
     const [a, b] = [this.graph.profileOf(edge.ends[0]), this.graph.profileOf(edge.ends[1])];
+    const isHerPiece = kindOf(edge.ends[0]) === "login" && b.version === this.lastBlocks.get(edge.ends[0]);
+    const reason = obstacle === "shared" && op === "retry" && edge.wasLinked && isHerPiece ? undefined : obstacle;
     const strong = named.filter((identifier) => !this.isWeak(identifier));
     const mayBeAGift =
       this.isSecondEmailOfAny(edge, strong) || this.followsAHeldEmail(edge) || this.comesWithAGift(edge, named);

@@ -68,7 +68,7 @@ final class Trial {
                 && b.profile().count(Kind.EMAIL) > 0) {
             work.addEdgesSeen(a.profile().size() + b.profile().size());
         }
-        boolean weakEnd = isWeak(a) || isWeak(b);
+        boolean weakEnd = (isWeak(a) || isWeak(b)) && !bringsBackAPiece(event, a, b, before);
         HoldReason reason = limits.reasonBetween(a.profile(), b.profile(), weakEnd);
         if (reason == null
                 && weakEnd
@@ -87,6 +87,14 @@ final class Trial {
         long block =
                 reason == HoldReason.BLOCKED ? blockInTheWay(a, b, before) : before.wasLinked() ? before.block() : 0;
         return before.heldAgain(reason, mark, trustAfter(event, a, b, before, reason), block);
+    }
+
+    /** Whether it retries a login's cut pair with a piece that is just as that login's block left it, and so hers. */
+    private boolean bringsBackAPiece(EventCursor event, End login, End other, PairRecord before) {
+        return event.op() == Op.RETRY
+                && before.wasLinked()
+                && login.kind == Kind.LOGIN
+                && other.profile().version() == home.blocklist().lastBlockOf(login.identifier());
     }
 
     /** A block must not hand a person to whoever shares her tablet, so what it has parted from her is still hers. */

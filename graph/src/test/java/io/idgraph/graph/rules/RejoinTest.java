@@ -10,6 +10,7 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
+import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RejoinTest {
     private static final String LOGIN = "login:ida";
     private static final String EMAIL = "email:ida@example.com";
+    private static final String WORK = "email:ida@work.example.com";
     private static final String FRIEND = "email:friend@example.com";
     private static final String PHONE = "phone:+14155550123";
     private static final String CARD = "loyalty:48211";
@@ -37,6 +39,28 @@ class RejoinTest {
         rejoin(LOGIN);
 
         assertThat(tenant.resolve(LOGIN).size()).isEqualTo(3);
+    }
+
+    @Test
+    void anEmailThatWasTiedThroughABrowserComesBackAfterTheOther() {
+        tenant.apply(link(1, LOGIN, TABLET), link(2, EMAIL, TABLET), flagged(Flags.CONFIRMED, 3, LOGIN, WORK));
+        send(Op.BLOCK, LOGIN);
+
+        rejoin(LOGIN);
+
+        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(4);
+    }
+
+    @Test
+    void aGuestWhoTookThatBrowserMeanwhileDoesNot() {
+        tenant.apply(link(1, LOGIN, WORK, TABLET));
+        send(Op.BLOCK, LOGIN);
+        send(Op.UNLINK, WORK, TABLET);
+        tenant.apply(link(9, FRIEND, TABLET));
+
+        rejoin(LOGIN);
+
+        assertThat(tenant.together(LOGIN, FRIEND)).isFalse();
     }
 
     @ParameterizedTest
@@ -331,6 +355,7 @@ class RejoinTest {
         assertThat(page.asOf()).isEqualTo(tenant.home.position());
         page.held().stream()
                 .filter(hold -> hold.isDueToBlock(page.lastBlock()))
+                .sorted(Comparator.comparing(hold -> hold.pair().b().countsAs()))
                 .forEach(hold -> send(
                         Op.RETRY, hold.pair().a().toString(), hold.pair().b().toString()));
     }

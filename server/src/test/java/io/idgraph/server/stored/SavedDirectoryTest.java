@@ -42,8 +42,11 @@ class SavedDirectoryTest {
             Map<String, Upgrade> upgrades = new HashMap<>();
             answers.forEachEntry((path, saved) -> {
                 String tenant = path.replaceFirst("^(/v1/tenants/[^/]+).*", "$1");
-                Upgrade upgrade =
-                        upgrades.computeIfAbsent(tenant, _ -> isOfCurrentEdition ? Upgrade.none(answers.get(tenant)) : Upgrade.await(admin, tenant, answers.get(tenant)));
+                Upgrade upgrade = upgrades.computeIfAbsent(
+                        tenant,
+                        _ -> isOfCurrentEdition
+                                ? Upgrade.none(answers.get(tenant))
+                                : Upgrade.await(admin, tenant, answers.get(tenant)));
                 assertThat(Answers.shapedLike(saved, upgrade.takenOutOf(Answers.ask(admin, path))))
                         .as(path)
                         .isEqualTo(saved);

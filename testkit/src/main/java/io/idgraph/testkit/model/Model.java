@@ -46,6 +46,9 @@ public final class Model {
     /** Each with the highest time of its blocks, or 0. */
     private final Map<String, Long> blocked = new HashMap<>();
 
+    /** The position at which each one's last block began. */
+    private final Map<String, Long> lastBlocks = new HashMap<>();
+
     private final Map<String, String> listedAs = new HashMap<>();
     private final Set<Event> remembered = new HashSet<>();
     private Policy policy = Policy.DEFAULT;
@@ -69,7 +72,7 @@ public final class Model {
                 profiles.follow(policy);
                 yield Outcome.of(Status.APPLIED);
             }
-            case Event event -> applyOnce(event);
+            case Event event -> applyOnce(event, position);
         };
     }
 
@@ -138,7 +141,7 @@ public final class Model {
         return pairs == null ? OptionalInt.empty() : OptionalInt.of(pairs);
     }
 
-    private Outcome applyOnce(Event event) {
+    private Outcome applyOnce(Event event, long position) {
         List<String> keys = event.identifiers().stream().map(spellings::key).toList();
         if (event.op() != Op.LINK && !remembered.add(new Event(event.op(), event.id(), Event.NO_TS, keys))) {
             return Outcome.of(Status.DUPLICATE);
@@ -157,7 +160,7 @@ public final class Model {
             case UNLINK -> unlink(pairs, event.ts());
             case RELEASE -> release(pairs, event.ts());
             case RETRY -> retry(pairs);
-            case BLOCK -> block(named, event.ts());
+            case BLOCK -> block(named, event.ts(), position);
             case UNBLOCK -> unblock(named, event.ts());
         };
     }
@@ -329,9 +332,12 @@ public final class Model {
         return outcomeOf(pairs);
     }
 
-    private Outcome block(List<String> identifiers, long ts) {
+    private Outcome block(List<String> identifiers, long ts, long position) {
         var cut = new ArrayList<Pair>();
         for (String identifier : identifiers) {
+            if (!blocked.containsKey(identifier) && !policy.firstRules()) {
+                lastBlocks.put(identifier, position);
+            }
             blocked.merge(list(identifier), policy.firstRules() ? 0 : Math.max(ts, 0), Math::max);
             Profile profile = resolve(identifier);
             Set<String> tied = profile == null
@@ -421,6 +427,10 @@ public final class Model {
         boolean trusted = confirmed.contains(pair) || (op == Op.RETRY && cutByBlock.contains(pair));
         HoldReason reason =
                 new Obstacles(policy).between(a, profiles.of(a), b, profiles.of(b), op == Op.RELEASE, trusted);
+        boolean isHerPiece = isLogin(a) && profiles.of(b).version == lastBlocks.getOrDefault(a, -1L);
+        if (reason == HoldReason.SHARED && op == Op.RETRY && cutByBlock.contains(pair) && isHerPiece) {
+            return null;
+        }
         boolean weakEnd = Stream.of(a, b).anyMatch(new Obstacles(policy)::isWeak);
         boolean mayBeShared = op != Op.RELEASE && weakEnd && !inOneProfile(pair) && !cutByBlock.contains(pair);
         if ((reason == null || reason == HoldReason.UNCONFIRMED)

@@ -1,0 +1,9 @@
+# A rejoin left a customer with two emails split
+
+- **Found by** a model testing the rules. 0.3.0 has it too.
+- **It showed** after `block` and `unblock --rejoin` of a login, with no event in between. One email was linked with the login, and the other only with her browser, which stayed held as `shared`.
+- **Cause:** once the first email is back, both profiles have an email.
+- **Rejected:** retrying browsers first, or sparing every cut pair. A guest who took the browser meanwhile would be merged.
+- **Fix:** `shared` does not hold the retry of a login's cut pair if the other piece still has the version that this login's block gave it.
+- **What remains:** a piece that has changed since, and the pieces of a blocked identifier that is no login, are held as before, since they may be somebody else's. The command counts them as `not_rejoined`, and a `release` joins them.
+- **Tests:** `RejoinTest.anEmailThatWasTiedThroughABrowserComesBackAfterTheOther` and `aGuestWhoTookThatBrowserMeanwhileDoesNot`.
