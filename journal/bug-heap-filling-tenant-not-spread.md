@@ -6,5 +6,5 @@
   the tenant before that reached 35% of its memory.
 - **Fix.** The part of a tenant that can be spread is weighed as the nodes weigh it.
 - **Still open.** Giant profiles stay at the tenant's home by design, since the rules need them on every event. No placement can
-  share them out, so a tenant that fills a heap with them needs a larger `-Xmx`. It gets 429, and `status` lists `no_room`.
+  share them out, so a tenant that fills a heap with them needs a larger `-Xmx`. It gets 429, and `status` lists `no_room`. Both used to advise adding nodes, and now say that such profiles need `-Xmx`.
 - **Test.** `RoomTest.aTenantThatFillsThreeNodesWithLargeProfilesIsSpread`. `newNodesHelpATenantThatFillsTheHeapWithGiants` is expected to fail.

@@ -97,6 +97,25 @@ class RevocationTest {
     }
 
     @Test
+    void aNewNodeThatHasNotReachedTheControlGroupDoesNotTrustItsCopy() {
+        start(1, 4);
+        world.addMachine("n4");
+        List.of("n0", "n1", "n2").forEach(node -> world.network().cut("n4", node));
+        List.of("n0", "n1", "n2").forEach(node -> world.network().cut(node, "n4"));
+        cluster.start("n4", List.of("n3"));
+        world.runFor(15_000);
+        assertThat(cluster.control("n4").administration().cachedTenant("shop")).isNotNull();
+
+        assertThat(accepts("n4"))
+                .as("a revocation would neither reach it nor name it")
+                .isFalse();
+
+        assertThat(revoke()).isEmpty();
+        world.network().heal();
+        assertThat(cluster.failureOf("n4", admin -> admin.key(KEY))).isEqualTo(Failure.NOT_FOUND);
+    }
+
+    @Test
     void aRevocationOutlastsALostMessage() {
         start(1, 5);
         var lostOnce = new AtomicBoolean();

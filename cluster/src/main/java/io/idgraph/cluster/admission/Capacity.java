@@ -140,7 +140,9 @@ public final class Capacity {
     }
 
     public static ServiceException outOfRoom() {
-        return new ServiceException(Failure.OVERLOADED, "a shard of this tenant is out of memory or disk; add nodes");
+        return new ServiceException(
+                Failure.OVERLOADED,
+                "a shard of this tenant is out of memory or disk; add nodes, or raise -Xmx if it has profiles of over 1,024 members");
     }
 
     private long room(int shard, int tenant, boolean forLinks, List<String> ignoredNodes) {

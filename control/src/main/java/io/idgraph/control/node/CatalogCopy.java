@@ -44,7 +44,7 @@ public final class CatalogCopy {
     private List<Change> lost = List.of();
     private final Map<Integer, Change.ReplicasSeen> lostWhereabouts = new HashMap<>();
     private volatile Set<KeyHash> lostRevocations = Set.of();
-    private volatile boolean retired;
+    private volatile boolean outsider;
     private long edits;
     private long savedEdits;
     private boolean saveFailed;
@@ -57,7 +57,7 @@ public final class CatalogCopy {
         NodeEntry own = catalog.node(network.localNode());
         activeAtStart = own == null ? Long.MAX_VALUE : own.isActive() ? catalog.version() : 0;
         keep(saved.lost().stream());
-        retired = catalog.isRetired(network.localNode());
+        outsider = lacksSelf();
         saves = new PacedJob(platform.loop(), this::saveRestMillis, this::writeFile);
         learnAllAddresses();
     }
@@ -74,9 +74,13 @@ public final class CatalogCopy {
         return lostRevocations.contains(hash) ? null : key;
     }
 
-    /** Whether this node has left the cluster, so that news may pass it by. May be called from any thread. */
-    boolean isRetired() {
-        return retired;
+    /** Whether this node has left the cluster or has yet to join, so that news may pass it by. May be called from any thread. */
+    boolean isOutsider() {
+        return outsider;
+    }
+
+    private boolean lacksSelf() {
+        return catalog.node(network.localNode()) == null || catalog.isRetired(network.localNode());
     }
 
     long activeAtStart() {
@@ -142,7 +146,7 @@ public final class CatalogCopy {
         }
         if (catalog.version() != before) {
             keep(lost.stream().filter(change -> LostChanges.isMissingFrom(catalog, change)));
-            retired = catalog.isRetired(network.localNode());
+            outsider = lacksSelf();
             edits++;
         }
         Futures.detach(save());

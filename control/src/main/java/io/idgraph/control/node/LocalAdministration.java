@@ -83,7 +83,7 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public @Nullable KeyEntry cachedKey(KeyHash hash) {
-        return firstContact.isDone() && !copy.isRetired() ? copy.key(hash) : null;
+        return firstContact.isDone() && !copy.isOutsider() ? copy.key(hash) : null;
     }
 
     @Override

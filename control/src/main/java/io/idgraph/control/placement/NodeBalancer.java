@@ -55,7 +55,7 @@ final class NodeBalancer {
         // A node that is neither hot nor full gives up only what it would if no shard had any work.
         boolean mayShed = from.effort.mayShedWork() || from.isAbove(Fill.AMPLE);
         var idle = new Weight(shard.weight.bytes(), 0, shard.weight.count());
-        Fill fill = from.isAbove(Fill.FULL) && shard.weight.takesMemory() ? Fill.FULL : Fill.AMPLE;
+        Fill fill = shard.weight.takesMemory() ? fillToRelieve(from) : Fill.AMPLE;
         Move best = null;
         for (Host to : new ReplicaTargets(layout, shard).within(fill)) {
             double gain = offer - to.replicas.costOf(shard.weight);
@@ -67,6 +67,14 @@ final class NodeBalancer {
             }
         }
         return best;
+    }
+
+    /** A target may be filled up to the level that the node is above, so the replica never comes back. */
+    private static Fill fillToRelieve(Host host) {
+        if (host.isAbove(Fill.FULL)) {
+            return Fill.FULL;
+        }
+        return host.isAbove(Fill.TIGHT) ? Fill.TIGHT : Fill.AMPLE;
     }
 
     private static boolean keepsZones(PlannedShard shard, Host from, Host to) {

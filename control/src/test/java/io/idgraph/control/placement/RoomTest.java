@@ -7,6 +7,8 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,7 +76,8 @@ class RoomTest {
 
         cluster.addNodes(1, 1).settle();
         assertThat(fullest()).isLessThanOrEqualTo(0.64);
-        assertThat(cluster.problems().toString()).contains("nearly full", "Add a node");
+        assertThat(cluster.problems().toString())
+                .contains("nearly full", "Add a node", "Only -Xmx helps with profiles");
 
         cluster.addNodes(1, 1).settle();
         assertThat(fullest()).isLessThan(0.6);
@@ -210,6 +213,36 @@ class RoomTest {
 
         assertThat(shardsOn("n5")).isEmpty();
         assertThat(fullest()).isLessThanOrEqualTo(0.7);
+    }
+
+    @Test
+    void aNearlyFullNodeShedsToOneThatWillBeLessFull() {
+        var random = new SplittableRandom(141);
+        cluster.addNodes(5, 1).settle();
+        cluster.addTenants(12);
+        double largest = random.nextDouble(0.5, 0.95);
+        double[] others = DoubleStream.generate(() -> Math.pow(random.nextDouble(), 3))
+                .limit(11)
+                .toArray();
+        for (int step = 1; step <= 10; step++) {
+            cluster.addNodes(step == 8 ? 3 : 0, 1);
+            double total = 0.55 * 7 * NODE_BYTES / 3 * step / 10;
+            cluster.tenantBytes.put("t0", total * largest);
+            for (int i = 0; i < others.length; i++) {
+                cluster.tenantBytes.put(
+                        "t" + (i + 1),
+                        total
+                                * (1 - largest)
+                                * others[i]
+                                / DoubleStream.of(others).sum());
+            }
+            cluster.settle();
+        }
+
+        remove("n" + random.nextInt(8), random.nextBoolean());
+        cluster.settle();
+
+        assertThat(cluster.problems()).isEmpty();
     }
 
     private void fill(int tenants, double shareOfNode) {
