@@ -8,7 +8,7 @@
 - **Cause:** a part of a spread tenant's long read had its turn with `ReadMeter`, and then waited for its replica to catch up. It was not charged until it ran,
   so the next had its turn too. When the replica caught up they all ran in one task, which held the loop and filled the heap with replies. A starved replica lags more often.
 - **Fix:** a read that had to wait takes a turn again. The watch has its own thread, looks every 20 ms, and counts stashes.
-- **Afterwards,** on the same two cores of a machine at a load of 40 to 60, no neighbour or probe had an error. The peaks were 967 MiB when spread and 958 on one shard, in one run each.
+- **Afterwards,** on the same two cores of a machine at a load of 15 to 60, no neighbour or probe had an error. The peaks were 967 and 971 MiB in two spread runs, and 958 in one on one shard.
 - **Cost:** a thread. Such reads can get 429 where they were answered at the neighbours' expense.
 - **Test:** `ReadMeterTest.longReadsThatWaitedForOneStateDoNotAllRunWhenItComes` and `HeapWatchTest`.
 - **What remains** is [a node that gets almost no CPU](bug-k11-late-after-start.md). With those cores shared at a load of about 80, before the fix, neighbours waited over 20 seconds, and 32 attempts failed.
