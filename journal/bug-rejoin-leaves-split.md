@@ -1,4 +1,4 @@
-# A rejoin left a customer with two emails split
+# A rejoin left a customer with two emails split (partly open)
 
 - **Found by** a model testing the rules. 0.3.0 has it too.
 - **It showed** after `block` and `unblock --rejoin` of a login, with no event in between. One email was linked with the login, and the other only with her browser, which stayed held as `shared`.
@@ -6,4 +6,5 @@
 - **Rejected:** retrying browsers first, or sparing every cut pair. A guest who took the browser meanwhile would be merged.
 - **Fix:** `shared` does not hold the retry of a login's cut pair if the other piece still has the version that this login's block gave it.
 - **What remains:** a piece that has changed since, and the pieces of a blocked identifier that is no login, are held as before, since they may be somebody else's. The command counts them as `not_rejoined`, and a `release` joins them.
-- **Tests:** `RejoinTest.anEmailThatWasTiedThroughABrowserComesBackAfterTheOther` and `aGuestWhoTookThatBrowserMeanwhileDoesNot`.
+- **Tests:** `RejoinTest.anEmailThatWasTiedThroughABrowserComesBackAfterTheOther` and `aGuestWhoTookThatBrowserMeanwhileDoesNot`. `soDoesThatEmailAfterABlockOfItsOwn` is expected to fail.
+- **Left to try:** the same for a blocked email, while its own profile too is as the block left it. Unlike a login, it can have gone to another person since.

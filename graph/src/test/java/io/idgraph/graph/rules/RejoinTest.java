@@ -52,6 +52,17 @@ class RejoinTest {
     }
 
     @Test
+    @ExpectedToFail(value = "only a login's rejoin is spared the hold as shared", withExceptions = AssertionError.class)
+    void soDoesThatEmailAfterABlockOfItsOwn() {
+        tenant.apply(link(1, LOGIN, TABLET), link(2, EMAIL, TABLET), flagged(Flags.CONFIRMED, 3, LOGIN, WORK));
+        send(Op.BLOCK, EMAIL);
+
+        rejoin(EMAIL);
+
+        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(4);
+    }
+
+    @Test
     void aGuestWhoTookThatBrowserMeanwhileDoesNot() {
         tenant.apply(link(1, LOGIN, WORK, TABLET));
         send(Op.BLOCK, LOGIN);
