@@ -31,6 +31,9 @@ final class Caller {
     /** Bodies that came too slowly take turns, since together they may stay too slow for ever. */
     private final Semaphore slowUploads = new Semaphore(1, true);
 
+    /** An interrupted caller does not wait for its attempt to expire, so the next administrative call does. */
+    private volatile Deadline expiryOfInterrupted = Deadline.in(Duration.ZERO);
+
     Caller(Http http, Router router, RetryPolicy policy) {
         this.http = http;
         this.router = router;
@@ -110,6 +113,9 @@ final class Caller {
     }
 
     private <T> Http.Answer<T> attempt(URI node, RoutedCall<T> call, Duration upload) {
+        if (call.request().isAdministrative()) {
+            expiryOfInterrupted.await();
+        }
         Deadline end = Deadline.in(policy.timeout())
                 .plus(upload)
                 .orSooner(call.deadline())
@@ -131,11 +137,16 @@ final class Caller {
         Deadline expiry = Deadline.in(EXPIRY);
         JsonNode now =
                 Json.read(Objects.requireNonNull(time.body()), JsonNode.class).get("now");
-        Http.Answer<T> answer = send(node, call.request().with("sent_at", now), call.handler(), end);
-        if (answer.failure() != null && answer.failure().mayStillArrive()) {
-            expiry.await();
+        try {
+            Http.Answer<T> answer = send(node, call.request().with("sent_at", now), call.handler(), end);
+            if (answer.failure() != null && answer.failure().mayStillArrive()) {
+                expiry.await();
+            }
+            return answer;
+        } catch (IdgraphException interrupted) {
+            expiryOfInterrupted = Deadline.in(EXPIRY);
+            throw interrupted;
         }
-        return answer;
     }
 
     private <T> Http.Answer<T> send(URI node, Request request, BodyHandler<T> handler, Deadline end) {

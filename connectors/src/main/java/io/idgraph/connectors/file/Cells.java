@@ -20,6 +20,11 @@ final class Cells {
             "#CALC!",
             "#GETTING_DATA");
     private static final Pattern NUMBERED_ERROR = Pattern.compile("Err:5\\d\\d");
+
+    /** #N/A in other languages. Their other errors end in ! or ?, and are placeholders anyway. */
+    private static final Pattern NOT_AVAILABLE =
+            Pattern.compile("#(\\p{Lu}/\\p{Lu}|YOK|HIÁNYZIK|NENÍ_K_DISPOZICI|NEDOSTUPNÝ)");
+
     private static final Pattern ROUNDED = Pattern.compile("[+-]?\\d([.,]\\d+)?[Ee]\\+\\d{1,3}");
 
     private static final Pattern GROUPED =
@@ -47,6 +52,7 @@ final class Cells {
     /** Empty, a formula's error, or a database's null. */
     static boolean isMissing(String text) {
         return NO_VALUE.contains(text)
+                || (text.startsWith("#") && NOT_AVAILABLE.matcher(text).matches())
                 || (text.startsWith("Err:") && NUMBERED_ERROR.matcher(text).matches());
     }
 

@@ -34,6 +34,7 @@ class CsvRowsTest {
                 "sep=;\nlogin;email\n007;zoë@example.com\n",
                 "Customers,\nMarch, 2026\n,\nlogin,email\n007,zoë@example.com\n",
                 "login,email,phone,device\n007,zoë@example.com,#N/A,Err:502\n",
+                "login,email,device,cookie\n007,zoë@example.com,#Н/Д,#HIÁNYZIK\n",
                 "login,email\n007,zoë@example.com,\nLOGIN,Email\n"
             })
     void readsFilesAsSpreadsheetsSaveThem(String file) throws IOException {
