@@ -204,6 +204,21 @@ class FailingEntryTest {
     }
 
     @Test
+    void aSpreadTenantWhoseLogHasExpiredComesBackWithoutTheFailedEntry() {
+        TenantEntry tenant = cluster.put("t", 4);
+        outgrowTheLog(tenant);
+        var counts = cluster.call("n2", service -> service.describe(tenant)).counts();
+        commitBrokenBatch(tenant);
+        cluster.awaitSetAside(true);
+
+        cluster.recover(tenant, false);
+
+        TenantEntry recovered = cluster.call("n2", service -> service.tenant("t"));
+        assertThat(cluster.call("n2", service -> service.describe(recovered)).counts())
+                .isEqualTo(counts);
+    }
+
+    @Test
     void aSpreadTenantWhoseLogHasExpiredCanBeEmptied() {
         TenantEntry tenant = cluster.put("t", 4);
         long last = outgrowTheLog(tenant);

@@ -54,12 +54,14 @@ class LostHistoryTest {
 
     @Test
     void soItDoesAfterAPowerLoss() {
-        byte[] late = growAndThen(() -> {
-            FOUNDERS.forEach(node -> world.machine(node).losePower());
-            cluster.start("n3"); // The others know of it, and so wait for it.
-        });
+        byte[] late = grow();
+        FOUNDERS.forEach(node -> world.machine(node).losePower());
+        FOUNDERS.forEach(cluster::start);
+        assertThat(isKeptOutForAMoment(FOUNDERS, late)).isFalse();
 
-        assertThat(objectionOf("n0", late)).isNull();
+        cluster.start("n3"); // The others know of it, and so wait for it.
+
+        assertIsNeverKeptOut(FOUNDERS, late);
     }
 
     /** Returns what n3 would say of itself. */
@@ -82,9 +84,12 @@ class LostHistoryTest {
     }
 
     private void assertIsNeverKeptOut(List<String> judges, byte[] late) {
-        assertThat(world.runUntil(() -> judges.stream().anyMatch(node -> objectionOf(node, late) != null), 20_000))
-                .isFalse();
+        assertThat(isKeptOutForAMoment(judges, late)).isFalse();
         assertThat(cluster.control("n0").directory().lossSeconds()).isPositive();
+    }
+
+    private boolean isKeptOutForAMoment(List<String> judges, byte[] late) {
+        return world.runUntil(() -> judges.stream().anyMatch(node -> objectionOf(node, late) != null), 20_000);
     }
 
     private byte[] descriptionOfNewcomer() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class HeapWatchTest {
@@ -61,10 +63,10 @@ class HeapWatchTest {
     @Test
     void garbageIsCollectedWithoutTheLoop() {
         var collected = new CompletableFuture<Void>();
-        try (var ofFullNode = new HeapWatch(
-                4096L << 20, () -> 3000L << 20, () -> heapMebibytes << 20, () -> collected.complete(null))) {
-            heapMebibytes = 1000;
-
+        var looks = new AtomicInteger();
+        // Twenty looks in ten seconds leave half a second for each.
+        LongSupplier heap = () -> (looks.getAndIncrement() <= 20 ? 96L : 1000L) << 20;
+        try (var ofFullNode = new HeapWatch(4096L << 20, () -> 3000L << 20, heap, () -> collected.complete(null))) {
             ofFullNode.start();
 
             assertThat(collected).succeedsWithin(Duration.ofSeconds(10));

@@ -41,6 +41,19 @@ class CopiedClusterTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "two nodes that are moved at once look like a restore",
+            withExceptions = AssertionError.class)
+    void soItMayIfTheyWereMovedAtOnce() throws IOException {
+        foundAndCopy();
+        ClusterMembership moved = open("copy", "a", OptionalLong.empty());
+        moved.connected(helloOf("copy", "b"));
+        moved.connected(helloOf("source", "c"));
+
+        assertThat(moved.lineage().hasLeftBehind(helloOf("source", "b"))).isFalse();
+    }
+
+    @Test
     void aRestoredClusterStillKeepsOutItsSourceWhenOneOfItsNodesIsMoved() throws IOException {
         foundAndCopy();
         open("copy", "a", OptionalLong.empty()).connected(helloOf("copy", "b"));
