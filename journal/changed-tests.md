@@ -39,6 +39,16 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `UpgradedTenantTest` | An event up to a day after the upgrade may have come from a fast clock before it. Both sides of that line are tested |
 | Two planted bugs | They patch the same logic where it has moved to |
 
+## Testers' scripts
+
+Three scripts that first showed a bug could no longer give a verdict. Each was changed so that it shows the bug on 0.3.0, and each holds now.
+
+| Bug | Why it gave none | Change | On 0.3.0 |
+|---|---|---|---|
+| [A forgotten gap](bug-gap-forgotten-after-move.md) | A large profile now weighs twice, so the planner moved the neighbour and not the tenant | The neighbour has 125,000 cookies, not 72,000 | Shows, in 1 run of 1 |
+| [A large reply](bug-repair-reply-too-large.md) | Its set-up gets some 503s, as on 0.3.0, and a node now closes the connection after one | The client connects again when it is told `Connection: close` | Shows in 3 runs of 4; it always depended on timing |
+| [New addresses](bug-new-addresses-hang.md), after a restore | It waited for a decommissioned node to be `up`, and so failed on 0.3.0 too while the cluster served | That node must stay out. The seed in the control group stops one entry early, so that the best copy is on no seed | Shows in 2 runs of 2, and not with the old addresses |
+
 ## Stricter than in 0.3.0
 
 `NodeTest` floods through a follower again, and `RulesAgainstModelTest` demands giants of every seed. The simulator calls the
