@@ -10,6 +10,10 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `DoubtTest` | It took any doubt before the last value, where it had demanded that all lie at 5 | All lie at 5 if all three nodes rebooted. Otherwise the surviving leader may have logged an attempt first, and all must precede the acknowledged write. 300 seeds pass |
 | `PlanningEndsTest` | 50 of its 150 seeds | It has them again, and they pass |
 | `LeftoversTest` | An `accept-loss` that lay in a paused node had become a direct call with a time that was over. Nothing tested the time that the sender puts in | It has both |
+| `CopiedClusterTest`, the snapshot from before a move | It passed because its two nodes were now moved one after the other. That is the case that was found, but two moved at once are still turned away, and had lost their test and known issue | It has both cases. The second is expected to fail, and is in the README again |
+| `HeapWatchTest`, the stalled loop | Its limit went from half a second to ten, and the first look now comes at once, so any period passed | The heap grows only after 20 looks, which leaves half a second for each |
+| `LostHistoryTest`, the power loss | It failed under the wait for listed nodes, and was given the missing node from the start | The founders run 20 seconds without it, as before, and none may object to it at any moment before or after it starts. See below for what stays lost |
+| `FailingEntryTest` | The refusal to recover a spread tenant was rightly dropped, but nothing then recovered one after a failed entry | A test does, and demands the same counts |
 
 ## Weaker, and left so
 
@@ -20,6 +24,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `FailingDiskTest` (before 0.3.0) | A proposal that no follower can store waits, where it had to fail | It is in the leader's log and may yet commit, so a refusal would be untrue. The test demands that it completes once there is room, and that the group reports none until then |
 | `ArchitectureTest` | `cli` may use `graph` | A dry run of `import` spells identifiers with the node's own code. It makes no cycle |
 | The promise check's `rebalancing` | It went back to seven nodes, and then to 0.3.0's eight again | A rebuild waits for room, and its data needs seven live nodes. Its ballast is no longer slowed down, but the nodes are added a step earlier |
+| `LostHistoryTest`, the power loss | It no longer shows that three founders go on by themselves while a fourth node is away | They no longer do. The old test was not wrong: this is the price of [never running a shard twice](bug-leftover-replicas.md), and the changelog has it. `LateMemberTest` demands that the wait is explained, and ends with the node or a `vouch` |
 
 ## As strict, for a changed behaviour
 
@@ -32,12 +37,24 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | The `kiosk` and `placeholder` storms | They excuse an email that is held as `unconfirmed`, after asking the node for that reason. They now run under the default policy |
 | `FeedsTest`, `HistoryTest` | Each tenant now keeps a share of its shard's history, so the quiet one must exceed its share before anything expires |
 | `DiskRuleTest`, `TimeLimitTest` | The scene is held still, by dropping rival candidates' requests or waiting for a leader that stays. The assertions are the same |
-| `ReplayTest` | Only the checksums of the unreleased third edition changed |
-| `FailingEntryTest` | A whole tenant whose log has expired can now be recovered, so the old refusal is demanded of a spread one |
+| `FailingEntryTest` | A tenant whose log has expired can now be recovered, so `SalvageTest` demands the old refusal, where shards disagree |
 | `CopiedClusterTest` | A copy must keep its cluster's ID, so the test no longer asks for another. It asks that the source is kept out, and is still expected to fail |
 | `ShatteredStarTest` | It estimated a write set's size, and was expected to fail. It now demands that the writes leave the heap |
 | `UpgradedTenantTest` | An event up to a day after the upgrade may have come from a fast clock before it. Both sides of that line are tested |
 | Two planted bugs | They patch the same logic where it has moved to |
+| `LeftoverReplicaTest`, the late nodes | It demanded that the snapshots serve and one history then give way, which would lose acknowledged writes. It now demands that they never serve. It tells them which nodes are unheard, so `LateMemberTest` covers the real directory, and `LostHistoryTest` nodes that it does not list |
+| Both `TestCluster`s | Paused nodes report no stall and take no order, as real ones do not. The tests of reopening also pass without that. "Three nodes report it" is "all do" in the older tests, which have three |
+| `UploadOverloadTest` | Its senders grow their buffers by the node's own function, with the same seed, load and limit. With the old growth it fails, at 287 for 365. So it says nothing for a body without a declared length, which still grows that way |
+| `SavedDirectoryTest` | It awaited an upgrade entry in a directory that needs none, which was wrong. There the position must now not move |
+| `SegmentCallsTest`, `SegmentFormatTest` | An event is refused from 30 days ahead, not one. The old inputs are still sent, and must be `stale` or `unsure`. The case that was expected to fail passes with more demanded, and one of 31 days is expected to fail |
+| `EntrySizeTest` | It logs the lifts itself, under the same limit. `HeavyProfilesTest` shows that a leader does so |
+| `SweepCostTest` | The old case passes unchanged, and a larger one is expected to fail |
+| `RejoinTest` | It retries emails first, as `--rejoin` does. It also passes in the page's order. Four cases lost only their marks |
+| `CsvRowsTest` | A table that may be of screens or of identifies must be refused, where it was to be guessed. The old answer is demanded with `--ignore` |
+| `FeedTest` | The late offset is planted, since the source no longer commits one. The test fails if an offset's topic ID is not checked. A topic made anew must now also arrive in order |
+| `HistoryTest` | It demands the exact place of the cut. Its cutter is the test's own, so `FeedsTest` covers the real one |
+| `DecodingTest`, `MessageFuzzTest`, `CallFuzzTest`, the simulator | They cover the new messages, and the simulator checks publications too. No fault or check was eased |
+| `ReplayTest`, both models | Only the unreleased third edition changed |
 
 ## Testers' scripts
 
@@ -48,6 +65,8 @@ Three scripts that first showed a bug could no longer give a verdict. Each was c
 | [A forgotten gap](bug-gap-forgotten-after-move.md) | A large profile now weighs twice, so the planner moved the neighbour and not the tenant | The neighbour has 125,000 cookies, not 72,000 | Shows, in 1 run of 1 |
 | [A large reply](bug-repair-reply-too-large.md) | Its set-up gets some 503s, as on 0.3.0, and a node now closes the connection after one | The client connects again when it is told `Connection: close` | Shows in 3 runs of 4; it always depended on timing |
 | [New addresses](bug-new-addresses-hang.md), after a restore | It waited for a decommissioned node to be `up`, and so failed on 0.3.0 too while the cluster served | That node must stay out. The seed in the control group stops one entry early, so that the best copy is on no seed | Shows in 2 runs of 2, and not with the old addresses |
+
+A model that had not changed them read all three, and found each as strict. It did not run them.
 
 ## Stricter than in 0.3.0
 
