@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum RefusalReason {
     MALFORMED_JSON("the line is not JSON"),
     NOT_AN_OBJECT("an event is a JSON object"),
+    BATCH_AS_EVENT("this is a whole batch; send each element of its \"batch\" as an event, or post it to /v1/batch"),
     UNKNOWN_TENANT("the event's tenant is missing, does not exist, or is not this key's"),
     UNKNOWN_OP("op is one of link, unlink, release, retry, block and unblock"),
     FORBIDDEN_OP("a write key may only send links"),

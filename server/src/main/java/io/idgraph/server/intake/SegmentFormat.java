@@ -133,6 +133,11 @@ final class SegmentFormat implements EventFormat {
             if (own.seek(json, SegmentField.MESSAGE_ID)) {
                 events.readId(json);
             }
+            // Read as an event it would be saved for its context's sake, without the events that it holds.
+            if (own.seek(json, SegmentField.BATCH, '[')) {
+                events.refuse(RefusalReason.BATCH_AS_EVENT);
+                return;
+            }
             SegmentTime time = time();
             long ts = time.own();
             mayDateFromFirstEdition = events.isBeforeUpgrade(ts);

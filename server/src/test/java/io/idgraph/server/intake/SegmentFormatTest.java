@@ -318,6 +318,18 @@ class SegmentFormatTest {
         assertThat(only(parsed).identifiers()).hasToString("[login:u]");
     }
 
+    @Test
+    void aWholeBatchInPlaceOfAnEventIsRefused() {
+        byte[] body = """
+                {"batch":[{"userId":"u","anonymousId":"c"}],"context":{"device":{"id":"d"}}}
+                {"userId":"v","batch":"spring","properties":{"batch":[{}]}}""".getBytes(UTF_8);
+
+        Submission parsed = new EventParser(body, body.length, new Spelling("US", false), 1).segmentEvents();
+
+        assertThat(only(parsed).identifiers()).hasToString("[login:v]");
+        assertThat(parsed.remarks().getFirst().refusal()).hasToString("BATCH_AS_EVENT");
+    }
+
     private static String contextOfOrders(String id) {
         return IntStream.range(0, 100)
                 .mapToObj(("{\"collection\":\"orders\",\"type\":\"order\",\"id\":" + id + "}")::formatted)
