@@ -43,7 +43,7 @@ public final class TextFile {
                 .onMalformedInput(CodingErrorAction.REPLACE)
                 .onUnmappableCharacter(CodingErrorAction.REPLACE)
                 .replaceWith(UNDECODABLE);
-        this.reader = new BufferedReader(new Metered(new InputStreamReader(marked, decoder)), 1 << 16);
+        this.reader = new BufferedReader(new Metered(new WithoutMarks(new InputStreamReader(marked, decoder))), 1 << 16);
     }
 
     /** Whether the file starts as JSON does. Consumes nothing. */
@@ -86,6 +86,29 @@ public final class TextFile {
 
     static boolean isUndecodable(String text) {
         return text.contains(UNDECODABLE);
+    }
+
+    /** Each of several joined files brings a byte-order mark along, after which a quote or a brace would be mere text. */
+    private static final class WithoutMarks extends FilterReader {
+        private boolean isAtLineStart = true;
+
+        WithoutMarks(Reader source) {
+            super(source);
+        }
+
+        @Override
+        public int read(char[] buffer, int offset, int length) throws IOException {
+            int count = super.read(buffer, offset, length);
+            int kept = 0;
+            for (int i = 0; i < count; i++) {
+                char c = buffer[offset + i];
+                if (c != ByteOrderMark.UTF_BOM || !isAtLineStart) {
+                    buffer[offset + kept++] = c;
+                    isAtLineStart = c == '\n' || c == '\r';
+                }
+            }
+            return count < 0 ? count : kept;
+        }
     }
 
     private final class Metered extends FilterReader {

@@ -344,6 +344,14 @@ class CsvRowsTest {
     }
 
     @Test
+    void readsJoinedFilesThatEachHaveAByteOrderMarkAndQuotes() throws IOException {
+        String file = "\uFEFF\"login\",\"email\"\r\n\"%s\",\"%<s@x.org\"\r\n";
+
+        assertThat(read(file.formatted("a") + file.formatted("b")))
+                .containsExactly("2 0 [login:a, email:a@x.org]", "4 0 [login:b, email:b@x.org]");
+    }
+
+    @Test
     void aMissingQuoteCannotSwallowAHugeFile() {
         String file = "login\n\"open\n" + "row\n".repeat(TextFile.ROW_CHARS_MAX);
 

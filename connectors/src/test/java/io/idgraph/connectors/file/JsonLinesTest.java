@@ -38,6 +38,16 @@ class JsonLinesTest {
                 .isEqualTo(new Row.Unusable(1, TextFile.WRONG_ENCODING));
     }
 
+    @Test
+    void dropsTheByteOrderMarkOfAFileThatWasJoinedOn() throws IOException {
+        String event = "{\"name\": \"a\uFEFFb\"}";
+
+        assertThat(read(("\uFEFF\n\uFEFF" + event).getBytes(UTF_8), EventFormat.SEGMENT))
+                .isInstanceOfSatisfying(
+                        Row.Json.class,
+                        row -> assertThat(new String(row.event(), UTF_8)).isEqualTo(event));
+    }
+
     private static Row read(byte[] file, EventFormat format) throws IOException {
         var text = new TextFile(new ByteArrayInputStream(file), UTF_8);
         return new JsonLines(text, format, identifier -> !identifier.contains("'")).next();
