@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** The records that have been read, from each partition's first without a result, and the offsets before those. */
@@ -26,6 +27,7 @@ final class Backlog {
     private static final int DIVIDED_BYTES = BYTES_MAX / 2;
 
     private static final int RECORD_OVERHEAD_BYTES = 400;
+    private static final int HEADER_OVERHEAD_BYTES = 100;
 
     private record Sent(ConsumerRecord<byte[], byte[]> record, CompletableFuture<Result> result) {}
 
@@ -134,6 +136,15 @@ final class Backlog {
     }
 
     private static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
-        return (long) RECORD_OVERHEAD_BYTES + record.value().length + Math.max(0, record.serializedKeySize());
+        long headerBytes = 0;
+        for (Header header : record.headers()) {
+            byte[] value = header.value();
+            headerBytes += HEADER_OVERHEAD_BYTES + header.key().length() + (value == null ? 0 : value.length);
+        }
+        // However many headers a record has, there is room for it in the end.
+        return Math.min(headerBytes, PAUSE_BYTES)
+                + RECORD_OVERHEAD_BYTES
+                + record.value().length
+                + Math.max(0, record.serializedKeySize());
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.internals.AutoOffsetResetStrategy;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.SaslConfigs;
 import org.jspecify.annotations.Nullable;
@@ -44,13 +45,19 @@ public record KafkaSettings(
                 : Pattern.compile("(?!" + Pattern.quote(deadLetterTopic) + "$)(?:" + topicPattern + ")");
     }
 
-    /** Whether a partition with no usable offset is read from its oldest record, which the source sees to itself. */
+    /** Whether a partition with no offset is read from its oldest record. */
     boolean startsAtOldest() {
         return offsetReset().equals("earliest");
     }
 
     boolean stopsWithoutOffset() {
         return offsetReset().equals("none");
+    }
+
+    /** If a partition with no offset is read from records of some age, that age. */
+    @Nullable
+    Duration startingAge() {
+        return AutoOffsetResetStrategy.fromString(offsetReset()).duration().orElse(null);
     }
 
     private String offsetReset() {
@@ -78,9 +85,9 @@ public record KafkaSettings(
         config.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 30_000);
         config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         config.putAll(properties);
-        if (startsAtOldest()) {
-            config.put(OFFSET_RESET, "none");
-        }
+        // The source sees to this setting itself, so the consumer would not notice a mistake in it.
+        new AutoOffsetResetStrategy.Validator().ensureValid(OFFSET_RESET, offsetReset());
+        config.put(OFFSET_RESET, "none");
         // The promise that nothing is lost rests on these, so the user's settings cannot change them.
         config.put(ConsumerConfig.GROUP_ID_CONFIG, group);
         config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);

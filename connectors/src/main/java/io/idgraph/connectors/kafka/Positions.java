@@ -7,18 +7,19 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,9 @@ final class Positions {
 
     private static final Logger LOG = LoggerFactory.getLogger(Positions.class);
     private static final String ID_PREFIX = "topic-id=";
+
+    /** Not the oldest that is left: if Kafka has deleted any, the next poll then says so. */
+    private static final long FIRST_OFFSET = 0;
 
     private final Consumer<?, ?> consumer;
     private final TopicIds topicIds;
@@ -109,13 +113,14 @@ final class Positions {
         return confirmed;
     }
 
-    /** Kafka's own reset to the earliest offset would pass over deleted records in silence. */
+    /** Kafka's own reset would pass over deleted records in silence, and one to the latest over those that are left too. */
     void reset(InvalidOffsetException failure) {
-        if (!settings.startsAtOldest()) {
+        if (settings.stopsWithoutOffset()) {
             throw failure;
         }
         if (!(failure instanceof OffsetOutOfRangeException gap)) {
-            failure.partitions().forEach(this::startAtFirstOffset);
+            // Those that are unchecked stay paused until they have their real start.
+            failure.partitions().forEach(partition -> startAt(partition, FIRST_OFFSET));
             return;
         }
         try {
@@ -134,30 +139,66 @@ final class Positions {
         try {
             Map<TopicPartition, OffsetAndMetadata> committed =
                     consumer.committed(Set.copyOf(unchecked), KafkaSettings.CALL_TIMEOUT);
-            labelsOf(unchecked).forEach((partition, label) -> {
-                labels.put(partition, label);
-                Membership.ifAssigned(() -> start(partition, label, committed.get(partition)));
-                unchecked.remove(partition);
+            Map<TopicPartition, String> present = labelsOf(unchecked);
+            Set<TopicPartition> withoutOffset = new HashSet<>();
+            present.forEach((partition, label) -> {
+                OffsetAndMetadata offset = committed.get(partition);
+                if (offset == null) {
+                    withoutOffset.add(partition);
+                } else {
+                    checked(partition, label);
+                    Membership.ifAssigned(() -> resume(partition, label, offset));
+                }
             });
+            if (!withoutOffset.isEmpty()) {
+                firstStarts(withoutOffset).forEach((partition, offset) -> {
+                    checked(partition, Objects.requireNonNull(present.get(partition)));
+                    startAt(partition, offset);
+                });
+            }
         } catch (TimeoutException e) {
             LOG.warn("The group's offsets are not known yet: {}", e.getMessage());
         }
     }
 
+    private void checked(TopicPartition partition, String label) {
+        labels.put(partition, label);
+        unchecked.remove(partition);
+    }
+
     /** The consumer may have taken its own position from an offset that has since gone with its topic. */
-    private void start(TopicPartition partition, String label, @Nullable OffsetAndMetadata committed) {
-        if (committed == null) {
-            if (settings.startsAtOldest()) {
-                startAtFirstOffset(partition);
-            } else {
-                startAt(partition, consumer.position(partition, KafkaSettings.CALL_TIMEOUT));
-            }
-        } else if (committed.metadata().startsWith(ID_PREFIX)
-                && !committed.metadata().equals(label)) {
+    private void resume(TopicPartition partition, String label, OffsetAndMetadata committed) {
+        if (committed.metadata().startsWith(ID_PREFIX) && !committed.metadata().equals(label)) {
             startAnew(partition);
         } else {
             consumer.seek(partition, committed);
         }
+    }
+
+    /** What {@code auto.offset.reset} says of partitions for which the group has no offset. */
+    private Map<TopicPartition, Long> firstStarts(Set<TopicPartition> partitions) {
+        if (settings.stopsWithoutOffset()) {
+            throw new NoOffsetForPartitionException(partitions);
+        }
+        if (settings.startsAtOldest()) {
+            return eachWith(partitions, FIRST_OFFSET);
+        }
+        Map<TopicPartition, Long> offsets = new HashMap<>(consumer.endOffsets(partitions, KafkaSettings.CALL_TIMEOUT));
+        Duration age = settings.startingAge();
+        if (age != null) {
+            long since = Math.max(0, clock.millis() - age.toMillis());
+            consumer.offsetsForTimes(eachWith(partitions, since), KafkaSettings.CALL_TIMEOUT)
+                    .forEach((partition, first) -> {
+                        if (first != null) {
+                            offsets.put(partition, first.offset());
+                        }
+                    });
+        }
+        return offsets;
+    }
+
+    private static Map<TopicPartition, Long> eachWith(Set<TopicPartition> partitions, long value) {
+        return partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> value));
     }
 
     private Map<TopicPartition, String> labelsOf(Set<TopicPartition> partitions) {
@@ -182,12 +223,7 @@ final class Positions {
             throw new KafkaException(partition + " was made anew, so the group's offset is not in it");
         }
         LOG.warn("{} was made anew. Reading it from its start", partition);
-        startAtFirstOffset(partition);
-    }
-
-    /** Not at the oldest that is left: if Kafka has deleted any, the next poll then says so. */
-    private void startAtFirstOffset(TopicPartition partition) {
-        startAt(partition, 0);
+        startAt(partition, FIRST_OFFSET);
     }
 
     private void startAt(TopicPartition partition, long offset) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +12,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
@@ -28,10 +32,15 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     /** Runs once, just after the assignment is next read, as the newer protocol's own thread may. */
     Runnable meanwhile = () -> {};
 
+    /** What the consumer's own settings say of a partition with no usable offset. */
+    boolean resetsToLatest;
+
+    byte[] header = new byte[0];
     boolean isFenced;
     boolean describesTopics = true;
 
     private final Map<TopicPartition, List<byte[]>> logs = new HashMap<>();
+    private final Map<TopicPartition, Long> oldest = new HashMap<>();
     private final Map<String, String> ids = new HashMap<>();
     private int topicsMade;
 
@@ -57,6 +66,10 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         for (int i = 0; i < count; i++) {
             logs.get(partition).add(bytes);
         }
+    }
+
+    void deleteBefore(TopicPartition partition, long offset) {
+        oldest.put(partition, offset);
     }
 
     Set<String> topics() {
@@ -110,11 +123,30 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         try {
             return super.position(partition);
         } catch (NoOffsetForPartitionException e) {
-            if (!offsets.containsKey(partition)) {
-                throw e;
+            if (offsets.containsKey(partition)) {
+                return committed(partition);
             }
-            return committed(partition);
+            return reset(partition, e);
         }
+    }
+
+    @Override
+    public synchronized Map<TopicPartition, Long> beginningOffsets(Collection<TopicPartition> partitions) {
+        return partitions.stream().collect(Collectors.toMap(it -> it, it -> oldest.getOrDefault(it, 0L)));
+    }
+
+    @Override
+    public synchronized Map<TopicPartition, Long> endOffsets(Collection<TopicPartition> partitions) {
+        return partitions.stream().collect(Collectors.toMap(it -> it, it -> (long) logs.get(it).size()));
+    }
+
+    /** A record's time is its offset, in seconds. */
+    @Override
+    public synchronized Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(Map<TopicPartition, Long> times) {
+        Map<TopicPartition, OffsetAndTimestamp> found = new HashMap<>();
+        times.forEach((it, millis) -> found.put(
+                it, millis / 1000 < logs.get(it).size() ? new OffsetAndTimestamp(millis / 1000, millis) : null));
+        return found;
     }
 
     @Override
@@ -132,6 +164,14 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         offsets.putAll(reached);
     }
 
+    private long reset(TopicPartition partition, InvalidOffsetException failure) {
+        if (!resetsToLatest) {
+            throw failure;
+        }
+        seek(partition, logs.get(partition).size());
+        return position(partition);
+    }
+
     private void requireMember() {
         if (isFenced) {
             throw new UnknownMemberIdException("fenced");
@@ -140,10 +180,14 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
 
     private List<ConsumerRecord<byte[], byte[]>> fetch(TopicPartition partition) {
         List<byte[]> log = logs.getOrDefault(partition, List.of());
+        if (position(partition) < oldest.getOrDefault(partition, 0L)) {
+            reset(partition, new OffsetOutOfRangeException(Map.of(partition, position(partition))));
+        }
         List<ConsumerRecord<byte[], byte[]>> fetched = new ArrayList<>();
         for (int at = (int) position(partition), bytes = 0; at < log.size() && bytes < FETCH_BYTES; at++) {
             fetched.add(new ConsumerRecord<>(partition.topic(), 0, at, null, log.get(at)));
-            bytes += log.get(at).length;
+            fetched.getLast().headers().add("trace", header);
+            bytes += log.get(at).length + header.length;
         }
         return fetched;
     }

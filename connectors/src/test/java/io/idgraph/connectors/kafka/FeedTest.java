@@ -34,7 +34,12 @@ class FeedTest {
 
     @BeforeEach
     void start() {
-        var settings = new KafkaSettings(List.of(), ".*", "group", "refused", Map.of());
+        start(Map.of());
+    }
+
+    private void start(Map<String, String> properties) {
+        var settings = new KafkaSettings(List.of(), ".*", "group", "refused", properties);
+        kafka.resetsToLatest = "latest".equals(settings.consumer().get("auto.offset.reset"));
         var positions = new Positions(kafka, kafka, settings, () -> now);
         feed = new Feed(kafka, positions, this::send, new DeadLetters(new MockProducer<>(), "refused"));
         kafka.subscribe(List.of("well", "down", "other"), feed);
@@ -205,6 +210,46 @@ class FeedTest {
         drain();
         assertThat(waiting).hasSize(40 * 45);
         assertThat(troubled).allMatch(partition -> kafka.committed(partition) == 45);
+    }
+
+    @Test
+    void headersCountAsWhatIsHeld() {
+        kafka.header = new byte[1 << 20];
+        kafka.produce(down, 200, "waits");
+
+        steps(60);
+
+        assertThat(waiting.size()).isBetween(1, Backlog.BYTES_MAX / kafka.header.length);
+        drain();
+        steps(50);
+        assertThat(kafka.committed(down)).isEqualTo(200);
+    }
+
+    @Test
+    void aSourceThatBeganAtTheLatestGoesOnFromTheOldestThatIsLeft() {
+        kafka.produce(well, 2, "before");
+        start(Map.of("auto.offset.reset", "latest"));
+        steps(2);
+        assertThat(kafka.committed(well)).isEqualTo(2);
+
+        kafka.produce(well, 4, "after");
+        kafka.deleteBefore(well, 4);
+        steps(3);
+
+        assertThat(saved).containsExactly("after4", "after5");
+    }
+
+    @Test
+    void aSourceMayBeginAtRecordsOfSomeAge() {
+        kafka.produce(well, 10, "at");
+        kafka.produce(down, 3, "at");
+        now = Instant.ofEpochSecond(10);
+        start(Map.of("auto.offset.reset", "by_duration:PT2S"));
+
+        steps(2);
+
+        assertThat(saved).containsExactly("at8", "at9");
+        assertThat(kafka.committed(down)).isEqualTo(3);
     }
 
     private void remakeWell() {
