@@ -17,9 +17,6 @@ final class Caller {
     private static final long FIRST_BACKOFF_MILLIS = 25;
     private static final long BACKOFF_MILLIS_MAX = 2_000;
 
-    /** The slowest upload that a node accepts. */
-    private static final int SLOWEST_BYTES_PER_SECOND = 32 << 10;
-
     private static final Request NODE_TIME = Request.get("v1", "key");
 
     /** By then the node has given up a call that said when it was sent. */
@@ -81,7 +78,7 @@ final class Caller {
             cameSlowly |= failure.status() == 408;
             // Only then, so that the first node that falls silent is left as soon as ever.
             if (cameSlowly || failure.getCause() instanceof TimeoutException) {
-                upload = Duration.ofSeconds(call.request().body().length / SLOWEST_BYTES_PER_SECOND);
+                upload = Http.slowestTransferOf(call.request().body().length);
             }
             // What one node said tells more than another's silence, or an attempt that the deadline cut short.
             if (last == null || failure.status() != IdgraphException.NO_ANSWER) {
@@ -122,7 +119,7 @@ final class Caller {
                 .plus(call.request().longPoll());
         return call.request().isAdministrative()
                 ? attemptExpiring(node, call, end)
-                : send(node, call.requestUntil(end).takingLonger(upload), call.handler(), end);
+                : send(node, call.requestUntil(end).takingLonger(upload), call.handler(), end, call);
     }
 
     /**
@@ -130,7 +127,7 @@ final class Caller {
      * cluster's time, and nothing follows it until it has either been answered or expired.
      */
     private <T> Http.Answer<T> attemptExpiring(URI node, RoutedCall<T> call, Deadline end) {
-        Http.Answer<byte[]> time = send(node, NODE_TIME, Http.WHOLE, end);
+        Http.Answer<byte[]> time = send(node, NODE_TIME, Http.WHOLE, end, call);
         if (time.failure() != null) {
             return Http.Answer.failed(time.failure(), time.retryAfter());
         }
@@ -138,7 +135,7 @@ final class Caller {
         JsonNode now =
                 Json.read(Objects.requireNonNull(time.body()), JsonNode.class).get("now");
         try {
-            Http.Answer<T> answer = send(node, call.request().with("sent_at", now), call.handler(), end);
+            Http.Answer<T> answer = send(node, call.request().with("sent_at", now), call.handler(), end, call);
             if (answer.failure() != null && answer.failure().mayStillArrive()) {
                 expiry.await();
             }
@@ -149,7 +146,8 @@ final class Caller {
         }
     }
 
-    private <T> Http.Answer<T> send(URI node, Request request, BodyHandler<T> handler, Deadline end) {
-        return router.heard(node, http.send(node, request, handler, end, late -> router.heard(node, late)));
+    private <T> Http.Answer<T> send(URI node, Request request, BodyHandler<T> handler, Deadline end, RoutedCall<?> call) {
+        Download download = new Download(policy.timeout(), call.downloadDeadline());
+        return router.heard(node, http.send(node, request, handler, end, download, late -> router.heard(node, late)));
     }
 }

@@ -12,6 +12,10 @@ record Deadline(long nanoTime) {
         return new Deadline(System.nanoTime() + (duration.compareTo(LONGEST) < 0 ? duration : LONGEST).toNanos());
     }
 
+    static Deadline never() {
+        return in(LONGEST);
+    }
+
     Deadline plus(Duration more) {
         return new Deadline(nanoTime + more.toNanos());
     }

@@ -48,6 +48,9 @@ final class Http {
     /** Just over the time in which nodes answer. */
     static final Duration ANSWER_TIME = Duration.ofSeconds(10);
 
+    /** The slowest link that a node accepts. */
+    private static final int SLOWEST_BYTES_PER_SECOND = 32 << 10;
+
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final int ABANDONED_PER_ACCOUNT_MAX = 8;
 
@@ -77,18 +80,23 @@ final class Http {
         this.timeout = Collections.max(List.of(timeout, ANSWER_TIME));
     }
 
+    /** In whole seconds. */
+    static Duration slowestTransferOf(long bytes) {
+        return Duration.ofSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
+    }
+
     /** {@code onLate} learns how the request ended, if that was after the deadline. */
     <T> Answer<T> send(
-            URI node, Request request, BodyHandler<T> onSuccess, Deadline deadline, Consumer<Answer<T>> onLate) {
+            URI node, Request request, BodyHandler<T> onSuccess, Deadline deadline, Download download, Consumer<Answer<T>> onLate) {
         AtomicInteger left =
                 abandoned.computeIfAbsent(new Account(node, request.tenant()), unused -> new AtomicInteger());
         if (left.get() >= ABANDONED_PER_ACCOUNT_MAX) {
             return Answer.failed(
                     noAnswer(node, new IOException("earlier requests are still unanswered")), Duration.ZERO);
         }
-        CompletableFuture<Answer<T>> answer = start(node, request, onSuccess);
+        CompletableFuture<Answer<T>> answer = start(node, request, download.watching(onSuccess), download);
         try {
-            return answer.get(deadline.nanosLeft(), TimeUnit.NANOSECONDS);
+            return await(answer, deadline, download);
         } catch (ExecutionException | TimeoutException e) {
             abandon(answer, left);
             answer.thenAccept(onLate);
@@ -105,6 +113,10 @@ final class Http {
 
     /** The future never fails, and completes even if the node stays silent. */
     <T> CompletableFuture<Answer<T>> start(URI node, Request request, BodyHandler<T> onSuccess) {
+        return start(node, request, onSuccess, Download.earningNoTime());
+    }
+
+    private <T> CompletableFuture<Answer<T>> start(URI node, Request request, BodyHandler<T> onSuccess, Download download) {
         HttpRequest message = HttpRequest.newBuilder(node.resolve(request.target()))
                 .header("Authorization", authorization)
                 .header("Content-Type", "application/json")
@@ -118,18 +130,41 @@ final class Http {
             }
         });
         // HttpRequest's own timeout ends with the headers, and a node can be paused in the middle of a body.
-        Future<?> limit = Timers.at(Deadline.in(timeout).plus(request.longPoll()), () -> {
+        unlessAnsweredBy(Deadline.in(timeout).plus(request.longPoll()), download, answer, () -> {
             if (answer.complete(Answer.failed(noAnswer(node, new TimeoutException()), Duration.ZERO))) {
                 exchange.cancel(true);
             }
         });
         answer.whenComplete((unused, cancelled) -> {
-            limit.cancel(false);
             if (cancelled != null) {
                 exchange.cancel(true);
             }
         });
         return answer;
+    }
+
+    private static void unlessAnsweredBy(Deadline end, Download download, CompletableFuture<?> answer, Runnable giveUp) {
+        Future<?> timer = Timers.at(download.extend(end), () -> {
+            if (download.extend(end).hasPassed()) {
+                giveUp.run();
+            } else {
+                unlessAnsweredBy(end, download, answer, giveUp);
+            }
+        });
+        answer.whenComplete((unused, cancelled) -> timer.cancel(false));
+    }
+
+    private static <T> T await(Future<T> answer, Deadline end, Download download)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        while (true) {
+            try {
+                return answer.get(download.extend(end).nanosLeft(), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException e) {
+                if (download.extend(end).hasPassed()) {
+                    throw e;
+                }
+            }
+        }
     }
 
     /** Frees the connection of a body that is a stream. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Request(String method, String target, byte[] body, Duration longPoll) {
     private static final Pattern TENANT = Pattern.compile("/v1/tenants/([^/?]+)");
+    private static final Pattern HISTORY = Pattern.compile("/v1/tenants/[^/?]+/(log|changes)(\\?.*)?");
     private static final Pattern ADMINISTRATIVE =
             Pattern.compile("/v1/(tenants/[^/?]+(/recover|/keys.*)?|(keys|cluster|nodes).*)(\\?.*)?");
 
@@ -67,6 +68,10 @@ public record Request(String method, String target, byte[] body, Duration longPo
     /** Whether it changes something, and is not events: only those carry what makes a late copy harmless. */
     boolean isAdministrative() {
         return !method.equals("GET") && ADMINISTRATIVE.matcher(target).matches();
+    }
+
+    boolean readsHistory() {
+        return method.equals("GET") && HISTORY.matcher(target).matches();
     }
 
     /** Empty if the path names none. */

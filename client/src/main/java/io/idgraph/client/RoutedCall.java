@@ -21,6 +21,11 @@ record RoutedCall<T>(
     /** The rest of an attempt's time is for the answer's way back. */
     private static final double NODE_SHARE = 0.8;
 
+    /** A reader of history can go no further until it has its page, and a single change may fill many megabytes. */
+    Deadline downloadDeadline() {
+        return request.readsHistory() ? Deadline.never() : deadline;
+    }
+
     /** A node that outwaits its client answers nobody, not even for the tenants that it could serve. */
     Request requestUntil(Deadline attemptEnd) {
         if (nodeWaitMax == null) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -61,6 +62,8 @@ final class FakeNode implements AutoCloseable {
 
     final List<Call> calls = new CopyOnWriteArrayList<>();
     volatile Behaviour behaviour = Reply::applied;
+    volatile int bytesPerSecond = Integer.MAX_VALUE;
+    volatile int stallsAfterBytes = Integer.MAX_VALUE;
 
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final HttpServer server;
@@ -104,10 +107,24 @@ final class FakeNode implements AutoCloseable {
             byte[] body = reply.body().getBytes(UTF_8);
             exchange.getResponseHeaders().add("Retry-After", reply.retryAfter());
             exchange.sendResponseHeaders(reply.status(), body.length + (reply.cutShort() ? 1 : 0));
-            exchange.getResponseBody().write(body);
-            exchange.getResponseBody().flush();
+            write(body, exchange.getResponseBody());
         } catch (InterruptedException closing) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private void write(byte[] body, OutputStream out) throws IOException, InterruptedException {
+        int end = Math.min(body.length, stallsAfterBytes);
+        int piece = bytesPerSecond / 10;
+        for (int at = 0; at < end; at += piece) {
+            if (at > 0) {
+                Thread.sleep(100);
+            }
+            out.write(body, at, Math.min(piece, end - at));
+            out.flush();
+        }
+        if (end < body.length) {
+            Reply.never();
         }
     }
 }
