@@ -146,7 +146,8 @@ final class Caller {
         }
     }
 
-    private <T> Http.Answer<T> send(URI node, Request request, BodyHandler<T> handler, Deadline end, RoutedCall<?> call) {
+    private <T> Http.Answer<T> send(
+            URI node, Request request, BodyHandler<T> handler, Deadline end, RoutedCall<?> call) {
         Download download = new Download(policy.timeout(), call.downloadDeadline());
         return router.heard(node, http.send(node, request, handler, end, download, late -> router.heard(node, late)));
     }

@@ -87,7 +87,12 @@ final class Http {
 
     /** {@code onLate} learns how the request ended, if that was after the deadline. */
     <T> Answer<T> send(
-            URI node, Request request, BodyHandler<T> onSuccess, Deadline deadline, Download download, Consumer<Answer<T>> onLate) {
+            URI node,
+            Request request,
+            BodyHandler<T> onSuccess,
+            Deadline deadline,
+            Download download,
+            Consumer<Answer<T>> onLate) {
         AtomicInteger left =
                 abandoned.computeIfAbsent(new Account(node, request.tenant()), unused -> new AtomicInteger());
         if (left.get() >= ABANDONED_PER_ACCOUNT_MAX) {
@@ -116,7 +121,8 @@ final class Http {
         return start(node, request, onSuccess, Download.earningNoTime());
     }
 
-    private <T> CompletableFuture<Answer<T>> start(URI node, Request request, BodyHandler<T> onSuccess, Download download) {
+    private <T> CompletableFuture<Answer<T>> start(
+            URI node, Request request, BodyHandler<T> onSuccess, Download download) {
         HttpRequest message = HttpRequest.newBuilder(node.resolve(request.target()))
                 .header("Authorization", authorization)
                 .header("Content-Type", "application/json")
@@ -143,7 +149,8 @@ final class Http {
         return answer;
     }
 
-    private static void unlessAnsweredBy(Deadline end, Download download, CompletableFuture<?> answer, Runnable giveUp) {
+    private static void unlessAnsweredBy(
+            Deadline end, Download download, CompletableFuture<?> answer, Runnable giveUp) {
         Future<?> timer = Timers.at(download.extend(end), () -> {
             if (download.extend(end).hasPassed()) {
                 giveUp.run();

@@ -6,9 +6,11 @@ import io.idgraph.cli.remote.TenantScoped;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Event;
 import io.idgraph.client.Request;
+import io.idgraph.client.Tenant;
 import io.idgraph.connectors.file.Times;
 import java.io.IOException;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -56,15 +58,36 @@ public final class EventCommands {
         private boolean rejoin;
 
         @Override
-        void followUp(Event saved, ObjectNode result) throws IOException {
-            // Under a new ID, a duplicate is the client's own second attempt. Under the user's, a later block may be in
-            // the way.
-            if (rejoin && hasOwnId() && result.path("status").asText().equals("duplicate")) {
+        int send(Tenant tenant, Event event) throws IOException {
+            if (!rejoin) {
+                return super.send(tenant, event);
+            }
+            List<String> blockedBefore = hasOwnId() ? Rejoin.blockedAmong(tenant, event.identifiers()) : List.of();
+            ObjectNode result = post(tenant, event);
+            if (has(result, "refused")) {
+                return show(result);
+            }
+            // Under a new ID, a duplicate is the client's own second attempt. Under the user's it may be an earlier
+            // run's, with a later block in between. So only a block that has gone during this run is undone.
+            if (!hasOwnId() || !has(result, "duplicate")) {
+                new TreeMap<>(Rejoin.run(tenant, event.identifiers())).forEach(result::put);
+                return show(result);
+            }
+            List<String> free = new ArrayList<>(event.identifiers());
+            free.removeAll(Rejoin.blockedAmong(tenant, free));
+            List<String> lifted = free.stream().filter(blockedBefore::contains).toList();
+            if (lifted.isEmpty()) {
                 terminal.remark(
                         "This unblock was saved before, so nothing is rejoined. To undo the last block, leave out --id.");
-            } else if (rejoin) {
-                new TreeMap<>(Rejoin.run(tenant(), saved.identifiers())).forEach(result::put);
+            } else {
+                new TreeMap<>(Rejoin.run(tenant, lifted)).forEach(result::put);
             }
+            show(result);
+            free.removeAll(lifted);
+            if (Rejoin.hasPairsWaiting(tenant, free)) {
+                throw new IOException("a block that was lifted earlier has left pairs that still wait for a rejoin");
+            }
+            return Exit.OK;
         }
     }
 
@@ -93,18 +116,28 @@ public final class EventCommands {
         @Override
         public Integer call() throws IOException {
             Event event = event();
-            JsonNode result = tenant().call(Request.of("POST", "events").withJson(List.of(event)))
-                    .at("/results/0");
-            boolean refused = result.path("status").asText().equals("refused");
-            if (!refused && result instanceof ObjectNode fields) {
-                followUp(event, fields);
-            }
-            terminal.show(result);
-            return refused ? Exit.REFUSED : Exit.OK;
+            return send(tenant(), event);
         }
 
-        /** May add to the result. */
-        void followUp(Event saved, ObjectNode result) throws IOException {}
+        /** Returns the exit code. */
+        int send(Tenant tenant, Event event) throws IOException {
+            return show(post(tenant, event));
+        }
+
+        static ObjectNode post(Tenant tenant, Event event) {
+            return (ObjectNode) tenant.call(Request.of("POST", "events").withJson(List.of(event)))
+                    .requiredAt("/results/0");
+        }
+
+        static boolean has(JsonNode result, String status) {
+            return result.path("status").asText().equals(status);
+        }
+
+        /** Returns the exit code. */
+        int show(JsonNode result) throws IOException {
+            terminal.show(result);
+            return has(result, "refused") ? Exit.REFUSED : Exit.OK;
+        }
 
         Event event() throws IOException {
             return new Event(command.name(), id == null ? UUID.randomUUID().toString() : id, millis(), identifiers);

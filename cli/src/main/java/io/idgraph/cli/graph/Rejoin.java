@@ -51,13 +51,27 @@ final class Rejoin {
         return Map.of("rejoined", linked, "not_rejoined", events.size() - linked);
     }
 
+    static List<String> blockedAmong(Tenant tenant, List<String> identifiers) {
+        return identifiers.stream()
+                .filter(identifier -> tenant.call(held(identifier).with("limit", 1))
+                        .path("blocked")
+                        .asBoolean())
+                .toList();
+    }
+
+    static boolean hasPairsWaiting(Tenant tenant, List<String> unblocked) {
+        return unblocked.stream()
+                .anyMatch(identifier -> !pairsOf(tenant, identifier).isEmpty());
+    }
+
+    private static Request held(String identifier) {
+        return Request.get("held").with("identifier", identifier).with("details", true);
+    }
+
     private static List<Pair> pairsOf(Tenant tenant, String identifier) {
         List<Pair> pairs = new ArrayList<>();
         for (String cursor = ""; cursor != null; ) {
-            JsonNode page = tenant.call(Request.get("held")
-                    .with("identifier", identifier)
-                    .with("details", true)
-                    .with("cursor", cursor.isEmpty() ? null : cursor));
+            JsonNode page = tenant.call(held(identifier).with("cursor", cursor.isEmpty() ? null : cursor));
             for (JsonNode held : page.path("held")) {
                 if (held.path("by_last_block").asBoolean()) {
                     List<String> ends = held.path("pair")

@@ -43,7 +43,8 @@ public final class TextFile {
                 .onMalformedInput(CodingErrorAction.REPLACE)
                 .onUnmappableCharacter(CodingErrorAction.REPLACE)
                 .replaceWith(UNDECODABLE);
-        this.reader = new BufferedReader(new Metered(new WithoutMarks(new InputStreamReader(marked, decoder))), 1 << 16);
+        this.reader =
+                new BufferedReader(new Metered(new WithoutMarks(new InputStreamReader(marked, decoder))), 1 << 16);
     }
 
     /** Whether the file starts as JSON does. Consumes nothing. */

@@ -137,7 +137,8 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
 
     @Override
     public synchronized Map<TopicPartition, Long> endOffsets(Collection<TopicPartition> partitions) {
-        return partitions.stream().collect(Collectors.toMap(it -> it, it -> (long) logs.get(it).size()));
+        return partitions.stream()
+                .collect(Collectors.toMap(it -> it, it -> (long) logs.get(it).size()));
     }
 
     /** A record's time is its offset, in seconds. */
