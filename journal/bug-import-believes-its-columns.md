@@ -5,7 +5,7 @@
 - **Cause.** A row is its sender's word that its values belong together, and 0.3.0 dropped the check for values that strangers share.
 - **Fix.** That check is back, with its thresholds, for each named column of a type that the rules do not know. Such a file is read twice, and a pipe is copied first. `--accept` vouches for a column.
 - **Fix for screens.** A [table of screens](bug-segment-table-merges-friend.md) can have just the columns of one of identifies, so the import stops and asks. Skipping the columns would have dropped every email of a table of identifies, with exit code 0.
-- **Fix for switchboards.** A phone beside a column of mobiles is linked only in rows that have a login, or in a file without logins an email. The rule `shared` then keeps all such rows apart. Skipping that column was rejected: HubSpot exports both, and the plain one is often a person's only number. It costs the phone of a row that lacks the login or email, which is reported as ignored.
+- **Fix for switchboards.** A phone beside a column of mobiles is linked only in rows that have an email, [in every file](bug-import-office-number-two-files.md). The rule `shared` then keeps all such rows apart. Skipping that column was rejected: HubSpot exports both, and the plain one is often a person's only number. It costs the phone of a row that lacks an email, which is reported as ignored.
 - **Fix for two systems.** `LoginSample` looks up a sample of the file's logins, and refuses the file if five or more, and most, have only other emails in the tenant. It costs a second pass and about 200 lookups, and `--new-emails` for a file of nothing but changed addresses.
 - **No fix** is possible for what remains. A few rows from a second system are byte for byte what the first exports after changes of address, and rows without emails give nothing to compare. A login with a phone, and an email with that phone, are what one person's two rows look like, and joining them is the purpose of an import.
 - **Open, though possible:** the logins are not compared under a write key, which cannot read, past the first 64 KiB of a pipe, or in JSON Lines.

@@ -13,10 +13,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
 import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.junit.jupiter.api.Test;
@@ -222,6 +224,18 @@ class ImportTest {
     }
 
     @Test
+    void soDoTheyIfTheyComeInTwoFiles() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("two-offices", Map.of());
+
+        importing("two-offices", "Email,Phone,Mobile\nines@example.com,+14155550141,+14155550151\n")
+                .succeeded();
+        importing("two-offices", "user_id,Email,Phone,Mobile\nomar,,+14155550141,+14155550152\n")
+                .succeeded();
+
+        assertThat(tenant.info().profiles()).isEqualTo(2);
+    }
+
+    @Test
     @ExpectedToFail("these rows could as well be a customer and her own call")
     void soDoTheyIfItIsTheOnlyPhone() throws IOException {
         Tenant tenant = SharedCluster.newTenant("only-switchboard", Map.of());
@@ -261,6 +275,29 @@ class ImportTest {
                 .containsExactly(30L, 90L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void comparesAnAddressWithItsHash(boolean areOneIdentifier) throws IOException {
+        String name = "hashed-" + areOneIdentifier;
+        SharedCluster.newTenant(name, Map.of("hashed_emails", areOneIdentifier));
+        importing(name, customers(0, 10, "shop")).succeeded();
+        importing(name, hashedCustomers(10, 20, "shop")).succeeded();
+
+        assertThat(importing(name, hashedCustomers(0, 10, "crm")).exitCode()).isEqualTo(Exit.FAILED);
+        assertThat(importing(name, customers(10, 20, "crm")).exitCode()).isEqualTo(Exit.FAILED);
+        importing(name, hashedCustomers(0, 10, "shop")).succeeded();
+        importing(name, customers(10, 20, "shop")).succeeded();
+    }
+
+    @Test
+    void aFillerIsNotAnotherEmail() throws IOException {
+        SharedCluster.newTenant("till", Map.of());
+        importing("till", customers(0, 10, "shop")).succeeded();
+
+        importing("till", customers(0, 10, "shop").replaceAll("shop\\d@x.org", "noemail@shop.com"))
+                .succeeded();
+    }
+
     @Test
     void aKeyThatCannotReadStillImports() throws IOException {
         Tenant tenant = SharedCluster.newTenant("write-only", Map.of());
@@ -291,6 +328,12 @@ class ImportTest {
         return IntStream.range(from, to)
                 .mapToObj(number -> "u%1$d,%2$s%1$d@x.org\n".formatted(number, system))
                 .collect(Collectors.joining("", "user_id,email\n", ""));
+    }
+
+    private static String hashedCustomers(int from, int to, String system) {
+        return Pattern.compile("\\w+@x.org")
+                .matcher(customers(from, to, system).replace("email", "email_sha256"))
+                .replaceAll(address -> DigestUtils.sha256Hex(address.group()));
     }
 
     /** One member, a character for each byte. It is not compressed, so that a test can edit its content. */

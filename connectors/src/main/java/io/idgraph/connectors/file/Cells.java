@@ -19,11 +19,15 @@ final class Cells {
             "#SPILL!",
             "#CALC!",
             "#GETTING_DATA");
-    private static final Pattern NUMBERED_ERROR = Pattern.compile("Err:5\\d\\d");
 
-    /** #N/A in other languages. Their other errors end in ! or ?, and are placeholders anyway. */
-    private static final Pattern NOT_AVAILABLE =
-            Pattern.compile("#(\\p{Lu}/\\p{Lu}|YOK|HIÁNYZIK|NENÍ_K_DISPOZICI|NEDOSTUPNÝ)");
+    /** As in Err:502. Any word before the colon would take in IDs such as user:502. */
+    private static final Pattern NUMBERED_ERROR = Pattern.compile(
+            "(Err|Erro|Errore?|Erreur|Fehler|Fout|Fe[ij]?l|Virhe|Błąd|Chyba|Hiba|Hata|Ошибка)\\h?:\\h?5\\d\\d");
+
+    /** Other languages' and programs' errors. Any word after the # would take in IDs such as #QXKTRW. */
+    private static final Pattern NAMED_ERROR =
+            Pattern.compile("#(\\p{Lu}/\\p{Lu}+|[\\p{L}¡¿/_]{3,}+[!?]|YOK|HIÁNYZIK|NENÍ_K_DISPOZICI|NEDOSTUPNÝ"
+                    + "|Errore?|Erro|Erreur|Fehler|Fout|Deleted|Gelöscht|Supprimé|Elimina[dt]o|Excluído|Verwijderd)");
 
     private static final Pattern ROUNDED = Pattern.compile("[+-]?\\d([.,]\\d+)?[Ee]\\+\\d{1,3}");
 
@@ -52,8 +56,8 @@ final class Cells {
     /** Empty, a formula's error, or a database's null. */
     static boolean isMissing(String text) {
         return NO_VALUE.contains(text)
-                || (text.startsWith("#") && NOT_AVAILABLE.matcher(text).matches())
-                || (text.startsWith("Err:") && NUMBERED_ERROR.matcher(text).matches());
+                || (text.startsWith("#") && NAMED_ERROR.matcher(text).matches())
+                || (text.indexOf(':') > 0 && NUMBERED_ERROR.matcher(text).matches());
     }
 
     /** A file that was joined to another brings its byte-order mark along. */

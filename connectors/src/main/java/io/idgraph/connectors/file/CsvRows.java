@@ -21,13 +21,12 @@ public final class CsvRows implements Rows {
     private final Iterator<CSVRecord> records;
     private final int linesAbove;
     private final RowShape shape;
-    private final Switchboards switchboards;
+    private final Switchboards switchboards = new Switchboards();
 
     public CsvRows(TextFile file, CsvOptions options) throws IOException {
         this.file = file;
         this.header = new CsvHeader(HeadRow.findHeader(file.head(), options), options.columns());
         this.shape = new RowShape(header, file.head());
-        this.switchboards = new Switchboards(header.columns());
         this.times = options.times();
         this.linesAbove = header.row().line() - 1;
         for (int i = 0; i < linesAbove; i++) {

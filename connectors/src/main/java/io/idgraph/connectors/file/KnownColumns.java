@@ -112,4 +112,9 @@ final class KnownColumns {
     private static String fold(String name) {
         return name.toLowerCase(Locale.ROOT).replaceAll("[\\s\\p{Z}_.$-]", "");
     }
+
+    /** Whether an identifier is an address or the hash of one, which the rules take alike. */
+    static boolean isEmail(String identifier) {
+        return identifier.startsWith("email:") || identifier.startsWith("email_sha256:");
+    }
 }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.client.Profile;
 import io.idgraph.client.Tenant;
+import io.idgraph.graph.identifier.HashedEmails;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
 import io.idgraph.graph.identifier.Normaliser;
 import java.io.IOException;
@@ -32,7 +34,8 @@ public final class LoginSample {
     /** Fewer may well be all that a day's changes of address come to. */
     private static final int STRANGERS_MIN = 5;
 
-    private record Person(String login, long line, Set<String> emails) {}
+    /** Emails are kept as hashes, since either side may have only those. */
+    private record Person(String login, long line, Set<Identifier> emails) {}
 
     private final List<Column> columns;
     private final Normaliser normaliser = new Normaliser(null);
@@ -46,7 +49,9 @@ public final class LoginSample {
 
     public boolean hasColumnsToCheck() {
         return namesOf("login").findAny().isPresent()
-                && namesOf("email").findAny().isPresent();
+                && Stream.concat(namesOf("email"), namesOf("email_sha256"))
+                        .findAny()
+                        .isPresent();
     }
 
     public void takeFrom(Rows rows) throws IOException {
@@ -58,9 +63,8 @@ public final class LoginSample {
         List<Person> strangers = new ArrayList<>();
         int same = 0;
         for (Person person : knownTo(tenant)) {
-            List<String> emails = tenant.resolveAll(List.of(person.login()), true).getFirst().stream()
-                    .flatMap(profile -> profile.identifiers().stream())
-                    .filter(member -> member.startsWith("email:"))
+            List<Identifier> emails = tenant.resolveAll(List.of(person.login()), true).getFirst().stream()
+                    .flatMap(profile -> emailsAmong(profile.identifiers()))
                     .toList();
             if (!Collections.disjoint(emails, person.emails())) {
                 same++;
@@ -74,11 +78,14 @@ public final class LoginSample {
     }
 
     private void take(Row.Link row) {
-        valuesOf("login:", row)
-                .forEach(login -> valuesOf("email:", row).forEach(email -> note(login, email, row.line())));
+        List<String> cells = row.event().identifiers();
+        cells.stream()
+                .filter(text -> text.startsWith("login:"))
+                .flatMap(this::linkable)
+                .forEach(login -> emailsAmong(cells).forEach(email -> note(login.toString(), email, row.line())));
     }
 
-    private void note(String login, String email, long line) {
+    private void note(String login, Identifier email, long line) {
         CRC32 checksum = new CRC32();
         checksum.update(login.getBytes(UTF_8));
         Person person = people.computeIfAbsent(checksum.getValue(), _ -> new Person(login, line, new HashSet<>()));
@@ -90,15 +97,18 @@ public final class LoginSample {
         }
     }
 
-    private Stream<String> valuesOf(String prefix, Row.Link row) {
-        return row.event().identifiers().stream()
-                .filter(text -> text.startsWith(prefix))
-                .flatMap(this::normalised);
+    private Stream<Identifier> emailsAmong(List<String> identifiers) {
+        return identifiers.stream()
+                .filter(KnownColumns::isEmail)
+                .flatMap(this::linkable)
+                .map(email -> HashedEmails.hashOfAny(email.packed(), 0));
     }
 
-    private Stream<String> normalised(String text) {
+    /** A filler says nothing of whose row it is. */
+    private Stream<Identifier> linkable(String text) {
         try {
-            return Stream.of(normaliser.parse(text).toString());
+            Identifier identifier = normaliser.parse(text);
+            return normaliser.linkFlaw() == null ? Stream.of(identifier) : Stream.empty();
         } catch (InvalidIdentifierException theClusterLeavesItOut) {
             return Stream.empty();
         }

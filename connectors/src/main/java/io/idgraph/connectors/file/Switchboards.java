@@ -9,19 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A phone beside a column of mobiles is often a whole office's. The rules let no phone join two profiles that both have
- * a login, or both an email. So such a number joins no two rows, if all that it is linked in have the same one of those.
+ * an email, so such a number is linked only beside one. A login would do as well, but not if another file chose emails.
  */
 final class Switchboards {
     private final Normaliser normaliser = new Normaliser(null);
-    private final String needed;
-
-    Switchboards(List<Column> columns) {
-        needed = columns.stream().anyMatch(column -> "login".equals(column.type())) ? "login:" : "email:";
-    }
 
     /** Whether such a number may stay among a row's identifiers, which include it. */
     boolean areSafeAmong(List<String> identifiers) {
-        return identifiers.stream().anyMatch(identifier -> identifier.startsWith(needed) && mayBeLinked(identifier))
+        return identifiers.stream().anyMatch(identifier -> KnownColumns.isEmail(identifier) && mayBeLinked(identifier))
                 || identifiers.stream().distinct().filter(this::mayBeLinked).count() < 2;
     }
 

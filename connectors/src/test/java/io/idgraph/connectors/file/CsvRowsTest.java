@@ -35,6 +35,9 @@ class CsvRowsTest {
                 "Customers,\nMarch, 2026\n,\nlogin,email\n007,zoë@example.com\n",
                 "login,email,phone,device\n007,zoë@example.com,#N/A,Err:502\n",
                 "login,email,device,cookie\n007,zoë@example.com,#Н/Д,#HIÁNYZIK\n",
+                "login,email,device,cookie\n007,zoë@example.com,#N/DISP,#Num!\n",
+                "login,email,device,cookie\n007,zoë@example.com,#Error,#Deleted\n",
+                "login,email,device,cookie\n007,zoë@example.com,Fehler:502,Erro:502\n",
                 "login,email\n007,zoë@example.com,\nLOGIN,Email\n"
             })
     void readsFilesAsSpreadsheetsSaveThem(String file) throws IOException {
@@ -214,6 +217,12 @@ class CsvRowsTest {
                 .hasSize(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"#ABCDEF", "#ada", "#1042", "user:502"})
+    void anIdThatOnlyResemblesAFormulasErrorIsRead(String id) throws IOException {
+        assertThat(read("login\n" + id)).containsExactly("2 0 [login:" + id + "]");
+    }
+
     @Test
     void anAddressOfSeveralLinesIsNoRow() throws IOException {
         assertThat(read("login,address,email\n1,\"4, Mill Lane\nFlat 2, Leeds\",a@x.org\n"))
@@ -310,8 +319,9 @@ class CsvRowsTest {
             Email,Phone,Mobile           | NULL,1,2    | [email:NULL, phone:2]
             Email,Phone,Mobile           | ,1,         | [phone:1]
             Email,Phone,Mobile,Cookie    | ,1,,c       | [cookie:c]
-            user_id,Email,Phone,Mobile   | 7,,1,       | [login:7, phone:1]
-            user_id,Email,Phone,Mobile   | ,a@x.org,1, | [email:a@x.org]
+            user_id,Email,Phone,Mobile   | 7,,1,       | [login:7]
+            user_id,Phone,Mobile         | 7,1,2       | [login:7, phone:2]
+            user_id,Email,Phone,Mobile   | ,a@x.org,1, | [email:a@x.org, phone:1]
             Telephone,Cell Phone         | 1,2         | [phone:2]
             Email,Phone,Cookie           | ,1,c        | [phone:1, cookie:c]
             """)
