@@ -110,7 +110,7 @@ public final class Node {
         control.reportProblems(setAside::problems);
         gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), questions, shards);
 
-        new Salvages(homes, shards, gateway::readLog).serve(calls);
+        new Salvages(homes, shards, gateway::readHistory).serve(calls);
         shards.start(replicas, sequencers::leadershipChanged);
         control.start(replicas, groups, shards::ledLoads);
         replicas.start();

@@ -165,7 +165,7 @@ class CallFuzzTest {
         add(Method.READ_EXCLUSIVELY, home.request().add(resolve::writeTo));
         add(
                 Method.READ_FORMER_HISTORY,
-                new HistoryRequest(false, 0, 10).writeTo(home.request()).varint(5));
+                new HistoryRequest(HistoryRequest.Feed.LOG, 0, 10).writeTo(home.request()).varint(5));
         add(Method.ASK_HOME, home.request().varint(1).bool(true).bool(true).blob(new byte[] {3, 0, 1, 2}));
         add(
                 Method.ASK_SLICE,
@@ -209,7 +209,7 @@ class CallFuzzTest {
         add(Method.READ_REMAINS, home.request().u8(2).varint(0).varint(0).varint(0));
         add(
                 Method.SALVAGE,
-                new Remains(tenant.home(), List.of(), List.of(), 0, false, false)
+                new Remains(tenant.home(), List.of(), List.of(), List.of(), 0, false, false)
                         .writeTo(new LogEnd(1, 0, Policy.DEFAULT)
                                 .writeTo(new TenantRef(905, 7).writeTo(home.request()))));
         add(Method.KEEP_HOME, home.request());

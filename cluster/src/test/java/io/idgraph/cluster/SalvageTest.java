@@ -5,6 +5,7 @@ import static io.idgraph.cluster.TestCluster.operator;
 import static io.idgraph.cluster.api.IdentityService.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
@@ -108,6 +109,63 @@ class SalvageTest extends LossFixture {
     }
 
     @Test
+    void theEndOfTheLogJoinsNobodyWhomItHadLeftApart() {
+        each(i -> operator(Op.RELEASE, "r", 1, "login:a" + i, "login:b" + i));
+        each(i -> operator(Op.UNLINK, "u", 2, "login:a" + i, "login:b" + i));
+        each(i -> operator(Op.BLOCK, "b", 1, "device:kiosk" + i));
+        limitEmails(1);
+        goBackOver(false, () -> {
+            each(i -> operator(Op.RELEASE, "r", 3, "login:a" + i, "login:b" + i));
+            each(i -> link(3, "login:c" + i, "cookie:c" + i, "device:kiosk" + i));
+            each(i -> operator(Op.UNBLOCK, "u", 4, "device:kiosk" + i));
+            each(i -> link(3, "email:f" + i + "@example.org", "email:g" + i + "@example.org"));
+            limitEmails(5);
+        });
+
+        TenantEntry salvaged = salvage();
+
+        assertThat(List.of(
+                        together(salvaged, "login:a%d", "login:b%d"),
+                        together(salvaged, "login:c%d", "device:kiosk%d"),
+                        together(salvaged, "email:f%d@example.org", "email:g%d@example.org"),
+                        together(salvaged, "login:c%d", "cookie:c%d")))
+                .containsExactly(0, 0, 0, PEOPLE);
+    }
+
+    @Test
+    void theEndOfTheLogCutsNothingThatWasLinkedAgain() {
+        each(i -> link(1, "login:a" + i, "cookie:a" + i));
+        each(i -> operator(Op.UNLINK, "u", 1, "login:b" + i, "cookie:b" + i));
+        each(i -> link(2, "login:b" + i, "cookie:b" + i));
+        each(i -> operator(Op.BLOCK, "b", 1, "login:c" + i));
+        each(i -> operator(Op.UNBLOCK, "u", 2, "login:c" + i));
+        each(i -> link(3, "login:c" + i, "cookie:c" + i));
+        each(i -> link(1, "login:d" + i, "cookie:cut" + i, "device:back" + i));
+        goBackOver(false, () -> {
+            each(i -> operator(Op.UNLINK, "u", 2, "login:a" + i, "cookie:a" + i));
+            each(i -> link(3, "login:a" + i, "cookie:a" + i));
+            each(i -> operator(Op.UNLINK, "u", 1, "login:b" + i, "cookie:b" + i));
+            each(i -> operator(Op.BLOCK, "b", 1, "login:c" + i));
+            each(i -> operator(Op.UNLINK, "u", 2, "cookie:cut" + i, "device:back" + i));
+            each(i -> operator(Op.BLOCK, "b", 2, "login:d" + i));
+            each(i -> operator(Op.UNBLOCK, "u", 3, "login:d" + i));
+            each(i -> link(4, "login:d" + i, "cookie:d" + i));
+            each(i -> operator(Op.RETRY, "r", 4, "login:d" + i, "device:back" + i));
+        });
+
+        TenantEntry salvaged = salvage();
+
+        assertThat(List.of(
+                        together(salvaged, "login:a%d", "cookie:a%d"),
+                        together(salvaged, "login:b%d", "cookie:b%d"),
+                        together(salvaged, "login:c%d", "cookie:c%d"),
+                        together(salvaged, "login:d%d", "cookie:d%d"),
+                        together(salvaged, "login:d%d", "device:back%d"),
+                        together(salvaged, "login:d%d", "cookie:cut%d")))
+                .containsExactly(PEOPLE, PEOPLE, PEOPLE, PEOPLE, PEOPLE, 0);
+    }
+
+    @Test
     @ExpectedToFail(
             value = "a merge moves links between shards, so they are on no disk",
             withExceptions = AssertionError.class)
@@ -178,6 +236,18 @@ class SalvageTest extends LossFixture {
         }
         goBackToStarvedNode();
         cluster.awaitSetAside(true);
+    }
+
+    private void limitEmails(int most) {
+        var change = new PolicyChange(null, Map.of("email", most), null, null, null, null);
+        cluster.call("n1", service -> service.putTenant("t", change));
+    }
+
+    /** For how many people the two identifiers are in one profile. */
+    private int together(TenantEntry of, String one, String other) {
+        return (int) IntStream.range(0, PEOPLE)
+                .filter(i -> idOf(of, one.formatted(i)) instanceof String id && id.equals(idOf(of, other.formatted(i))))
+                .count();
     }
 
     private TenantEntry salvage() {

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
@@ -93,8 +94,8 @@ public final class Gateway {
     }
 
     /** Also of a tenant that is set aside. */
-    public CompletableFuture<List<HistoryRecord>> readLog(TenantEntry tenant, long after, int events, long deadline) {
-        return recovery.read(tenant, after, events, deadline);
+    public CompletableFuture<List<HistoryRecord>> readHistory(TenantEntry tenant, HistoryRequest request, long deadline) {
+        return recovery.read(tenant, request, deadline);
     }
 
     public void endWaits() {

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 /** Reads a tenant's log and changes. They travel packed, and stay so until they are looked at. */
 record HistoryReader(HomeRouter router, GroupCalls groups) {
     CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int limit, long deadline) {
-        return page(tenant, new HistoryRequest(false, after, limit), deadline)
+        return page(tenant, new HistoryRequest(HistoryRequest.Feed.LOG, after, limit), deadline)
                 .thenApply(records -> new HistoryPage<>(
                         bytesOf(records),
                         () -> records.stream()
@@ -34,7 +34,7 @@ record HistoryReader(HomeRouter router, GroupCalls groups) {
 
     CompletableFuture<HistoryPage<Change>> changes(
             TenantEntry tenant, Keys keys, long after, int limit, long deadline) {
-        var request = new HistoryRequest(true, after, (long) limit * Histories.BYTES_PER_CHANGE);
+        var request = new HistoryRequest(HistoryRequest.Feed.CHANGES, after, (long) limit * Histories.BYTES_PER_CHANGE);
         return changes(tenant, keys, request, limit, deadline);
     }
 

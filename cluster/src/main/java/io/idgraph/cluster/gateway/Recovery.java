@@ -96,7 +96,7 @@ record Recovery(
 
     private CompletableFuture<Boolean> isLogWhole(TenantEntry tenant, Remains remains, long deadline) {
         return Futures.all(remains.startsOfLog().stream()
-                        .map(after -> read(tenant, after, 1, deadline))
+                        .map(after -> read(tenant, new HistoryRequest(HistoryRequest.Feed.LOG, after, 1), deadline))
                         .toList())
                 .thenApply(_ -> !remains.startsOfLog().isEmpty())
                 .exceptionallyCompose(thrown -> isLogMissing(thrown)
@@ -150,14 +150,14 @@ record Recovery(
     }
 
     private CompletableFuture<List<HistoryRecord>> page(TenantEntry tenant, long after, long deadline) {
-        return read(tenant, after, EVENTS_PER_PAGE, deadline).exceptionallyCompose(Recovery::explain);
+        return read(tenant, new HistoryRequest(HistoryRequest.Feed.LOG, after, EVENTS_PER_PAGE), deadline).exceptionallyCompose(Recovery::explain);
     }
 
-    CompletableFuture<List<HistoryRecord>> read(TenantEntry tenant, long after, int events, long deadline) {
-        return history.page(tenant, new HistoryRequest(false, after, events), deadline)
+    CompletableFuture<List<HistoryRecord>> read(TenantEntry tenant, HistoryRequest request, long deadline) {
+        return history.page(tenant, request, deadline)
                 // One page can use up the tenant's share of a node, and the call must get on to the next.
                 .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.OVERLOADED
-                        ? Futures.sleep(loop, REST_MILLIS).thenCompose(_ -> read(tenant, after, events, deadline))
+                        ? Futures.sleep(loop, REST_MILLIS).thenCompose(_ -> read(tenant, request, deadline))
                         : CompletableFuture.failedFuture(thrown));
     }
 

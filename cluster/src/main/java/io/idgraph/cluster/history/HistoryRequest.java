@@ -3,17 +3,25 @@ package io.idgraph.cluster.history;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 
-/** Asks for records of about this weight after a position, from the changes or else from the log. */
-public record HistoryRequest(boolean changes, long after, long weight) {
+/** Asks for records of about this weight after a position. */
+public record HistoryRequest(Feed feed, long after, long weight) {
+    /** The ordinal is sent. */
+    public enum Feed {
+        LOG,
+        CHANGES,
+        /** The same, of a tenant that is set aside. */
+        CHANGES_FOR_SALVAGE
+    }
+
     public static HistoryRequest read(ByteReader in) {
-        return new HistoryRequest(in.bool(), in.varint(), in.varint());
+        return new HistoryRequest(in.constant(Feed.values()), in.varint(), in.varint());
     }
 
     public ByteWriter writeTo(ByteWriter out) {
-        return out.bool(changes).varint(after).varint(weight);
+        return out.constant(feed).varint(after).varint(weight);
     }
 
     public HistoryRequest from(long position) {
-        return new HistoryRequest(changes, position, weight);
+        return new HistoryRequest(feed, position, weight);
     }
 }

@@ -87,7 +87,7 @@ public final class HistoryReads {
 
     /** A tenant that is set aside is rebuilt from its log, so that stays readable. */
     private static CompletableFuture<TenantReplica> latest(Shard shard, Address address, HistoryRequest request) {
-        return request.changes()
+        return request.feed() == HistoryRequest.Feed.CHANGES
                 ? shard.latest(address.tenant())
                 : shard.latestEvenIfSetAside(address.tenant())
                         .thenApply(tenant -> tenant.orElseThrow(HomeOwnership::unknownTenant));
@@ -103,7 +103,7 @@ public final class HistoryReads {
 
     private CompletableFuture<ByteWriter> page(
             Shard shard, Address address, HistoryRequest request, long through, ByteWriter reply) {
-        History history = request.changes()
+        History history = request.feed() != HistoryRequest.Feed.LOG
                 ? shard.histories().changes()
                 : shard.histories().log();
         if (!history.keeps(address.tenant(), request.after())) {

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.recovery;
 
+import java.util.Objects;
 import io.idgraph.cluster.epoch.ChunkSender;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.Shard;
@@ -82,6 +83,7 @@ public record RecordCopy(LeaderContext context, Shards shards) {
                     Stream.concat(Stream.of(0L), home.formerHomes().stream().map(FormerHome::throughPosition))
                             .toList(),
                     listed,
+                    listed.stream().filter(slice -> Objects.requireNonNull(slices.get(slice)).epoch() >= home.view().epochOf(slice)).toList(),
                     allHaveLogTo,
                     isCopyable,
                     slices.size() > 1 && bytes > context.capacity().room(address.shard(), address.tenant(), true));

@@ -31,14 +31,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a new log from the records of shards that stopped at different moments. Two moments are never joined: the newest
  * shards go first, and a profile from an older one loses the members that they have given. So each profile is part of one
- * that the tenant once had. The end of the old log follows, for the sake of the shards that lack it.
+ * that the tenant once had. What the records lack of the end of the old log follows.
  */
 final class Salvage {
-    private static final int EVENTS_PER_PAGE = 2_000;
-
     /** Does a little, and says whether that was the last. It may be run again if it fails. */
     private interface Stage extends Supplier<CompletableFuture<Boolean>> {}
 
+    /** The position is that of the last entry which it is known to show. */
     private record Source(int shard, Part part, long position) {}
 
     private final LeaderContext context;
@@ -54,7 +53,6 @@ final class Salvage {
     private int stagesDone;
     private boolean sourceHasChanged;
     private Cursor cursor = Cursor.START;
-    private long logAfter;
 
     Salvage(
             LeaderContext context,
@@ -70,7 +68,6 @@ final class Salvage {
         this.end = end;
         this.remains = remains;
         made = new SalvagedLog(context, shard, standIn, end.position());
-        logAfter = Math.min(remains.allHaveLogTo(), end.position());
     }
 
     boolean isInto(Shard shard, TenantRef standIn) {
@@ -88,7 +85,6 @@ final class Salvage {
                     if (wasLast) {
                         stagesDone++;
                         cursor = Cursor.START;
-                        made.beginSource();
                     }
                     return Salvages.PERCENT * stagesDone / stages.size();
                 });
@@ -121,17 +117,21 @@ final class Salvage {
         addSources(profiles);
         addPolicy(interim(policy, 1));
         addSources(sources(Part.HOLDS));
-        if (logAfter < end.position()) {
+        if (remains.allHaveLogTo() < end.position()) {
             addPolicy(unfinished(policy));
-            stages.add(this::replayMore);
+            var tail = new LogTail(request -> log.page(entry(), request, context.deadline()), made, new TailEvents(made, context.directory()::roughMillis), remains.allHaveLogTo(), end.position());
+            stages.add(tail::surveyMore);
+            stages.add(tail::replayMore);
         }
         addPolicy(policy);
     }
 
     private List<Source> sources(Part part) {
         return surveys.entrySet().stream()
-                .map(survey ->
-                        new Source(survey.getKey(), part, survey.getValue().position()))
+                .map(survey -> {
+                    long least = remains.current().contains(survey.getKey()) ? end.position() : 0;
+                    return new Source(survey.getKey(), part, Math.max(least, survey.getValue().position()));
+                })
                 .toList();
     }
 
@@ -157,48 +157,12 @@ final class Salvage {
                     return made.append(isOfProfiles ? made.withoutEarlierSources(events) : events)
                             .thenApply(_ -> {
                                 cursor = next;
+                                if (isOfProfiles && next.isEnd()) {
+                                    made.endSource(source.position());
+                                }
                                 return next.isEnd();
                             });
                 });
-    }
-
-    private CompletableFuture<Boolean> replayMore() {
-        return logPage(logAfter, EVENTS_PER_PAGE).thenCompose(records -> {
-            if (records == null) {
-                return firstKept(logAfter, end.position()).thenApply(kept -> (logAfter = kept) >= end.position());
-            }
-            List<Event> events = new ArrayList<>();
-            for (HistoryRecord record : records) {
-                for (LogEntry entry : LogEntry.decode(record)) {
-                    if (entry instanceof LogEntry.OfEvent saved && saved.position() > logAfter) {
-                        events.add(saved.event());
-                    }
-                }
-            }
-            return made.append(events).thenApply(_ -> {
-                logAfter =
-                        records.isEmpty() ? end.position() : records.getLast().lastPosition();
-                return logAfter >= end.position();
-            });
-        });
-    }
-
-    /** The log can be read after {@code kept}, and not after {@code gone}. */
-    private CompletableFuture<Long> firstKept(long gone, long kept) {
-        long middle = (gone + kept) >>> 1;
-        return middle == gone
-                ? CompletableFuture.completedFuture(kept)
-                : logPage(middle, 1)
-                        .thenCompose(page -> page == null ? firstKept(middle, kept) : firstKept(gone, middle));
-    }
-
-    private CompletableFuture<@Nullable List<HistoryRecord>> logPage(long after, int events) {
-        return log.page(entry(), after, events, context.deadline()).handle((records, thrown) -> {
-            if (thrown != null && ServiceException.of(thrown).failure() != Failure.GONE) {
-                throw ServiceException.of(thrown);
-            }
-            return records;
-        });
     }
 
     private TenantEntry entry() {

@@ -1,5 +1,11 @@
 package io.idgraph.cluster.recovery;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.table.Keys;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
@@ -23,14 +29,17 @@ import java.util.stream.IntStream;
 
 /** The stand-in of a {@link Salvage}, on the node that leads it. Its log begins with a leap, so no ID comes again. */
 final class SalvagedLog {
+    private static final long NO_SOURCE = -1;
+
     private final LeaderContext context;
     private final Shard shard;
     private final TenantRef standIn;
     private final long oldEnd;
 
+    /** The old position of each finished source of profiles, by the age that all its identifiers are below. */
+    private final NavigableMap<Long, Long> sourcePositions = new TreeMap<>();
+
     private long position;
-    /** The identifiers of earlier sources have lower ages. */
-    private long firstAgeOfSource;
 
     SalvagedLog(LeaderContext context, Shard shard, TenantRef standIn, long oldEnd) {
         this.context = context;
@@ -48,13 +57,38 @@ final class SalvagedLog {
         return LogReplay.progressOf(shard, standIn).thenApply(found -> found.position() == position && !found.isCopy());
     }
 
-    void beginSource() {
-        firstAgeOfSource = position == 0 ? 0 : home().rules().counts().identifiers();
+    void endSource(long oldPosition) {
+        sourcePositions.putIfAbsent(home().rules().counts().identifiers(), oldPosition);
+    }
+
+    /** The old position as of which a finished source gave the identifier's profile, or {@link #NO_SOURCE}. */
+    long positionOf(Identifier identifier) {
+        Profile profile = profileOf(identifier);
+        var source = profile == null ? null : sourcePositions.higherEntry((long) profile.age(profile.members().indexOf(identifier)));
+        return source == null ? NO_SOURCE : source.getValue();
+    }
+
+    /** Empty unless the pair is linked. */
+    OptionalLong markOfLink(Identifier one, Identifier other) {
+        Profile profile = profileOf(one);
+        if (profile == null || profile.members().indexOf(other) == IdentifierList.ABSENT) {
+            return OptionalLong.empty();
+        }
+        int edge = profile.edges().find(profile.members().indexOf(one), profile.members().indexOf(other));
+        return edge == Edges.ABSENT ? OptionalLong.empty() : OptionalLong.of(profile.edges().mark(edge));
+    }
+
+    boolean isBlocked(Identifier identifier) {
+        return home().rules().blocklist().isBlocked(identifier);
+    }
+
+    Keys keys() {
+        return shard.knownTenant(standIn.id()).keys();
     }
 
     List<Event> withoutEarlierSources(List<Event> events) {
         return events.stream()
-                .filter(event -> event.identifiers().stream().noneMatch(this::isFromEarlierSource))
+                .filter(event -> event.identifiers().stream().allMatch(identifier -> positionOf(identifier) == NO_SOURCE))
                 .toList();
     }
 
@@ -78,7 +112,7 @@ final class SalvagedLog {
                 .thenRun(() -> position = last);
     }
 
-    private boolean isFromEarlierSource(Identifier identifier) {
+    private @Nullable Profile profileOf(Identifier identifier) {
         TenantReplica tenant = shard.knownTenant(standIn.id());
         Slice slice = tenant.slice().records();
         long[] handles = IntStream.range(0, slice.candidates(tenant.keys().identifier(identifier.packed())))
@@ -88,12 +122,11 @@ final class SalvagedLog {
             var reader = new ProfileReader();
             reader.look(home().rules().giantsOr(slice, handle), handle);
             Profile profile = reader.unpack(new Profile(tenant.keys()));
-            int member = profile.members().indexOf(identifier);
-            if (member != IdentifierList.ABSENT) {
-                return profile.age(member) < firstAgeOfSource;
+            if (profile.members().indexOf(identifier) != IdentifierList.ABSENT) {
+                return profile;
             }
         }
-        return false;
+        return null;
     }
 
     private HomeReplica home() {

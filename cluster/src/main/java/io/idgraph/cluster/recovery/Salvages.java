@@ -1,5 +1,6 @@
 package io.idgraph.cluster.recovery;
 
+import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.recovery.SalvagedEvents.Cursor;
@@ -29,7 +30,7 @@ public final class Salvages {
     public static final int PERCENT = 100;
 
     public interface Log {
-        CompletableFuture<List<HistoryRecord>> page(TenantEntry tenant, long after, int events, long deadline);
+        CompletableFuture<List<HistoryRecord>> page(TenantEntry tenant, HistoryRequest request, long deadline);
     }
 
     private final LeaderContext context;

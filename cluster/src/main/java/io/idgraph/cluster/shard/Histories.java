@@ -23,11 +23,11 @@ public final class Histories {
     private final History changes;
     private long work;
 
-    /** The log of a tenant that awaits recovery is all that it has left, so it does not expire. */
+    /** A tenant that awaits recovery is rebuilt from its log and changes, so they do not expire. */
     Histories(ShardContext context, IntPredicate awaitsRecovery, Consumer<Throwable> onDamage) {
         long eventsKept = context.settings().eventsKept();
         log = new History(context.scratch(), eventsKept, Cut::ofEvents, awaitsRecovery, onDamage);
-        changes = new History(context.scratch(), eventsKept * BYTES_PER_CHANGE, Cut::ofChanges, _ -> false, onDamage);
+        changes = new History(context.scratch(), eventsKept * BYTES_PER_CHANGE, Cut::ofChanges, awaitsRecovery, onDamage);
     }
 
     public History log() {
