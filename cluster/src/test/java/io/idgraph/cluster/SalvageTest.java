@@ -166,6 +166,44 @@ class SalvageTest extends LossFixture {
     }
 
     @Test
+    void whatWasHeldStillKeepsStrangersApart() {
+        each(i -> link(1, "login:a" + i, "cookie:a" + i));
+        each(i -> link(1, "login:b" + i, "cookie:a" + i));
+        each(i -> operator(Op.RELEASE, "r", 1, "login:a" + i, "login:b" + i));
+        for (String name : List.of("blocked", "lifted")) {
+            each(i -> link(1, "login:" + name + i, "phone:+1415%03d%04d".formatted(200 + name.length(), i), "device:" + name + i));
+            each(i -> operator(Op.BLOCK, "b", 2, "login:" + name + i));
+        }
+        each(i -> operator(Op.UNBLOCK, "u", 3, "login:lifted" + i));
+        each(i -> link(4, "login:lifted" + i, "cookie:since" + i));
+        each(i -> link(1, "login:c" + i, "email:c" + i + "@example.org"));
+        each(i -> operator(Op.BLOCK, "b", 2, "email:c" + i + "@example.org"));
+        each(i -> link(1, "login:d" + i, "cookie:d" + i));
+        each(i -> link(1, "login:d" + i, "device:shared" + i));
+        each(i -> operator(Op.BLOCK, "b", 2, "device:shared" + i));
+        each(i -> operator(Op.UNBLOCK, "u", 3, "device:shared" + i));
+        goBackOver(false, () -> each(i -> link(3, "cookie:late" + i)));
+
+        TenantEntry salvaged = salvage();
+
+        write(salvaged, PEOPLE, i -> operator(Op.UNLINK, "u", 5, "login:a" + i, "login:b" + i));
+        write(salvaged, PEOPLE, i -> link(5, "login:guest" + i, "device:blocked" + i));
+        write(salvaged, PEOPLE, i -> link(5, "login:visitor" + i, "device:lifted" + i));
+        write(salvaged, PEOPLE, i -> link(5, "login:c" + i, "email:friend" + i + "@example.org"));
+        write(salvaged, PEOPLE, i -> operator(Op.UNLINK, "u", 5, "login:d" + i, "cookie:d" + i));
+        cluster.world.runFor(10_000);
+        assertThat(List.of(
+                        together(salvaged, "login:a%d", "login:b%d"),
+                        together(salvaged, "login:guest%d", "device:blocked%d"),
+                        together(salvaged, "login:visitor%d", "device:lifted%d"),
+                        together(salvaged, "login:c%d", "email:friend%d@example.org"),
+                        together(salvaged, "login:d%d", "device:shared%d"),
+                        together(salvaged, "login:lifted%d", "device:lifted%d"),
+                        together(salvaged, "login:lifted%d", "cookie:since%d")))
+                .containsExactly(0, 0, 0, 0, 0, 0, PEOPLE);
+    }
+
+    @Test
     @ExpectedToFail(
             value = "a merge moves links between shards, so they are on no disk",
             withExceptions = AssertionError.class)

@@ -1,5 +1,7 @@
 package io.idgraph.cluster.recovery;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
@@ -46,6 +48,7 @@ final class Salvage {
     private final LogEnd end;
     private final Remains remains;
     private final SalvagedLog made;
+    private final SalvagedBlocks blocks;
     private final Map<Integer, SliceSurvey> surveys = new TreeMap<>();
     private final List<Stage> stages = new ArrayList<>(List.of(this::plan));
 
@@ -68,6 +71,7 @@ final class Salvage {
         this.end = end;
         this.remains = remains;
         made = new SalvagedLog(context, shard, standIn, end.position());
+        blocks = new SalvagedBlocks(made);
     }
 
     boolean isInto(Shard shard, TenantRef standIn) {
@@ -115,6 +119,14 @@ final class Salvage {
         addSources(List.of(new Source(remains.home(), Part.BLOCKS, end.position())));
         addSources(sources(Part.RETRACTIONS));
         addSources(profiles);
+        stages.add(() -> {
+            blocks.rememberLinksOfLifted();
+            return CompletableFuture.completedFuture(true);
+        });
+        addSources(sources(Part.PERSONAL_CUTS));
+        addEvents(blocks::blocks);
+        addSources(sources(Part.BLOCKED_PAIRS));
+        addEvents(blocks::lifts);
         addPolicy(interim(policy, 1));
         addSources(sources(Part.HOLDS));
         if (remains.allHaveLogTo() < end.position()) {
@@ -139,6 +151,22 @@ final class Salvage {
         stages.add(() -> made.append(policy).thenApply(_ -> true));
     }
 
+    /** The events are worked out when their turn comes. */
+    private void addEvents(Supplier<List<Event>> events) {
+        Deque<Event> waiting = new ArrayDeque<>();
+        stages.add(() -> {
+            waiting.addAll(events.get());
+            return CompletableFuture.completedFuture(true);
+        });
+        stages.add(() -> {
+            List<Event> page = waiting.stream().limit(SalvagedEvents.EVENTS_PER_PAGE).toList();
+            return made.append(page).thenApply(_ -> {
+                page.forEach(_ -> waiting.remove());
+                return waiting.isEmpty();
+            });
+        });
+    }
+
     private void addSources(List<Source> sources) {
         sources.forEach(source -> stages.add(() -> readMore(source)));
     }
@@ -154,7 +182,7 @@ final class Salvage {
                     EventBatch page = reply.optional(EventBatch::of);
                     List<Event> events = page == null ? List.of() : page.events();
                     boolean isOfProfiles = source.part() == Part.PROFILES || source.part() == Part.GIANTS;
-                    return made.append(isOfProfiles ? made.withoutEarlierSources(events) : events)
+                    return made.append(toAppend(source.part(), events))
                             .thenApply(_ -> {
                                 cursor = next;
                                 if (isOfProfiles && next.isEnd()) {
@@ -163,6 +191,19 @@ final class Salvage {
                                 return next.isEnd();
                             });
                 });
+    }
+
+    private List<Event> toAppend(Part part, List<Event> page) {
+        return switch (part) {
+            case BLOCKS -> {
+                blocks.add(page);
+                yield List.of();
+            }
+            case RETRACTIONS -> page;
+            case PROFILES, GIANTS -> made.withoutEarlierSources(page);
+            case PERSONAL_CUTS, BLOCKED_PAIRS -> page.stream().map(blocks::linkIfListed).toList();
+            case HOLDS -> page.stream().map(made::holdOrRetract).toList();
+        };
     }
 
     private TenantEntry entry() {

@@ -22,7 +22,7 @@ import java.util.Set;
 
 /** One page of the events that would make a tenant's records again. */
 final class SalvagedEvents {
-    private static final int EVENTS_PER_PAGE = 500;
+    static final int EVENTS_PER_PAGE = 500;
     private static final int KEYS_PER_STEP = 64;
     /** A page of a table that yields nothing must still end soon. */
     private static final int STEPS_PER_PAGE = 64;
@@ -33,7 +33,12 @@ final class SalvagedEvents {
         RETRACTIONS,
         PROFILES,
         GIANTS,
-        HOLDS
+        /** The held pairs that are in neither of the next two. */
+        HOLDS,
+        /** Those that keep somebody waiting for a block that cut them. */
+        PERSONAL_CUTS,
+        /** The others that a block has held. */
+        BLOCKED_PAIRS
     }
 
     /** A page may end within a profile, and even among the pairs of one member. */
@@ -143,8 +148,8 @@ final class SalvagedEvents {
     /** No event can bring a doubt back, and without it a repair would join a gift's recipient. So that pair is retracted. */
     private void addPair(List<Identifier> ends, PairRecord pair, Part part) {
         boolean staysHeld = pair.isHeld() && !pair.isDoubted() && pair.reason() != HoldReason.UNCONFIRMED;
-        if (part == Part.HOLDS) {
-            if (staysHeld) {
+        if (part != Part.RETRACTIONS) {
+            if (staysHeld && part == partOfHeld(pair)) {
                 addLink(pair.mark(), ends);
             }
         } else if (!staysHeld) {
@@ -154,14 +159,30 @@ final class SalvagedEvents {
         }
     }
 
+    private static Part partOfHeld(PairRecord pair) {
+        if (pair.partedAPerson()) {
+            return Part.PERSONAL_CUTS;
+        }
+        return pair.reason() == HoldReason.BLOCKED ? Part.BLOCKED_PAIRS : Part.HOLDS;
+    }
+
     /** A pair that was released before releases had times has no mark, and only a time above that links it. */
     private void addLink(long mark, List<Identifier> identifiers) {
         events.add(new Event(Op.LINK, null, Math.max(mark, Marks.NONE + 1), identifiers));
     }
 
-    /** Two slices may give one pair different marks, and the second must not pass for a duplicate. */
     private void addOperation(Op op, long ts, List<Identifier> identifiers) {
-        events.add(new Event(op, "salvage:" + ts, ts, identifiers));
+        events.add(operation(op, ts, identifiers));
+    }
+
+    /** Two slices may give one pair different marks, and the second must not pass for a duplicate. */
+    static Event operation(Op op, long ts, List<Identifier> identifiers) {
+        return new Event(op, "salvage:" + ts, ts, identifiers);
+    }
+
+    /** In place of a link that is meant to be held, and would not be. */
+    static Event retraction(Event link) {
+        return operation(Op.UNLINK, link.ts(), link.identifiers());
     }
 
     private boolean isFull() {

@@ -4,6 +4,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import java.util.function.ObjLongConsumer;
+import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.cluster.epoch.LeaderContext;
@@ -76,6 +78,29 @@ final class SalvagedLog {
         }
         int edge = profile.edges().find(profile.members().indexOf(one), profile.members().indexOf(other));
         return edge == Edges.ABSENT ? OptionalLong.empty() : OptionalLong.of(profile.edges().mark(edge));
+    }
+
+    void forEachLink(Identifier end, ObjLongConsumer<Identifier> otherEndAndMark) {
+        Profile profile = profileOf(end);
+        if (profile == null) {
+            return;
+        }
+        int member = profile.members().indexOf(end);
+        Neighbours neighbours = profile.edges().neighbours();
+        for (int i = 0; i < neighbours.degree(member); i++) {
+            otherEndAndMark.accept(profile.members().get(neighbours.neighbour(member, i)), profile.edges().mark(neighbours.edge(member, i)));
+        }
+    }
+
+    /** No limit on size holds a pair within one profile, so such a pair is retracted unless it is linked. */
+    Event holdOrRetract(Event link) {
+        Identifier one = link.identifiers().getFirst();
+        Identifier other = link.identifiers().getLast();
+        Profile profile = profileOf(one);
+        boolean wouldLink = profile != null
+                && profile.members().indexOf(other) != IdentifierList.ABSENT
+                && markOfLink(one, other).isEmpty();
+        return wouldLink ? SalvagedEvents.retraction(link) : link;
     }
 
     boolean isBlocked(Identifier identifier) {

@@ -36,7 +36,7 @@ final class TailEvents {
         if (!(entry instanceof LogEntry.OfEvent(long position, Event event))) {
             lastPolicy = entry.position();
         } else if (event.op() == Op.UNBLOCK) {
-            event.identifiers().forEach(identifier -> lastUnblocks.put(identifier, position));
+            event.identifiers().forEach(identifier -> lastUnblocks.put(identifier.canonical(), position));
         }
     }
 
@@ -48,7 +48,7 @@ final class TailEvents {
         boolean hasJoined = changes != null && changes.stream().anyMatch(TailEvents::joins);
         boolean mayHaveSplit = changes == null || changes.stream().anyMatch(one -> one.kind() == Change.Kind.SPLIT);
         Predicate<Identifier> lacksIt = identifier -> made.positionOf(identifier) < position;
-        Predicate<Identifier> mayJoin = identifier -> lastUnblocks.getOrDefault(identifier, 0L) < position;
+        Predicate<Identifier> mayJoin = identifier -> lastUnblocks.getOrDefault(identifier.canonical(), 0L) < position;
         return switch (event.op()) {
             case LINK ->
                 link(
