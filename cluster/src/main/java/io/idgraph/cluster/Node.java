@@ -108,6 +108,7 @@ public final class Node {
         setAside.start();
         control.reportMemory(capacity::memory);
         control.reportProblems(setAside::problems);
+        control.reportProblems(sequencers::problems);
         gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), questions, shards);
 
         new Salvages(homes, shards, gateway::readHistory).serve(calls);

@@ -165,7 +165,9 @@ class CallFuzzTest {
         add(Method.READ_EXCLUSIVELY, home.request().add(resolve::writeTo));
         add(
                 Method.READ_FORMER_HISTORY,
-                new HistoryRequest(HistoryRequest.Feed.LOG, 0, 10).writeTo(home.request()).varint(5));
+                new HistoryRequest(HistoryRequest.Feed.LOG, 0, 10)
+                        .writeTo(home.request())
+                        .varint(5));
         add(Method.ASK_HOME, home.request().varint(1).bool(true).bool(true).blob(new byte[] {3, 0, 1, 2}));
         add(
                 Method.ASK_SLICE,

@@ -1,6 +1,7 @@
 package io.idgraph.cluster;
 
 import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
+import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.RecoveryProgress;
@@ -9,9 +10,12 @@ import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.replication.Stall;
+import io.idgraph.rpc.Failure;
 import io.idgraph.simulated.Drive;
+import io.idgraph.simulated.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Losses in a cluster whose newer nodes have shards of their own. */
 class GrownClusterLossTest extends LossFixture {
     private static final List<String> NEWCOMERS = List.of("n3", "n4", "n5");
+    private static final int MANY = 20;
 
     private final TenantEntry tenant = tenantWithHistory(1);
 
@@ -44,13 +49,7 @@ class GrownClusterLossTest extends LossFixture {
         int successor = grow();
         cluster.moveHome(tenant, successor, List.of(successor, tenant.home() % 4 + 1));
         IntStream.range(0, 20).forEach(i -> write(tenant, "cookie:after" + i));
-        NEWCOMERS.forEach(node -> cluster.world.machine(node).kill());
-        for (int i = 0; i < backups.size(); i++) {
-            cluster.nodeMachines().get(i).kill();
-            cluster.nodeMachines().get(i).drive().restore(backups.get(i), false);
-        }
-        cluster.startStoppedWithoutWaiting();
-        cluster.world.runFor(20_000);
+        restoreWithoutNewcomers(backups);
         if (isWrittenFirst) {
             write(tenant, "cookie:since");
         }
@@ -62,6 +61,71 @@ class GrownClusterLossTest extends LossFixture {
         assertThat(idOf("n4", tenant, "cookie:kept")).isEqualTo(id);
         write(tenant, "cookie:last");
         assertThat(view().problems().toString()).doesNotContain("tenant_set_aside");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aLateHomeReplacesTheSlicesThatARestoredOneHasLeaptOn(int restores) {
+        List<Integer> slices = List.of(tenant.home(), tenant.home() % 4 + 1);
+        spreadOver(tenant.home(), slices);
+        List<Drive.Image> backups = backUp();
+        int successor = grow();
+        cluster.moveHome(tenant, successor, List.of(successor));
+        List<String> ids = writeMany("after");
+        restoreWithoutNewcomers(backups);
+        if (restores > 1) {
+            restoreWithoutNewcomers(backUp());
+        }
+        NEWCOMERS.forEach(cluster::start);
+        cluster.world.runFor(40_000);
+
+        spreadOver(successor, slices);
+
+        assertThat(idsOfMany("after")).isEqualTo(ids);
+        assertThat(writeMany("last")).doesNotContainNull();
+    }
+
+    @Test
+    void aLateFormerHomeLeavesARestoredTenantAlone() {
+        int slice = tenant.home() % 4 + 1;
+        spreadOver(tenant.home(), List.of(tenant.home(), slice));
+        List<String> ids = writeMany("before");
+        List<Drive.Image> backups = backUp();
+        int former = grow();
+        cluster.moveHome(tenant, former, List.of(former));
+        cluster.moveHome(tenant, slice, List.of(slice));
+        cluster.world.runFor(5_000);
+        restoreWithoutNewcomers(backups);
+
+        NEWCOMERS.forEach(cluster::start);
+        cluster.world.runFor(40_000);
+
+        assertThat(view().problems().toString()).doesNotContain("tenant_set_aside");
+        assertThat(idsOfMany("before")).isEqualTo(ids);
+        cluster.moveHome(tenant, former, List.of(former));
+        assertThat(idsOfMany("before")).isEqualTo(ids);
+    }
+
+    @Test
+    void aHomeThatWaitsForAPossibleRivalSaysSo() {
+        int wanted = tenant.home() % 4 + 1;
+        cluster.starve(_ -> true, shard -> shard == wanted);
+        cluster.world.runFor(5_000);
+        cluster.wish(tenant, wanted, List.of(wanted));
+        cluster.world.runFor(1_000);
+        cluster.nodeMachines().forEach(Machine::losePower);
+        cluster.startStoppedWithoutWaiting();
+        cluster.world.runFor(30_000);
+
+        var batch = EventBatch.of(List.of(link(1, "cookie:a")));
+        assertThat(cluster.failureOf("n1", service -> service.write(tenant, "", batch)))
+                .isEqualTo(Failure.UNAVAILABLE);
+        assertThat(view().problems().toString()).contains("tenant_waiting", "shard " + wanted);
+
+        cluster.starve(_ -> true, _ -> false);
+        cluster.world.runFor(20_000);
+        write(tenant, "cookie:a");
+        assertThat(view().problems().toString()).doesNotContain("tenant_waiting");
     }
 
     @ParameterizedTest
@@ -102,6 +166,35 @@ class GrownClusterLossTest extends LossFixture {
         assertThat(progress.position()).isGreaterThan(position);
         assertThat(idOf(cluster.call("n1", service -> service.tenant(born.name())), "cookie:a"))
                 .isNotNull();
+    }
+
+    private void restoreWithoutNewcomers(List<Drive.Image> backups) {
+        NEWCOMERS.forEach(node -> cluster.world.machine(node).kill());
+        for (int i = 0; i < backups.size(); i++) {
+            cluster.nodeMachines().get(i).kill();
+            cluster.nodeMachines().get(i).drive().restore(backups.get(i), false);
+        }
+        cluster.startStoppedWithoutWaiting();
+        cluster.world.runFor(20_000);
+    }
+
+    private void spreadOver(int home, List<Integer> slices) {
+        cluster.wish(tenant, home, slices);
+        cluster.world.runFor(10_000);
+        assertThat(cluster.call("n0", service -> service.describe(tenant)).shards())
+                .containsExactlyInAnyOrderElementsOf(slices);
+    }
+
+    /** Enough people for every slice to have some. Gives their profile IDs. */
+    private List<String> writeMany(String name) {
+        IntStream.range(0, MANY).forEach(i -> write(tenant, "cookie:" + name + i));
+        return idsOfMany(name);
+    }
+
+    private List<String> idsOfMany(String name) {
+        return IntStream.range(0, MANY)
+                .mapToObj(i -> idOf(tenant, "cookie:" + name + i))
+                .toList();
     }
 
     private void loseEveryCopy(List<String> gone) {

@@ -5,7 +5,6 @@ import static io.idgraph.cluster.TestCluster.operator;
 import static io.idgraph.cluster.api.IdentityService.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
@@ -16,6 +15,7 @@ import io.idgraph.graph.result.Status;
 import io.idgraph.rpc.Failure;
 import io.idgraph.simulated.Machine;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -171,7 +171,11 @@ class SalvageTest extends LossFixture {
         each(i -> link(1, "login:b" + i, "cookie:a" + i));
         each(i -> operator(Op.RELEASE, "r", 1, "login:a" + i, "login:b" + i));
         for (String name : List.of("blocked", "lifted")) {
-            each(i -> link(1, "login:" + name + i, "phone:+1415%03d%04d".formatted(200 + name.length(), i), "device:" + name + i));
+            each(i -> link(
+                    1,
+                    "login:" + name + i,
+                    "phone:+1415%03d%04d".formatted(200 + name.length(), i),
+                    "device:" + name + i));
             each(i -> operator(Op.BLOCK, "b", 2, "login:" + name + i));
         }
         each(i -> operator(Op.UNBLOCK, "u", 3, "login:lifted" + i));
@@ -284,7 +288,8 @@ class SalvageTest extends LossFixture {
     /** For how many people the two identifiers are in one profile. */
     private int together(TenantEntry of, String one, String other) {
         return (int) IntStream.range(0, PEOPLE)
-                .filter(i -> idOf(of, one.formatted(i)) instanceof String id && id.equals(idOf(of, other.formatted(i))))
+                .filter(i -> idOf(of, one.formatted(i)) != null)
+                .filter(i -> idOf(of, one.formatted(i)).equals(idOf(of, other.formatted(i))))
                 .count();
     }
 

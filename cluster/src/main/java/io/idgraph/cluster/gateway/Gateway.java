@@ -1,6 +1,5 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
@@ -8,6 +7,7 @@ import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.Refusal;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.request.RequestIds;
 import io.idgraph.cluster.shard.Shards;
@@ -94,7 +94,8 @@ public final class Gateway {
     }
 
     /** Also of a tenant that is set aside. */
-    public CompletableFuture<List<HistoryRecord>> readHistory(TenantEntry tenant, HistoryRequest request, long deadline) {
+    public CompletableFuture<List<HistoryRecord>> readHistory(
+            TenantEntry tenant, HistoryRequest request, long deadline) {
         return recovery.read(tenant, request, deadline);
     }
 

@@ -150,7 +150,8 @@ record Recovery(
     }
 
     private CompletableFuture<List<HistoryRecord>> page(TenantEntry tenant, long after, long deadline) {
-        return read(tenant, new HistoryRequest(HistoryRequest.Feed.LOG, after, EVENTS_PER_PAGE), deadline).exceptionallyCompose(Recovery::explain);
+        return read(tenant, new HistoryRequest(HistoryRequest.Feed.LOG, after, EVENTS_PER_PAGE), deadline)
+                .exceptionallyCompose(Recovery::explain);
     }
 
     CompletableFuture<List<HistoryRecord>> read(TenantEntry tenant, HistoryRequest request, long deadline) {

@@ -2,6 +2,7 @@ package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.recovery.Remains;
+import io.idgraph.cluster.recovery.Standings;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -13,6 +14,7 @@ import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -22,9 +24,8 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ public final class Rivals {
     private final TenantRef tenant;
     private @Nullable TenantEntry settledFor;
     private boolean isLooking;
+    private OptionalInt silentShard = OptionalInt.empty();
 
     Rivals(LeaderContext context, Shard shard, TenantRef tenant) {
         this.context = context;
@@ -82,27 +84,24 @@ public final class Rivals {
 
     /** Completes once either this home or every rival has given way. */
     CompletableFuture<Void> settle(TenantEntry entry) {
-        SortedMap<Integer, Standing> others = new TreeMap<>();
+        var search = new Standings(context, entry, shard.id());
         // Its own comes last: what the others said earlier cannot then come from a move that it has made since.
-        return gather(entry.home(), others)
-                .thenCompose(_ -> gather(entry.wantedHome(), others))
-                .thenCompose(_ -> standingOn(shard, tenant.id()))
-                .thenCompose(own ->
-                        own.isInOffice() ? decide(own, others.values()) : CompletableFuture.completedFuture(null))
+        return search.gather()
+                .whenComplete((_, _) -> silentShard = search.awaited())
+                .thenCompose(others -> standingOn(shard, tenant.id())
+                        .thenCompose(own ->
+                                own.isInOffice() ? decide(own, others) : CompletableFuture.completedFuture(null)))
                 .thenRun(() -> settledFor = entry);
     }
 
-    private CompletableFuture<Void> gather(int other, Map<Integer, Standing> found) {
-        if (other == shard.id() || other == EpochHeader.NO_SHARD || found.containsKey(other)) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return context.groups()
-                .toLeader(other, Method.ASK_STANDING, new Address(other, tenant.id()).request(), context.deadline())
-                .thenApply(Standing::read)
-                .thenCompose(standing -> {
-                    found.put(other, standing);
-                    return gather(standing.successor(), found);
-                });
+    /** For a home that takes no writes until it has settled. */
+    Optional<Problem> problem(TenantEntry entry) {
+        return silentShard.stream()
+                .mapToObj(silent -> new Problem(
+                        "tenant_waiting",
+                        "tenant %s takes no writes until shard %d answers, which may have a later home of it. Start that shard's nodes"
+                                .formatted(entry.name(), silent)))
+                .findAny();
     }
 
     private CompletableFuture<Void> decide(Standing own, Collection<Standing> others) {

@@ -5,6 +5,7 @@ import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.EpochSender;
 import io.idgraph.cluster.epoch.Epochs;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.recovery.Leftovers;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
@@ -23,10 +24,12 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.InternalErrors;
+import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -273,9 +276,8 @@ public final class Sequencer {
             }
             return;
         }
-        TenantEntry wish = home.hasPendingLeap() ? wish() : null;
-        if (wish != null && rivals.mayExist(wish)) {
-            // Its first entry after a loss would outrank a successor that has lost nothing.
+        TenantEntry wish = wishToSettleFirst(home);
+        if (wish != null) {
             step(() -> rivals.settle(wish));
             return;
         }
@@ -298,6 +300,19 @@ public final class Sequencer {
             writesTurn = true;
             step(() -> doChores(home));
         }
+    }
+
+    /** Its first entry after a loss would outrank a successor that has lost nothing. */
+    private @Nullable TenantEntry wishToSettleFirst(HomeReplica home) {
+        TenantEntry wish = home.hasPendingLeap() ? wish() : null;
+        return rivals.mayExist(wish) ? wish : null;
+    }
+
+    /** Says why the tenant takes no writes, if that is a shard which may have a rival. */
+    Optional<Problem> problem() {
+        HomeReplica home = tenant.ownership().active();
+        return Optional.ofNullable(home == null ? null : wishToSettleFirst(home))
+                .flatMap(rivals::problem);
     }
 
     /** Logs where the current rules begin. Nothing else is ordered for a tenant of an earlier release until then. */
@@ -375,7 +390,9 @@ public final class Sequencer {
         }
         RangeMove move = nextMove(home, wish);
         if (move != null) {
-            return epochs.move(home, move).thenRun(this::restIfWritesWait);
+            return Leftovers.pass(context, shard, tenant.ref(), home, move.to())
+                    .thenCompose(hasSkipped -> hasSkipped ? sender.deliver(home) : epochs.move(home, move))
+                    .thenRun(this::restIfWritesWait);
         }
         if (needsLookupTable(home, wish)) {
             return epochs.fillLookupTable(home).thenRun(this::restIfWritesWait);
@@ -387,7 +404,11 @@ public final class Sequencer {
     /** The data goes first, and nothing overtakes it while it has to wait. */
     private boolean hasNextRelocation(HomeReplica home, TenantEntry wish) {
         RangeMove move = nextMove(home, wish);
-        return move != null ? consent.allows(move) : needsLookupTable(home, wish) || mayHandOver(wish);
+        if (move == null) {
+            return needsLookupTable(home, wish) || mayHandOver(wish);
+        }
+        // A first range replaces what the shard has, which may be a rival's.
+        return (home.hasRangeOn(move.to()) || !rivals.mayExist(wish)) && consent.allows(move);
     }
 
     /** A rival would take the arriving home for one that it has had already. */

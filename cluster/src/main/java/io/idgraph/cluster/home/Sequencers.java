@@ -6,6 +6,7 @@ import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -67,6 +68,13 @@ public final class Sequencers {
     /** By tenant. One that is new here may have none yet. */
     IntFunction<@Nullable Sequencer> of(Shard shard) {
         return termOf(shard).sequencers::get;
+    }
+
+    public List<Problem> problems() {
+        return terms.values().stream()
+                .flatMap(term -> term.sequencers.values().stream())
+                .flatMap(sequencer -> sequencer.problem().stream())
+                .toList();
     }
 
     WriteQueue.NodeBudget budget() {

@@ -7,6 +7,7 @@ import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.Policy;
@@ -17,6 +18,7 @@ import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,7 +188,23 @@ public final class AgreementChecks {
                                 .filter(here -> here.active() != null || here.lastMove() >= move)
                                 .isPresent()
                         ? CompletableFuture.completedFuture(null)
-                        : shard.setAside(ref, "its home was lost with the last entries of shard " + shardId, policy))
+                        : setAsideUnlessHomeIsElsewhere(shard, ref, policy))
                 .thenApply(_ -> new ByteWriter());
+    }
+
+    /** The move may belong to a history that a restore has left behind. */
+    private CompletableFuture<Void> setAsideUnlessHomeIsElsewhere(Shard shard, TenantRef ref, @Nullable Policy policy) {
+        TenantEntry entry = context.directory().cachedTenant(ref.id());
+        CompletableFuture<Collection<Standing>> others = entry == null
+                ? CompletableFuture.completedFuture(List.of())
+                : new Standings(context, entry, shard.id()).gather();
+        return others.thenCompose(found -> {
+            if (found.stream().anyMatch(Standing::isInOffice)) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return found.stream().anyMatch(Standing::isLeaving)
+                    ? ServiceException.failed(Failure.UNAVAILABLE, "the tenant is moving to another shard")
+                    : shard.setAside(ref, "its home was lost with the last entries of shard " + shard.id(), policy);
+        });
     }
 }

@@ -68,7 +68,9 @@ final class LogTail {
         return pageIfKept(Feed.CHANGES_FOR_SALVAGE, after, weight).thenCompose(records -> {
             long through = Math.min(
                     entries.getLast().position(),
-                    records == null || records.isEmpty() ? end : records.getLast().lastPosition());
+                    records == null || records.isEmpty()
+                            ? end
+                            : records.getLast().lastPosition());
             Map<Long, List<Change>> changes = records == null ? null : byPosition(records);
             List<Event> events = entries.stream()
                     .filter(entry -> entry.position() <= through)

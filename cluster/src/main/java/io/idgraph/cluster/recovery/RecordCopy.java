@@ -1,6 +1,5 @@
 package io.idgraph.cluster.recovery;
 
-import java.util.Objects;
 import io.idgraph.cluster.epoch.ChunkSender;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.Shard;
@@ -21,6 +20,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -83,7 +83,11 @@ public record RecordCopy(LeaderContext context, Shards shards) {
                     Stream.concat(Stream.of(0L), home.formerHomes().stream().map(FormerHome::throughPosition))
                             .toList(),
                     listed,
-                    listed.stream().filter(slice -> Objects.requireNonNull(slices.get(slice)).epoch() >= home.view().epochOf(slice)).toList(),
+                    listed.stream()
+                            .filter(slice ->
+                                    Objects.requireNonNull(slices.get(slice)).epoch()
+                                            >= home.view().epochOf(slice))
+                            .toList(),
                     allHaveLogTo,
                     isCopyable,
                     slices.size() > 1 && bytes > context.capacity().room(address.shard(), address.tenant(), true));

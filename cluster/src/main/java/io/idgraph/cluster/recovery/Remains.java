@@ -17,7 +17,8 @@ import java.util.List;
 public record Remains(
         int home,
         List<Long> startsOfLog,
-        List<Integer> slices, List<Integer> current,
+        List<Integer> slices,
+        List<Integer> current,
         long allHaveLogTo,
         boolean isCopyable,
         boolean needsItsShards) {
@@ -29,7 +30,8 @@ public record Remains(
         return new Remains(
                 in.smallVarint(),
                 in.list(ByteReader::varint),
-                in.list(ByteReader::smallVarint), in.list(ByteReader::smallVarint),
+                in.list(ByteReader::smallVarint),
+                in.list(ByteReader::smallVarint),
                 in.varint(),
                 in.bool(),
                 in.bool());
@@ -39,7 +41,8 @@ public record Remains(
         return out.varint(home)
                 .list(startsOfLog, (position, to) -> to.varint(position))
                 .list(slices, (shard, to) -> to.varint(shard))
-                .list(current, (shard, to) -> to.varint(shard)).varint(allHaveLogTo)
+                .list(current, (shard, to) -> to.varint(shard))
+                .varint(allHaveLogTo)
                 .bool(isCopyable)
                 .bool(needsItsShards);
     }

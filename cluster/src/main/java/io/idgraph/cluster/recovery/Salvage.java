@@ -1,10 +1,6 @@
 package io.idgraph.cluster.recovery;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
 import io.idgraph.cluster.epoch.LeaderContext;
-import io.idgraph.cluster.history.HistoryRecord;
-import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.recovery.SalvagedEvents.Cursor;
 import io.idgraph.cluster.recovery.SalvagedEvents.Part;
 import io.idgraph.cluster.shard.Shard;
@@ -19,8 +15,10 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +26,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a new log from the records of shards that stopped at different moments. Two moments are never joined: the newest
@@ -131,7 +128,12 @@ final class Salvage {
         addSources(sources(Part.HOLDS));
         if (remains.allHaveLogTo() < end.position()) {
             addPolicy(unfinished(policy));
-            var tail = new LogTail(request -> log.page(entry(), request, context.deadline()), made, new TailEvents(made, context.directory()::roughMillis), remains.allHaveLogTo(), end.position());
+            var tail = new LogTail(
+                    request -> log.page(entry(), request, context.deadline()),
+                    made,
+                    new TailEvents(made, context.directory()::roughMillis),
+                    remains.allHaveLogTo(),
+                    end.position());
             stages.add(tail::surveyMore);
             stages.add(tail::replayMore);
         }
@@ -142,7 +144,10 @@ final class Salvage {
         return surveys.entrySet().stream()
                 .map(survey -> {
                     long least = remains.current().contains(survey.getKey()) ? end.position() : 0;
-                    return new Source(survey.getKey(), part, Math.max(least, survey.getValue().position()));
+                    return new Source(
+                            survey.getKey(),
+                            part,
+                            Math.max(least, survey.getValue().position()));
                 })
                 .toList();
     }
@@ -159,7 +164,8 @@ final class Salvage {
             return CompletableFuture.completedFuture(true);
         });
         stages.add(() -> {
-            List<Event> page = waiting.stream().limit(SalvagedEvents.EVENTS_PER_PAGE).toList();
+            List<Event> page =
+                    waiting.stream().limit(SalvagedEvents.EVENTS_PER_PAGE).toList();
             return made.append(page).thenApply(_ -> {
                 page.forEach(_ -> waiting.remove());
                 return waiting.isEmpty();
@@ -182,14 +188,13 @@ final class Salvage {
                     EventBatch page = reply.optional(EventBatch::of);
                     List<Event> events = page == null ? List.of() : page.events();
                     boolean isOfProfiles = source.part() == Part.PROFILES || source.part() == Part.GIANTS;
-                    return made.append(toAppend(source.part(), events))
-                            .thenApply(_ -> {
-                                cursor = next;
-                                if (isOfProfiles && next.isEnd()) {
-                                    made.endSource(source.position());
-                                }
-                                return next.isEnd();
-                            });
+                    return made.append(toAppend(source.part(), events)).thenApply(_ -> {
+                        cursor = next;
+                        if (isOfProfiles && next.isEnd()) {
+                            made.endSource(source.position());
+                        }
+                        return next.isEnd();
+                    });
                 });
     }
 
@@ -201,7 +206,8 @@ final class Salvage {
             }
             case RETRACTIONS -> page;
             case PROFILES, GIANTS -> made.withoutEarlierSources(page);
-            case PERSONAL_CUTS, BLOCKED_PAIRS -> page.stream().map(blocks::linkIfListed).toList();
+            case PERSONAL_CUTS, BLOCKED_PAIRS ->
+                page.stream().map(blocks::linkIfListed).toList();
             case HOLDS -> page.stream().map(made::holdOrRetract).toList();
         };
     }

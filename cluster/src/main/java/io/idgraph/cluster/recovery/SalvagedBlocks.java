@@ -25,7 +25,8 @@ final class SalvagedBlocks {
     }
 
     void add(List<Event> blocksAndUnblocks) {
-        blocksAndUnblocks.forEach(event -> listed.put(event.identifiers().getFirst().canonical(), event));
+        blocksAndUnblocks.forEach(
+                event -> listed.put(event.identifiers().getFirst().canonical(), event));
     }
 
     /** To be called when the profiles are made, and no cut pair has been linked yet. */
@@ -33,13 +34,21 @@ final class SalvagedBlocks {
         releases.clear();
         for (Event unblock : lifted()) {
             Identifier end = unblock.identifiers().getFirst();
-            made.forEachLink(end, (other, mark) -> releases.add(SalvagedEvents.operation(Op.RELEASE, mark, List.of(end, other))));
+            made.forEachLink(
+                    end,
+                    (other, mark) -> releases.add(SalvagedEvents.operation(Op.RELEASE, mark, List.of(end, other))));
         }
     }
 
     /** The pair of a block that the home has lost would stay linked, so it is retracted unless it has been linked since. */
     Event linkIfListed(Event link) {
-        return link.identifiers().stream().map(Identifier::canonical).anyMatch(listed::containsKey) || made.markOfLink(link.identifiers().getFirst(), link.identifiers().getLast()).isPresent() ? link : SalvagedEvents.retraction(link);
+        return link.identifiers().stream().map(Identifier::canonical).anyMatch(listed::containsKey)
+                        || made.markOfLink(
+                                        link.identifiers().getFirst(),
+                                        link.identifiers().getLast())
+                                .isPresent()
+                ? link
+                : SalvagedEvents.retraction(link);
     }
 
     /** Logins and emails go first, while they still have the profiles that are to wait for them. */

@@ -1,13 +1,5 @@
 package io.idgraph.cluster.recovery;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
-import java.util.function.ObjLongConsumer;
-import io.idgraph.graph.profile.Neighbours;
-import io.idgraph.graph.profile.Edges;
-import io.idgraph.graph.table.Keys;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
@@ -20,14 +12,22 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The stand-in of a {@link Salvage}, on the node that leads it. Its log begins with a leap, so no ID comes again. */
 final class SalvagedLog {
@@ -66,7 +66,10 @@ final class SalvagedLog {
     /** The old position as of which a finished source gave the identifier's profile, or {@link #NO_SOURCE}. */
     long positionOf(Identifier identifier) {
         Profile profile = profileOf(identifier);
-        var source = profile == null ? null : sourcePositions.higherEntry((long) profile.age(profile.members().indexOf(identifier)));
+        var source = profile == null
+                ? null
+                : sourcePositions.higherEntry(
+                        (long) profile.age(profile.members().indexOf(identifier)));
         return source == null ? NO_SOURCE : source.getValue();
     }
 
@@ -76,8 +79,11 @@ final class SalvagedLog {
         if (profile == null || profile.members().indexOf(other) == IdentifierList.ABSENT) {
             return OptionalLong.empty();
         }
-        int edge = profile.edges().find(profile.members().indexOf(one), profile.members().indexOf(other));
-        return edge == Edges.ABSENT ? OptionalLong.empty() : OptionalLong.of(profile.edges().mark(edge));
+        int edge = profile.edges()
+                .find(profile.members().indexOf(one), profile.members().indexOf(other));
+        return edge == Edges.ABSENT
+                ? OptionalLong.empty()
+                : OptionalLong.of(profile.edges().mark(edge));
     }
 
     void forEachLink(Identifier end, ObjLongConsumer<Identifier> otherEndAndMark) {
@@ -88,7 +94,9 @@ final class SalvagedLog {
         int member = profile.members().indexOf(end);
         Neighbours neighbours = profile.edges().neighbours();
         for (int i = 0; i < neighbours.degree(member); i++) {
-            otherEndAndMark.accept(profile.members().get(neighbours.neighbour(member, i)), profile.edges().mark(neighbours.edge(member, i)));
+            otherEndAndMark.accept(
+                    profile.members().get(neighbours.neighbour(member, i)),
+                    profile.edges().mark(neighbours.edge(member, i)));
         }
     }
 
@@ -113,7 +121,8 @@ final class SalvagedLog {
 
     List<Event> withoutEarlierSources(List<Event> events) {
         return events.stream()
-                .filter(event -> event.identifiers().stream().allMatch(identifier -> positionOf(identifier) == NO_SOURCE))
+                .filter(event ->
+                        event.identifiers().stream().allMatch(identifier -> positionOf(identifier) == NO_SOURCE))
                 .toList();
     }
 

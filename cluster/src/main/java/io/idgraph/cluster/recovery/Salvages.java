@@ -1,8 +1,8 @@
 package io.idgraph.cluster.recovery;
 
-import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.recovery.SalvagedEvents.Cursor;
 import io.idgraph.cluster.recovery.SalvagedEvents.Part;
 import io.idgraph.cluster.shard.Shard;

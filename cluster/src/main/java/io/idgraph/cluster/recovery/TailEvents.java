@@ -1,6 +1,5 @@
 package io.idgraph.cluster.recovery;
 
-import java.util.function.LongSupplier;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Op;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -128,6 +128,8 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         /** A page for the list of the largest profiles. */
         REFILL_LARGEST,
         /** The seconds since 2025, and the same as for {@link #ADOPT}, which it replaces. */
-        ADOPT_AT
+        ADOPT_AT,
+        /** An {@link EpochHeader}, and how many of the epochs after it a lost history has used. */
+        SKIP_EPOCHS
     }
 }

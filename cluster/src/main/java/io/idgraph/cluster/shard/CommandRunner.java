@@ -152,6 +152,7 @@ final class CommandRunner {
             }
             case FORGET -> ownership.forget(body.smallVarint());
             case LEAP -> ownership.resumeAfterLoss(Leap.read(body), slice);
+            case SKIP_EPOCHS -> ownership.require().skipEpochs(EpochHeader.read(body), body.varint(), slice);
             case GIVE_WAY -> giveWay(body.varint(), Standing.read(body));
             case FORGET_EPOCHS -> ownership.require().recent().forgetThrough(body.varint());
             case REPLAY -> replay(body.varint(), HistoryRecord.read(body), budget);

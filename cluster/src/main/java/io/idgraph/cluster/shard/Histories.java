@@ -27,7 +27,8 @@ public final class Histories {
     Histories(ShardContext context, IntPredicate awaitsRecovery, Consumer<Throwable> onDamage) {
         long eventsKept = context.settings().eventsKept();
         log = new History(context.scratch(), eventsKept, Cut::ofEvents, awaitsRecovery, onDamage);
-        changes = new History(context.scratch(), eventsKept * BYTES_PER_CHANGE, Cut::ofChanges, awaitsRecovery, onDamage);
+        changes =
+                new History(context.scratch(), eventsKept * BYTES_PER_CHANGE, Cut::ofChanges, awaitsRecovery, onDamage);
     }
 
     public History log() {

@@ -119,6 +119,10 @@ public final class HomeReplica {
         return isOnlySlice && !rules.lookupCoverage().hasBegun();
     }
 
+    public boolean hasRangeOn(int slice) {
+        return view.placement().shards().contains(slice);
+    }
+
     public RecentEpochs recent() {
         return recent;
     }
@@ -139,11 +143,7 @@ public final class HomeReplica {
 
     /** Reads the rest of an epoch's entry, and gives its plan for the present state. */
     public EpochPlan beginEpoch(EpochHeader header, ByteReader entry, long freshAt) {
-        requireAt(new EpochHeader(
-                shift.epoch(header.afterEpoch()),
-                shift.position(header.afterPosition()),
-                header.losing(),
-                header.gaining()));
+        requireAt(shift.header(header));
         view = view();
         EpochPlan plan = EpochPlan.read(entry);
         Overlap overlap = entry.hasMore() ? Overlap.read(entry) : null;
@@ -181,12 +181,23 @@ public final class HomeReplica {
     public void resumeAfterLoss(Leap leap, SliceReplica own) {
         pendingLeap = leap.after(pendingLeap);
         recent.interrupt();
-        if (!leap.isLegacy() && view.placement().shards().contains(shard) && !own.has(view.epochOf(shard))) {
+        if (!leap.isLegacy() && hasRangeOn(shard) && !own.has(view.epochOf(shard))) {
             return; // The epoch would hide that the slice here has gone back.
         }
+        addEmptyEpoch(leap.pastEpoch(view.epoch()), own);
+    }
+
+    /** A leap of the epochs alone, which clients never see. */
+    public void skipEpochs(EpochHeader header, long used, SliceReplica own) {
+        requireAt(shift.header(header));
+        recent.interrupt();
+        addEmptyEpoch(view.epoch() + used + Leap.LEAST, own);
+    }
+
+    private void addEmptyEpoch(long epoch, SliceReplica own) {
         Map<Integer, ByteReader> nothing = new TreeMap<>();
         view.placement().shards().forEach(slice -> nothing.put(slice, noMutations()));
-        addEpoch(Outbox.empty(leap.pastEpoch(view.epoch())), EpochHeader.after(view()), view.placement(), nothing, own);
+        addEpoch(Outbox.empty(epoch), EpochHeader.after(view()), view.placement(), nothing, own);
     }
 
     /** The same, when the commands that follow were proposed before the loss. They keep their effect. */
@@ -288,10 +299,7 @@ public final class HomeReplica {
                             new WriteSet(
                                             rules.position(),
                                             target == header.losing(),
-                                            target == header.gaining()
-                                                    && !view.placement()
-                                                            .shards()
-                                                            .contains(target),
+                                            target == header.gaining() && !hasRangeOn(target),
                                             view.epochOf(target),
                                             bytes)
                                     .encode());

@@ -17,6 +17,14 @@ record Shift(long lastEpoch, long epochs, long lastPosition, long positions) {
         return proposed > lastPosition ? proposed + positions : proposed;
     }
 
+    EpochHeader header(EpochHeader proposed) {
+        return new EpochHeader(
+                epoch(proposed.afterEpoch()),
+                position(proposed.afterPosition()),
+                proposed.losing(),
+                proposed.gaining());
+    }
+
     /** Whether a plan that had this epoch's records has profile IDs and positions that the leap has replaced. */
     boolean hasReplaced(long proposedEpoch) {
         return epochs != 0 && proposedEpoch > lastEpoch;

@@ -50,6 +50,10 @@ public record Standing(
         return position != NO_HOME && successor == EpochHeader.NO_SHARD;
     }
 
+    public boolean isLeaving() {
+        return position != NO_HOME && !isInOffice();
+    }
+
     /** Whether it cannot be an earlier stage of the given home, which was in office at a later moment. */
     public boolean isRivalOf(Standing home) {
         return isInOffice() || lastMove > home.lastMove;
