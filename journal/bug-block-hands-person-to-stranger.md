@@ -20,6 +20,9 @@
   | **Personal pieces, up to five of a type** | 0 | 158 | 507 | 386 | 115 |
 
 - **Cost:** a visitor who gave a placeholder one of the at most five emails, phones or cards in its profile joins her own login only by a link that is not weak, a `release`, or a new try after the cut pair is retracted. That is more splits than in 0.3.0. Blocking a login or an email searches its profile, unless that is a giant. `RightPeopleTest`'s figures are unchanged.
+- **It caused two bugs,** which a model testing it found:
+  - One visitor's phone made all 199 others at a kiosk wait, since the search went on through the kiosk's device to every cookie. It now stops at the first member that is linked with the blocked identifier, whose pair is enough to keep the piece. The table is from before that. See `RejoinTest.andThoseAtAKioskWhereAnotherGaveAPhone`.
+  - [Her own claim is held too, and forgotten](bug-rejoin-leaves-room-for-stranger.md).
 - **Still open.** In each, a placeholder gives the same events and needs the other answer:
   - A phone that she first gives on a bare tablet while she is blocked goes to whoever signs in there. The third fix prevented some of these, and split visitors for it.
   - If the block is of her phone or browser, what was tied to her only through it goes to whoever claims it, as a kiosk's guests must.

@@ -7,3 +7,6 @@
 - **Rejected:** a running mean, which four clocks that are 25 years slow move past the line.
 - **Cost:** up to about 100 stored bytes on a member with many unlinked partners, and a small array copied for each hold.
 - **Test:** `HubRateTest.norDoWrongClocksAmongItsHeldPairsHideIt` and `theYearsOfAPersonsHeldPairsCountEvenIfMostAreLinked`.
+- **Again, by a fast clock.** Once [events up to 30 days ahead were saved](bug-refused-event-comes-again.md), a model testing that left 99 strangers in one profile with one of them, under a `max_profile_size` of 100. The rate ended at the newest time of any link. An `unsure` link now counts there as 30 days older.
+  - **Cost:** such a link is never handled as a repeat, so in a spread tenant its profile travels.
+  - **Tests:** `HubRateTest.norDoesOneThatIsWeeksFast` and `EpochTest.aRepeatFromAFastClock`.

@@ -7,5 +7,8 @@
 - **Failed attempt:** saving events up to 30 days ahead as `unsure`. The pair's mark then lay that far ahead, and a `release` after an unlink was `stale` for a month.
 - **Fix:** the same, but a retraction keeps its own time beside the mark, and a `release` need outrank only that. An unlink without a date still counts as at the mark.
 - **Cost:** until the fast clock's time has passed, links from right clocks do not retry or bring back that pair. A `release` or `retry` does. A few bytes for each retraction below its pair's mark.
+- **It caused two bugs,** which a model testing it found:
+  - A rejoin sends each pair's mark as its retry's `ts`, so those were refused as `future_ts`. A retry's time changes nothing, and may now be as far ahead. The console's Release leaves out such a mark. See `SegmentCallsTest.aRetryMayCarryTheMarkThatSuchAClockLeft`.
+  - [One such event hid a hub](bug-one-clock-hides-hub.md).
 - **Still open** for a clock over 30 days fast, whose event comes again a month later with its first `sentAt`, or none. Any bound leaves that case. Without one, a single event dated 2099 would keep its pairs from ever being tried by a link, and make a placeholder look too slow to block.
 - **Tests:** in `SegmentCallsTest`, `aLateRetryWhoseTimeOfSendingShowsAFastClockDoesNotUndoAnUnlink` and those about a clock that is days fast; `OlderEventsTest.norDoesOneThatCameBeforeTheUnlink`. The one about a clock over a month fast is expected to fail.

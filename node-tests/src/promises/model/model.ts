@@ -129,14 +129,14 @@ export class Model {
       (profile.types.get(kindOf(member)) ?? 0) <= MOST_OF_A_TYPE;
     const personal = profile.members.length > GIANT_ABOVE ? [] : profile.members.filter(isPersonal);
     const partners = this.graph.neighbours(blocked);
-    const reached = new Set(personal.filter((member) => member !== blocked && !partners.includes(member)));
+    const reached = new Set(personal);
     for (const member of reached) {
-      for (const next of this.graph.neighbours(member).filter((end) => end !== blocked && !personal.includes(end))) {
+      for (const next of member === blocked || partners.includes(member) ? [] : this.graph.neighbours(member)) {
         reached.add(next);
       }
     }
     const isCounterpart = (partner: string) => isLoginOrEmail(partner) && kindOf(partner) !== kindOf(blocked);
-    return new Set(partners.filter((end) => personal.includes(end) || reached.has(end) || isCounterpart(end)));
+    return new Set(partners.filter((end) => reached.has(end) || isCounterpart(end)));
   }
 
   private isWeak(identifier: string): boolean {

@@ -53,7 +53,10 @@ export function heldList(view, identifier, isBlocked) {
     const afterwards = identifier ? undefined : () => readAndFocus(matches().indexOf(hold));
     const ops = /** @type {const} */ (["retry", "release", "unlink"]);
     // With the time of the click, a release would pass for a sighting of the pair.
-    const timeOf = (/** @type {string} */ op) => (op === "release" ? (hold.ts ?? 0) : undefined);
+    // But a mark that a fast clock has put over a day ahead would be refused.
+    const mark = hold.ts ?? 0;
+    const timeOf = (/** @type {string} */ op) =>
+      op === "release" && mark < Date.now() + 86_400_000 ? mark : undefined;
     return row(...ops.map((op) => actionButton(view, op, hold.pair, { afterwards, ts: timeOf(op) })));
   }
 

@@ -2,10 +2,10 @@ package io.idgraph.graph.epoch;
 
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
-import io.idgraph.graph.event.Op;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.rules.Repeats;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
@@ -208,7 +208,7 @@ public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
     private void fetch(int number, EventCursor event) {
         int first = firstIdentifiers.getInt(number);
         int end = first + event.identifierCount();
-        if (event.op() == Op.LINK && allLeadToOneSlicedProfile(first, end)) {
+        if (Repeats.mayBeOne(event) && allLeadToOneSlicedProfile(first, end)) {
             long handle = handles.getLong(firstHandles[first]);
             fetchOf(handle).askRepeat(number, handle, event);
             settled.set(number); // Until the slice says otherwise.

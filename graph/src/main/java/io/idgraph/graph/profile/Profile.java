@@ -208,7 +208,7 @@ public final class Profile implements LargeRecord, Tally {
         return times.age(member);
     }
 
-    /** The highest time of a link or release that named this member, or {@link Marks#NONE} unless {@link #hasSeen}. */
+    /** The highest sure time of a link or release that named this member, or {@link Marks#NONE} unless {@link #hasSeen}. */
     public long seen(int member) {
         return times.seen(member);
     }

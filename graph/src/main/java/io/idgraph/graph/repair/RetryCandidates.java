@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Picks out the held pairs that could link now. This only keeps useless retries out of the log: the rules judge each
@@ -71,9 +72,19 @@ final class RetryCandidates {
         }
     }
 
-    /** What a block cut or held waits for a rejoin, so that it does not matter how soon an unblock follows. */
+    /**
+     * What a block cut or held waits for a rejoin, so that it does not matter how soon an unblock follows. Nor may a
+     * rival take its place: an end whose cut pair with a login or an email could link again is left alone.
+     */
     private void handOver(List<Hold> holds, Consumer<SortedMap<Pair, Long>> taker) {
-        holds.removeIf(hold -> hold.pair().reason() == HoldReason.BLOCKED || awaitsConfirmation(hold));
+        Set<Identifier> spokenFor = holds.stream()
+                .filter(RetryCandidates::wouldRejoinAPerson)
+                .map(hold -> hold.pair().b())
+                .collect(Collectors.toSet());
+        holds.removeIf(hold -> hold.pair().reason() == HoldReason.BLOCKED
+                || spokenFor.contains(hold.pair().a())
+                || spokenFor.contains(hold.pair().b())
+                || awaitsConfirmation(hold));
         Addresses.find(rounds, holds, addresses -> {
             SortedMap<Pair, Long> marks = new TreeMap<>();
             for (Hold hold : addresses.respelt()) {
@@ -81,6 +92,13 @@ final class RetryCandidates {
             }
             taker.accept(marks);
         });
+    }
+
+    private static boolean wouldRejoinAPerson(Hold hold) {
+        Kind stronger = hold.pair().a().countsAs();
+        return hold.wasLinked()
+                && hold.pair().reason() == HoldReason.BLOCKED
+                && (stronger == Kind.LOGIN || stronger == Kind.EMAIL);
     }
 
     private Finding<ProfileTally> lookUp(Finder<ProfileTally> finder, Identifier end) {

@@ -1,6 +1,8 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.policy.Edition;
@@ -42,7 +44,7 @@ final class Linker {
     /** Applies the event that is in the workspace. */
     void apply(EventCursor event) {
         for (int i = 0; event.op() != Op.RETRY && i < workspace.endCount(); i++) {
-            see(workspace.end(i), event.ts());
+            see(workspace.end(i), seenTimeOf(event));
         }
         boolean anyHeld = false;
         boolean anyStale = false;
@@ -55,6 +57,12 @@ final class Linker {
         }
         save();
         outcomes.add(anyHeld ? Status.HELD : anyStale ? Status.STALE : Status.APPLIED, anyHeld && anyStale);
+    }
+
+    /** A fast clock must not make a hub look slow, so it counts as far back as it can be ahead. */
+    private static long seenTimeOf(EventCursor event) {
+        boolean mayBeFast = event.is(Flags.UNSURE) && Marks.isDate(event.ts());
+        return event.ts() - (mayBeFast ? Event.UNSURE_AHEAD_MILLIS_MAX : 0);
     }
 
     /** What a link or release does to each identifier, whatever becomes of its pairs. */

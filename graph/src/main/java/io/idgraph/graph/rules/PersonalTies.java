@@ -44,17 +44,14 @@ final class PersonalTies {
     }
 
     /**
-     * One that is linked with the blocked identifier itself needs no other pair. So a placeholder login's browsers stay
-     * free, though all of them have its placeholder email too.
+     * A path ends at the first member that is linked with the blocked identifier, since that pair keeps its piece. So a
+     * placeholder login's browsers stay free, though all of them have its placeholder email or its kiosk too.
      */
     private void search() {
         IntArrayList open = new IntArrayList();
         for (int member = 0; member < profile.members().slots(); member++) {
             if (member != blocked.member && profile.has(member) && isPersonal(member)) {
-                reached.set(member);
-                if (profile.edges().find(blocked.member, member) == Edges.ABSENT) {
-                    open.push(member);
-                }
+                reach(member, open);
             }
         }
         Neighbours neighbours = profile.edges().neighbours();
@@ -63,10 +60,16 @@ final class PersonalTies {
             for (int i = 0; i < neighbours.degree(member); i++) {
                 int next = neighbours.neighbour(member, i);
                 if (next != blocked.member && !reached.get(next)) {
-                    reached.set(next);
-                    open.push(next);
+                    reach(next, open);
                 }
             }
+        }
+    }
+
+    private void reach(int member, IntArrayList open) {
+        reached.set(member);
+        if (profile.edges().find(blocked.member, member) == Edges.ABSENT) {
+            open.push(member);
         }
     }
 

@@ -2,6 +2,8 @@ package io.idgraph.graph.rules;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.IdentifierList;
@@ -21,6 +23,11 @@ public final class Repeats {
     private final int[] members = new int[Event.IDENTIFIERS_MAX];
     private long packedMembers;
     private boolean marksRise;
+
+    /** An unsure link is none, since it raises marks and seen times to different heights. */
+    public static boolean mayBeOne(EventCursor event) {
+        return event.op() == Op.LINK && !event.is(Flags.UNSURE);
+    }
 
     /**
      * Whether the link is a repeat within this profile. Changes nothing, and the slice must not change between calls.

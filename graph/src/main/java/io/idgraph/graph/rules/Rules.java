@@ -136,7 +136,7 @@ public final class Rules {
     }
 
     private boolean applyRepeat(EventCursor event, long handle) {
-        return event.op() == Op.LINK
+        return Repeats.mayBeOne(event)
                 && handle != Slice.NO_HANDLE
                 && buffers.repeats.apply(home.giantsOr(slice, handle), handle, event, home.edition());
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.Profile;
@@ -81,6 +82,18 @@ class EpochTest {
         }
         assertThat(List.of(settledRepeats, repeatsUnsettled, plansTooLarge, runsRestored))
                 .allMatch(count -> count > SEEDS);
+    }
+
+    @Test
+    void aRepeatFromAFastClock() {
+        long ts = 1_700_000_000_000L;
+        start(1, new Keys(1));
+        spread.spreadOver(List.of(1, 2, 3));
+
+        submit(List.of(LocalTenant.link(ts, "login:a", "cookie:c")));
+        submit(List.of(LocalTenant.flagged(Flags.UNSURE, ts + 1, "login:a", "cookie:c")));
+
+        assertSameAsOneSlice("after the repeat");
     }
 
     @Test

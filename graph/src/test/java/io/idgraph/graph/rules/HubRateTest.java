@@ -5,6 +5,7 @@ import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import java.time.Duration;
@@ -67,6 +68,18 @@ class HubRateTest {
         }
 
         assertThat(blocks()).containsExactly(LocalTenant.identifier(EMAIL));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cookie:c0", "cookie:new"})
+    void norDoesOneThatIsWeeksFast(String browser) {
+        tenant.home.changePolicy(LocalTenant.maxProfileSize(100));
+        tenant.apply(link(START, LOGIN, "cookie:c0"));
+        tenant.apply(LocalTenant.flagged(Flags.UNSURE, START + 29 * DAY, LOGIN, browser));
+
+        visit(101, i -> START + i * 1000L);
+
+        assertThat(blocks()).containsExactly(Identifier.of(LOGIN));
     }
 
     @Test

@@ -278,6 +278,47 @@ class RejoinTest {
     }
 
     @Test
+    void andThoseAtAKioskWhereAnotherGaveAPhone() {
+        IntStream.range(0, 9).forEach(i -> tenant.apply(link(1, "login:guest", TABLET, "cookie:" + i)));
+        tenant.apply(link(2, PHONE, "cookie:0"));
+        send(Op.BLOCK, "login:guest", TABLET);
+
+        tenant.apply(link(3, EMAIL, "cookie:7"), link(4, LOGIN, "cookie:7"), link(4, "login:bob", "cookie:0"));
+
+        assertThat(tenant.together(LOGIN, EMAIL)).isTrue();
+        assertThat(tenant.together("login:bob", PHONE)).isFalse();
+    }
+
+    @Test
+    void repairGivesAwayNoPhoneThatWasUnblockedWithoutARejoin() {
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE, TABLET));
+        send(Op.BLOCK, PHONE);
+        tenant.repair();
+        send(Op.UNBLOCK, PHONE);
+        tenant.apply(link(3, PHONE, "cookie:wrong"));
+        send(Op.UNLINK, PHONE, "cookie:wrong");
+
+        tenant.repair();
+
+        assertThat(tenant.together(LOGIN, PHONE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing remembers that her claim came first", withExceptions = AssertionError.class)
+    void herSignInDuringTheBlockOfHerEmailKeepsHerPlaceAfterTheRejoin() {
+        signInWhileHerEmailIsBlocked(LOGIN);
+
+        assertBobDoesNotGet(EMAIL);
+    }
+
+    @Test
+    void andAStrangersDoesNotTakeIt() {
+        signInWhileHerEmailIsBlocked("login:bob");
+
+        assertThat(tenant.together("login:bob", EMAIL)).isFalse();
+    }
+
+    @Test
     void twoBlockedCustomersDoNotJoinAtTheirTablet() {
         tenant.apply(link(1, LOGIN, CARD, TABLET), link(1, "login:bob", PHONE), link(2, "login:bob", PHONE, TABLET));
         send(Op.BLOCK, LOGIN, "login:bob");
@@ -358,6 +399,15 @@ class RejoinTest {
         rejoin(LOGIN);
 
         assertThat(tenant.resolve(LOGIN).size()).isEqualTo(3);
+    }
+
+    private void signInWhileHerEmailIsBlocked(String login) {
+        tenant.apply(link(1, EMAIL, PHONE, TABLET));
+        send(Op.BLOCK, EMAIL);
+        tenant.repair();
+        tenant.apply(link(2, login, TABLET));
+        rejoin(EMAIL);
+        tenant.repair();
     }
 
     private void rejoin(String identifier) {

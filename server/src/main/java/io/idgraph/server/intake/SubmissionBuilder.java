@@ -354,7 +354,8 @@ final class SubmissionBuilder {
         if (ts == Timestamps.INVALID) {
             return RefusalReason.INVALID_TS;
         }
-        if (ts > nowMillis + (isUnsure ? Event.UNSURE_AHEAD_MILLIS_MAX : Event.AHEAD_MILLIS_MAX)) {
+        // A retry's time changes nothing, and is usually its pair's mark, which an unsure link may have set.
+        if (ts > nowMillis + (isUnsure || op == Op.RETRY ? Event.UNSURE_AHEAD_MILLIS_MAX : Event.AHEAD_MILLIS_MAX)) {
             return RefusalReason.FUTURE_TS;
         }
         if (op == Op.UNLINK && Timestamps.looksLikeSeconds(ts)) {

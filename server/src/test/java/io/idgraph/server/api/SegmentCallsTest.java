@@ -327,6 +327,19 @@ class SegmentCallsTest {
     }
 
     @Test
+    void aRetryMayCarryTheMarkThatSuchAClockLeft() {
+        long mark = System.currentTimeMillis() + Duration.ofDays(3).toMillis();
+        String path = tenant + "/events";
+        cluster.admin().post(path + "?format=segment", "{userId:'a', anonymousId:'c', timestamp:%d}".formatted(mark));
+        cluster.admin().post(path, "{op:'block', id:'b', identifiers:['login:a']}");
+        cluster.admin().post(path, "{op:'unblock', id:'b', identifiers:['login:a']}");
+
+        cluster.admin().post(path, "{op:'retry', id:'r', ts:%d, identifiers:['login:a','cookie:c']}".formatted(mark));
+
+        assertThat(sizeOfProfile()).isEqualTo(2);
+    }
+
+    @Test
     void anSdksEventFromAClockThatIsDaysFastIsSaved() {
         long deviceTime = System.currentTimeMillis() + Duration.ofDays(3).toMillis();
 

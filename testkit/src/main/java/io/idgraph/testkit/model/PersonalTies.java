@@ -23,9 +23,11 @@ record PersonalTies(Policy policy, Function<String, List<String>> linkedWith) {
                     .filter(member -> member.equals(blocked) || isPersonal(member, profile))
                     .forEach(tied::add);
             List<String> open = new ArrayList<>(tied);
-            open.removeIf(member -> member.equals(blocked) || partners.contains(member));
             while (!open.isEmpty()) {
-                linkedWith.apply(open.removeLast()).stream().filter(tied::add).forEach(open::add);
+                String member = open.removeLast();
+                if (!member.equals(blocked) && !partners.contains(member)) {
+                    linkedWith.apply(member).stream().filter(tied::add).forEach(open::add);
+                }
             }
         }
         partners.stream()
