@@ -119,8 +119,10 @@ final class Positions {
             throw failure;
         }
         if (!(failure instanceof OffsetOutOfRangeException gap)) {
-            // Those that are unchecked stay paused until they have their real start.
-            failure.partitions().forEach(partition -> startAt(partition, FIRST_OFFSET));
+            // They stay paused until they have their real start. The newer protocol may report one that has it by now.
+            failure.partitions().stream()
+                    .filter(partition -> !labels.containsKey(partition))
+                    .forEach(partition -> startAt(partition, FIRST_OFFSET));
             return;
         }
         try {

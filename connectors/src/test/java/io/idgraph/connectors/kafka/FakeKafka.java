@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,9 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
 
     /** What the consumer's own settings say of a partition with no usable offset. */
     boolean resetsToLatest;
+
+    /** The newer protocol reports these in the next poll, though they may have been given an offset since. */
+    final Set<TopicPartition> hadNoOffset = new HashSet<>();
 
     byte[] header = new byte[0];
     boolean isFenced;
@@ -105,6 +109,11 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     @Override
     public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
         requireMember();
+        if (!hadNoOffset.isEmpty()) {
+            var late = new NoOffsetForPartitionException(List.copyOf(hadNoOffset));
+            hadNoOffset.clear();
+            throw late;
+        }
         Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> records = new HashMap<>();
         Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
         for (TopicPartition partition : assignment()) {

@@ -240,6 +240,18 @@ class FeedTest {
     }
 
     @Test
+    void aLateReportOfNoOffsetDoesNotUndoTheStart() {
+        kafka.produce(well, 2, "before");
+        start(Map.of("auto.offset.reset", "latest"));
+        kafka.hadNoOffset.add(well);
+
+        steps(3);
+
+        assertThat(saved).isEmpty();
+        assertThat(kafka.committed(well)).isEqualTo(2);
+    }
+
+    @Test
     void aSourceMayBeginAtRecordsOfSomeAge() {
         kafka.produce(well, 10, "at");
         kafka.produce(down, 3, "at");
