@@ -178,6 +178,19 @@ class DoubtTest {
         assertThat(cluster.history(0).secondsOfLoss).isEqualTo(seconds);
     }
 
+    @Test
+    void manyFailedElectionsAreToldTooAndLoseNothing() {
+        cluster.drop((_, message) -> message instanceof Message.Vote vote && !vote.isTrial());
+        cluster.machine("a").kill();
+        cluster.world.runFor(120_000);
+        cluster.drop((_, _) -> false);
+
+        cluster.write(1);
+
+        assertThat(cluster.history(0).doubts.values()).containsExactly(5);
+        assertThat(cluster.ledger(cluster.awaitLeader(0), 0).size()).isEqualTo(6);
+    }
+
     private List<Drive.Image> backUp() {
         return ABC.stream().map(node -> cluster.drive(node).copy()).toList();
     }

@@ -18,6 +18,8 @@ final class Ledger implements StateMachine {
     private boolean closed;
     private boolean leading;
     private boolean hasBacklog;
+    private long millisPerValue;
+    private long busyUntilMillis;
     private int restored;
     private long replayBytes;
 
@@ -70,9 +72,14 @@ final class Ledger implements StateMachine {
         hasBacklog = has;
     }
 
+    /** Each value that is applied from now on adds this much to the backlog. */
+    void setMillisPerValue(long millis) {
+        millisPerValue = millis;
+    }
+
     @Override
     public boolean hasBacklog() {
-        return hasBacklog;
+        return hasBacklog || world.millis() < busyUntilMillis;
     }
 
     boolean isClosed() {
@@ -85,6 +92,7 @@ final class Ledger implements StateMachine {
         long value = new ByteReader(entry).i64();
         require(Arrays.equals(entry, entry(value, entry.length - Long.BYTES)));
         add(value);
+        busyUntilMillis = Math.max(busyUntilMillis, world.millis()) + millisPerValue;
         return value;
     }
 

@@ -45,6 +45,7 @@ public final class RaftCore {
     private final RaftOwner owner;
     private final int window;
     private final long heartbeatMillis;
+    private final long silenceMillis;
     private final long forwardBytes;
     private final LibraryClock clock;
     private final LibraryExecutor executor;
@@ -61,6 +62,7 @@ public final class RaftCore {
     private int unsentBallots;
     private long standFromMillis;
     private long trialCrossesUntilMillis = Long.MIN_VALUE;
+    private long blocksRivalUntilMillis = Long.MIN_VALUE;
     private long nextHurryMillis = Long.MIN_VALUE;
 
     public RaftCore(
@@ -73,6 +75,7 @@ public final class RaftCore {
         this.startId = loop.random().nextLong();
         this.window = settings.windowEntries();
         this.heartbeatMillis = settings.heartbeatMillis();
+        this.silenceMillis = settings.silenceMillis();
         this.forwardBytes = settings.forwardBytes();
         // The first voter has a head start, which spares a new group a split vote.
         this.standFromMillis =
@@ -213,6 +216,9 @@ public final class RaftCore {
     }
 
     private void handle(String from, Message.Raft message) {
+        if (message instanceof Message.VoteRequest request && request.last().isBefore(store.log().last())) {
+            blocksRivalUntilMillis = loop.millis() + 2 * silenceMillis;
+        }
         switch (message) {
             case Message.Refused m when m.term() > state.term() -> node.toFollower(m.term());
             case Message.Refused m -> {
@@ -271,7 +277,12 @@ public final class RaftCore {
         return state.isVotingMember(state.localEndpoint())
                 && loop.millis() >= standFromMillis
                 && !disk.log().isFailing()
-                && owner.isFitToLead();
+                && (owner.isFitToLead() || mustRelay());
+    }
+
+    /** A rival that could serve cannot win without this log, so this replica leads just to pass that on. */
+    private boolean mustRelay() {
+        return loop.millis() < blocksRivalUntilMillis && owner.isFitToRelay();
     }
 
     private void afterTasks() {

@@ -13,6 +13,9 @@ public interface RaftOwner {
     /** Whether this replica could do a leader's work if it won. */
     boolean isFitToLead();
 
+    /** Whether it could pass its log on if it won, however much of that it has yet to apply. */
+    boolean isFitToRelay();
+
     Doubt newDoubt();
 
     /** Whether the disk has room for the leader's proposals. */

@@ -119,10 +119,13 @@ final class Leadership {
         }
     }
 
-    /** To the voter that has most of the log, so that proposals wait least. */
+    /**
+     * To the voter that has most of the log, so that proposals wait least. Before this term is open, only one that has
+     * applied the whole log counts as caught up, so it can serve sooner.
+     */
     void handOverIfUnfit() {
-        boolean mayLead = context.fitness().mayLead();
-        if (open && (!mayLead || slowHeartbeats >= SLOW_HEARTBEATS_MAX)) {
+        boolean mayLead = open && context.fitness().mayLead();
+        if (!mayLead || slowHeartbeats >= SLOW_HEARTBEATS_MAX) {
             successors()
                     .filter(voter -> !mayLead || isMuchFaster(voter))
                     .max(Comparator.comparingLong(raft::matchIndex))
@@ -195,7 +198,7 @@ final class Leadership {
             return;
         }
         rounds.heartbeat();
-        if (open && !closed) {
+        if (!closed) {
             if (successor != null && context.now() > successorDeadline) {
                 successor = null;
             }

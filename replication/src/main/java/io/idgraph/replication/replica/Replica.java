@@ -154,6 +154,8 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         if (raft != null && raft.isLeader() && isSuperseded()) {
             LOG.warn("Group {} was reopened without this node, which stops leading it", store.id());
             raft.stepDown(store.term());
+        } else if (raft != null && raft.isLeader() && applier.isStranded()) {
+            raft.stepDown(store.term()); // It won before its checkpoint turned out to be damaged.
         }
         if (leadership != null) {
             leadership.heartbeat();
@@ -218,12 +220,18 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
 
     @Override
     public boolean isFitToLead() {
-        return !checkpoints.isFetching()
-                && !isSuperseded()
-                && !rescue.mayBeTooLate()
-                && !context.availability().isRetiring()
+        return isFitToRelay()
                 && applier.appliedIndex()
                         >= Math.max(store.settled().index(), Math.min(answerFromIndex, store.commitIndex()));
+    }
+
+    @Override
+    public boolean isFitToRelay() {
+        return !checkpoints.isFetching()
+                && !applier.isStranded()
+                && !isSuperseded()
+                && !rescue.mayBeTooLate()
+                && !context.availability().isRetiring();
     }
 
     @Override

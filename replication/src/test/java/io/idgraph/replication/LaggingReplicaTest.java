@@ -1,0 +1,84 @@
+package io.idgraph.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A restarted replica that stores entries as they come, and is far from having applied them. */
+class LaggingReplicaTest {
+    static LongStream seeds() {
+        return LongStream.range(0, 10);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aLaggardWithTheLongestLogDoesNotKeepTheOtherSurvivorFromServing(long seed) {
+        TestCluster cluster = withLaggingB(seed);
+        cluster.drop((to, message) -> to.equals("c") && TestCluster.carriesEntries(message));
+        cluster.write(1);
+        int acknowledged = cluster.ledger("a", 0).size();
+
+        cluster.machine("a").kill();
+        cluster.drop((_, _) -> false);
+
+        assertThat(cluster.world.runUntil(() -> cluster.leaders(0).contains("c"), 4000))
+                .as("c leading")
+                .isTrue();
+        assertThat(cluster.ledger("c", 0).size()).isEqualTo(acknowledged);
+        cluster.write(3);
+        assertThat(cluster.ledger("b", 0).size()).isLessThan(acknowledged);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aLaggardThatIsNotInTheWayLeavesTheElectionToTheOther(long seed) {
+        TestCluster cluster = withLaggingB(seed);
+        cluster.world.runFor(500);
+
+        cluster.machine("a").kill();
+
+        assertThat(cluster.world.runUntil(
+                        () -> cluster.leaders(0).contains("c")
+                                || "b".equals(cluster.group("c", 0).leader()),
+                        2000))
+                .isTrue();
+        assertThat(cluster.leaders(0)).containsExactly("c");
+    }
+
+    @Test
+    @ExpectedToFail(value = "no leader slows down for a follower", withExceptions = AssertionError.class)
+    void aLaggardCatchesUpWhileWritesComeAsFastAsItAppliesThem() {
+        TestCluster cluster = withLaggingB(1);
+        writeTwiceASecond(cluster, 20);
+        cluster.ledger("b", 0).setMillisPerValue(500);
+        cluster.ledger("b", 0).setBacklog(false);
+
+        writeTwiceASecond(cluster, 90);
+
+        assertThat(cluster.group("b", 0).isCaughtUp()).isTrue();
+    }
+
+    private static void writeTwiceASecond(TestCluster cluster, int seconds) {
+        for (int i = 0; i < 2 * seconds; i++) {
+            cluster.write(0, 1, 128 << 10);
+            cluster.world.runFor(490);
+        }
+    }
+
+    private static TestCluster withLaggingB(long seed) {
+        TestCluster cluster = TestCluster.ofThree(seed, ReplicationSettings.defaults());
+        cluster.machine("b").kill();
+        cluster.write(20);
+        Ledger old = cluster.ledger("b", 0);
+        cluster.start("b");
+        cluster.await("b's new state", () -> !old.equals(cluster.ledger("b", 0)));
+        cluster.ledger("b", 0).setBacklog(true);
+        cluster.world.runFor(2000);
+        cluster.write(5);
+        return cluster;
+    }
+}
