@@ -39,7 +39,7 @@ final class Gatekeeper {
                 process,
                 loop.millis(),
                 express,
-                screen == null
+                screen == null || turnedAway.isDone()
                         ? null
                         : new ByteWriter().add(screen::describeSelf).toBytes());
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param address where it listens
  * @param process drawn at each start
  * @param express whether this end dialed the connection for express messages
- * @param description for the peer's screen, or null while this node is starting
+ * @param description for the peer's screen, or null while this node makes no claim to its ID: it is starting, or was turned away
  */
 record Hello(
         String node,

@@ -20,12 +20,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Strangers, duplicates and bad certificates, on real sockets. */
 @Timeout(60)
 class GatekeeperTest {
     private static final int NEVER = 1_000_000;
     private static final PeerTimeouts PATIENT = new PeerTimeouts(20, 500, NEVER, NEVER, NEVER);
+    private static final PeerTimeouts IMPATIENT = new PeerTimeouts(20, 500, NEVER, 50, NEVER);
     private static final Set<String> FOUNDERS = Set.of("a", "b", "c");
 
     private final List<TestNode> nodes = new ArrayList<>();
@@ -153,6 +155,41 @@ class GatekeeperTest {
     }
 
     @Test
+    void aProcessThatWasTurnedAwayOustsNobodyElsewhere() throws Exception {
+        TestNode a = member("a", PATIENT);
+        TestNode real = member("b", PATIENT);
+        assertReaches(real, a);
+        TestNode c = member("c", IMPATIENT);
+        TestNode duplicate = member("b", PATIENT);
+        callUntil(duplicate, a, duplicate.network.turnedAway()::isDone);
+        Semaphore thaw = breakConnection(c, real);
+
+        callUntil(duplicate, c, () -> !c.inbox.isEmpty() || duplicate.unreachable.contains("c"));
+        stop(duplicate);
+        thaw.release();
+
+        assertKeepsItsId(real, c);
+    }
+
+    @Test
+    @ExpectedToFail(value = "c cannot know that the other promised nothing", withExceptions = AssertionError.class)
+    void norDoesOneThatIsTurnedAwayLater() throws Exception {
+        TestNode a = member("a", PATIENT);
+        TestNode real = member("b", PATIENT);
+        assertReaches(real, a);
+        TestNode c = member("c", IMPATIENT);
+        Semaphore thaw = breakConnection(c, real);
+        TestNode duplicate = member("b", PATIENT);
+
+        assertReaches(duplicate, c);
+        thaw.release();
+        callUntil(duplicate, a, duplicate.network.turnedAway()::isDone);
+        stop(duplicate);
+
+        assertKeepsItsId(real, c);
+    }
+
+    @Test
     void aNodeThatAScreenObjectsToIsToldToStop() throws Exception {
         TestNode a = member("a", PATIENT);
         TestNode unwanted = member(TestNode.UNWANTED, PATIENT);
@@ -166,7 +203,7 @@ class GatekeeperTest {
 
     @Test
     void aSilentNodeIsReplacedAndMayNotComeBack() throws Exception {
-        TestNode a = member("a", new PeerTimeouts(20, 500, NEVER, 50, NEVER));
+        TestNode a = member("a", IMPATIENT);
         TestNode silent = member("b", PATIENT);
         assertReaches(silent, a);
         Semaphore thaw = silent.freeze();
@@ -237,6 +274,23 @@ class GatekeeperTest {
         caller.send(callee.name, (byte) 2);
         assertThat(TestNode.next(caller.unreachable)).isEqualTo(callee.name);
         assertThat(callee.inbox).noneMatch(received -> received.message()[0] == 2);
+    }
+
+    /** Leaves the silent one frozen until the result is released. */
+    private static Semaphore breakConnection(TestNode caller, TestNode silent) throws InterruptedException {
+        assertReaches(silent, caller);
+        caller.run(caller.inbox::clear);
+        Semaphore thaw = silent.freeze();
+        caller.unreachable.clear();
+        caller.send(silent.name, (byte) 1);
+        assertThat(TestNode.next(caller.unreachable)).isEqualTo(silent.name);
+        return thaw;
+    }
+
+    private static void assertKeepsItsId(TestNode node, TestNode peer) throws InterruptedException {
+        peer.run(peer.inbox::clear);
+        callUntil(node, peer, () -> !peer.inbox.isEmpty() || node.network.turnedAway().isDone());
+        assertThat(node.network.turnedAway()).isNotDone();
     }
 
     private static void assertReaches(TestNode caller, TestNode callee) throws InterruptedException {
