@@ -1,5 +1,6 @@
 package io.idgraph.cli.operations;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cli.remote.Connection;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.terminal.Terminal;
@@ -33,11 +34,17 @@ public final class DecommissionCommand implements Callable<Integer> {
         client.call(Request.of("POST", "v1", "nodes", node, "decommission"));
         terminal.say(node + " is draining.");
         if (!noWait) {
-            while (client.cluster().node(node).isPresent()) {
+            while (!hasLeft(client.call(Request.get("v1", "cluster")))) {
                 Thread.sleep(Duration.ofSeconds(1));
             }
             terminal.say(node + " holds nothing now, and can be stopped.");
         }
         return Exit.OK;
+    }
+
+    /** Without a control leader the list is the asked node's own, and one that has not joined knows nobody. */
+    private boolean hasLeft(JsonNode cluster) {
+        return cluster.path("control").hasNonNull("leader")
+                && cluster.path("nodes").valueStream().noneMatch(listed -> listed.path("id").asText().equals(node));
     }
 }
