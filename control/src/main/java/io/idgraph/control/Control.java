@@ -110,7 +110,7 @@ public final class Control {
 
     /** An empty state machine for the control group. */
     public StateMachine newMachine() {
-        return new ControlMachine(loop, settings, elected -> coordinator = elected);
+        return new ControlMachine(loop, settings, copy::catalog, elected -> coordinator = elected);
     }
 
     public void start(Replicas replicas, GroupCalls groupCalls, Supplier<List<ShardLoad>> loads) {

@@ -33,7 +33,11 @@ class DecommissionWaitTest {
         });
         node.start();
         try {
-            Run.of("decommission", "d", "--key=k", "--url=http://localhost:" + node.getAddress().getPort())
+            Run.of(
+                            "decommission",
+                            "d",
+                            "--key=k",
+                            "--url=http://localhost:" + node.getAddress().getPort())
                     .succeeded();
         } finally {
             node.stop(0);

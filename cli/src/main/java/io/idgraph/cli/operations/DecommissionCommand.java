@@ -45,6 +45,8 @@ public final class DecommissionCommand implements Callable<Integer> {
     /** Without a control leader the list is the asked node's own, and one that has not joined knows nobody. */
     private boolean hasLeft(JsonNode cluster) {
         return cluster.path("control").hasNonNull("leader")
-                && cluster.path("nodes").valueStream().noneMatch(listed -> listed.path("id").asText().equals(node));
+                && cluster.path("nodes")
+                        .valueStream()
+                        .noneMatch(listed -> listed.path("id").asText().equals(node));
     }
 }

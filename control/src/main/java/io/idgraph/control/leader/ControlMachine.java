@@ -12,6 +12,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ public final class ControlMachine implements StateMachine {
 
     private final Loop loop;
     private final ControlSettings settings;
+    private final Supplier<Catalog> nodesCopy;
     private final Consumer<Coordinator> onElected;
 
     private ByteWriter restored = new ByteWriter();
@@ -32,9 +34,11 @@ public final class ControlMachine implements StateMachine {
     private @Nullable Group group;
     private @Nullable Coordinator coordinator;
 
-    public ControlMachine(Loop loop, ControlSettings settings, Consumer<Coordinator> onElected) {
+    public ControlMachine(
+            Loop loop, ControlSettings settings, Supplier<Catalog> nodesCopy, Consumer<Coordinator> onElected) {
         this.loop = loop;
         this.settings = settings;
+        this.nodesCopy = nodesCopy;
         this.onElected = onElected;
     }
 
@@ -71,6 +75,11 @@ public final class ControlMachine implements StateMachine {
     public void resumeAfterLoss(int seconds) {
         LOG.warn(
                 "The directory goes on from an older state. Keys revoked since work again, unless a node still knows: revoke them again");
+        if (catalog.version() == 0) {
+            // None of the log is left. The node's copy is a committed state of it, and so as good as a backup.
+            catalog = Catalog.read(
+                    new ByteReader(nodesCopy.get().writeTo(new ByteWriter()).toBytes()));
+        }
         catalog.resumeAfterLoss(seconds, loop.random());
     }
 

@@ -23,13 +23,14 @@ final class Copies {
     private final Map<Integer, List<String>> lackedBy = new TreeMap<>();
     private final Map<Integer, List<String>> listedOn = new TreeMap<>();
 
-    /** The open shards that the catalog has on this node, and that its disk lacks. */
+    /** The open shards, or the control group, that the catalog has on this node and that its disk lacks. */
     static Stream<ShardEntry> lacked(Replicas replicas, Catalog catalog) {
         Member self = replicas.self();
         return self == null
                 ? Stream.empty()
-                : catalog.openShards().stream()
-                        .filter(shard -> shard.replicas().contains(self.node())
+                : catalog.groups().stream()
+                        .filter(shard -> !catalog.isUnborn(shard.id())
+                                && shard.replicas().contains(self.node())
                                 && !replicas.copies().contains(shard.id()));
     }
 

@@ -289,7 +289,10 @@ class GatekeeperTest {
 
     private static void assertKeepsItsId(TestNode node, TestNode peer) throws InterruptedException {
         peer.run(peer.inbox::clear);
-        callUntil(node, peer, () -> !peer.inbox.isEmpty() || node.network.turnedAway().isDone());
+        callUntil(
+                node,
+                peer,
+                () -> !peer.inbox.isEmpty() || node.network.turnedAway().isDone());
         assertThat(node.network.turnedAway()).isNotDone();
     }
 

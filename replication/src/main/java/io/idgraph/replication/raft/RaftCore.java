@@ -216,7 +216,8 @@ public final class RaftCore {
     }
 
     private void handle(String from, Message.Raft message) {
-        if (message instanceof Message.VoteRequest request && request.last().isBefore(store.log().last())) {
+        if (message instanceof Message.VoteRequest request
+                && request.last().isBefore(store.log().last())) {
             blocksRivalUntilMillis = loop.millis() + 2 * silenceMillis;
         }
         switch (message) {
