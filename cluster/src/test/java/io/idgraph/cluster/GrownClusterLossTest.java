@@ -148,11 +148,7 @@ class GrownClusterLossTest extends LossFixture {
     @Test
     void aTenantWhoseHomeHasNoCopyIsSalvagedFromItsSlices() {
         int lost = grow();
-        TenantEntry born = IntStream.range(0, 20)
-                .mapToObj(i -> cluster.put("born" + i, 1))
-                .filter(other -> other.home() == lost)
-                .findFirst()
-                .orElseThrow();
+        TenantEntry born = tenantBornOn(lost);
         cluster.wish(born, lost, List.of(tenant.home()));
         cluster.world.runFor(10_000);
         long position = write(born, "cookie:a");
@@ -166,6 +162,27 @@ class GrownClusterLossTest extends LossFixture {
         assertThat(progress.position()).isGreaterThan(position);
         assertThat(idOf(cluster.call("n1", service -> service.tenant(born.name())), "cookie:a"))
                 .isNotNull();
+    }
+
+    @Test
+    void theHistoryOfAFormerHomeWithNoCopyIsGone() {
+        int lost = grow();
+        TenantEntry born = tenantBornOn(lost);
+        long position = write(born, "cookie:a");
+        write(born, "cookie:b");
+        cluster.moveHome(born, tenant.home(), List.of(tenant.home()));
+
+        loseEveryCopy(List.of());
+
+        assertFeedsAreGone(cluster.call("n1", service -> service.tenant(born.name())), position);
+    }
+
+    private TenantEntry tenantBornOn(int shard) {
+        return IntStream.range(0, 20)
+                .mapToObj(i -> cluster.put("born" + i, 1))
+                .filter(other -> other.home() == shard)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void restoreWithoutNewcomers(List<Drive.Image> backups) {

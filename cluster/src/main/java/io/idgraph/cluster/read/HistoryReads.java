@@ -15,6 +15,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves pages of a tenant's log and changes, from its home or from a former one. */
@@ -50,7 +51,8 @@ public final class HistoryReads {
     /** The reply names the former home that has these positions, or else is a page. */
     private CompletableFuture<ByteWriter> fromHome(Address address, HistoryRequest request) {
         Shard shard = shards.leader(address.shard());
-        return latest(shard, address, request).thenCompose(tenant -> {
+        return latest(shard, address, request).thenCompose(found -> {
+            TenantReplica tenant = found.orElseThrow(HomeOwnership::unknownTenant);
             if (tenant.isSetAsideForGood() && tenant.ownership().active() == null) {
                 throw new ServiceException(Failure.GONE, "the tenant's home is lost, and its log with it");
             }
@@ -70,13 +72,10 @@ public final class HistoryReads {
 
     private CompletableFuture<ByteWriter> fromFormerHome(Address address, HistoryRequest request, long through) {
         Shard shard = shards.leader(address.shard());
-        return latest(shard, address, request).thenCompose(tenant -> {
-            // A shard that has gone back to before it handed over lacks the end of its part.
-            HomeReplica unaware = tenant.ownership().active();
-            if (unaware != null) {
-                unaware.requireNotLost(through);
-            }
-            if (shard.histories().log().lastPosition(address.tenant()) < through) {
+        return latest(shard, address, request).thenCompose(found -> {
+            // A shard that has gone back to before it handed over lacks the end of its part, or all of it.
+            found.map(tenant -> tenant.ownership().active()).ifPresent(unaware -> unaware.requireNotLost(through));
+            if (found.isEmpty() || shard.histories().log().lastPosition(address.tenant()) < through) {
                 throw new ServiceException(
                         Failure.GONE,
                         "the positions up to " + through + " were lost with the last entries of shard " + shard.id());
@@ -86,11 +85,11 @@ public final class HistoryReads {
     }
 
     /** A tenant that is set aside is rebuilt from its log, so that stays readable. */
-    private static CompletableFuture<TenantReplica> latest(Shard shard, Address address, HistoryRequest request) {
+    private static CompletableFuture<Optional<TenantReplica>> latest(
+            Shard shard, Address address, HistoryRequest request) {
         return request.feed() == HistoryRequest.Feed.CHANGES
-                ? shard.latest(address.tenant())
-                : shard.latestEvenIfSetAside(address.tenant())
-                        .thenApply(tenant -> tenant.orElseThrow(HomeOwnership::unknownTenant));
+                ? shard.latestIfAny(address.tenant())
+                : shard.latestEvenIfSetAside(address.tenant());
     }
 
     private static long endOfChanges(Shard shard, TenantReplica tenant) {

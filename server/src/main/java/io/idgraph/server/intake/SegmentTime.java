@@ -60,6 +60,10 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt, 
     }
 
     boolean isUnsure(long nowMillis) {
+        // Earlier releases dropped or refused a time beside a receipt in seconds.
+        if (receiptError > 0) {
+            return true;
+        }
         long ts = own();
         long receipt = isTime(receivedAt) ? Math.min(receivedAt, nowMillis) : nowMillis;
         boolean isBySendersClock = ts == original || receivedAt == ABSENT;

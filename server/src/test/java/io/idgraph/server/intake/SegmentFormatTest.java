@@ -267,7 +267,8 @@ class SegmentFormatTest {
         Event event = only(batch(body, 1_800_000_100_000L));
 
         assertThat(event.ts()).isEqualTo(ts);
-        assertThat(event.is(Flags.UNSURE)).isFalse();
+        // Release 0.3.0 dropped or refused such a time, so it must not outrank a retraction made since.
+        assertThat(event.is(Flags.UNSURE)).isEqualTo(ts >= 1_800_000_000_000L);
     }
 
     @Test
