@@ -1,5 +1,6 @@
 package io.idgraph.cluster.recovery;
 
+import java.util.function.LongSupplier;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.HistoryRequest.Feed;
@@ -18,66 +19,60 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the end of a salvaged tenant's log twice: to learn what comes later in it, and then to add what the records lack. */
+/** Reads the end of a salvaged tenant's log beside its changes, and adds what the records lack of it. */
 final class LogTail {
     private static final int EVENTS_PER_PAGE = 2_000;
 
     private final Function<HistoryRequest, CompletableFuture<List<HistoryRecord>>> history;
     private final SalvagedLog made;
-    private final TailEvents lacking;
+    private final LongSupplier clock;
     private final long end;
-    private final Pass survey;
-    private final Pass replay;
-
-    /** Takes some of a page of entries, and gives the position through which it has. */
-    private interface Taker {
-        CompletableFuture<Long> take(List<LogEntry> entries, long after);
-    }
+    private long after;
 
     LogTail(
             Function<HistoryRequest, CompletableFuture<List<HistoryRecord>>> history,
             SalvagedLog made,
-            TailEvents lacking,
+            LongSupplier clock,
             long after,
             long end) {
         this.history = history;
         this.made = made;
-        this.lacking = lacking;
+        this.clock = clock;
+        this.after = after;
         this.end = end;
-        survey = new Pass(after, this::foresee);
-        replay = new Pass(after, this::append);
     }
 
     /** Says whether that was the last page. */
-    CompletableFuture<Boolean> surveyMore() {
-        return survey.advance();
-    }
-
-    /** Likewise. */
     CompletableFuture<Boolean> replayMore() {
-        return replay.advance();
+        return pageIfKept(Feed.LOG, after, EVENTS_PER_PAGE)
+                .thenCompose(records -> records == null ? firstKept(after, end) : replay(records))
+                .thenApply(reached -> (after = reached) >= end);
     }
 
-    private CompletableFuture<Long> foresee(List<LogEntry> entries, long after) {
-        entries.forEach(lacking::foresee);
-        return CompletableFuture.completedFuture(entries.getLast().position());
-    }
-
-    private CompletableFuture<Long> append(List<LogEntry> entries, long after) {
+    /** Gives the position that it has got to. */
+    private CompletableFuture<Long> replay(List<HistoryRecord> log) {
+        List<LogEntry> entries = log.stream()
+                .flatMap(record -> LogEntry.decode(record).stream())
+                .filter(entry -> entry.position() > after)
+                .toList();
+        if (entries.isEmpty()) {
+            return CompletableFuture.completedFuture(end);
+        }
         long weight = (long) EVENTS_PER_PAGE * Histories.BYTES_PER_CHANGE;
         return pageIfKept(Feed.CHANGES_FOR_SALVAGE, after, weight).thenCompose(records -> {
-            long through = Math.min(
-                    entries.getLast().position(),
-                    records == null || records.isEmpty()
-                            ? end
-                            : records.getLast().lastPosition());
+            long knownThrough = records == null || records.isEmpty() ? end : records.getLast().lastPosition();
             Map<Long, List<Change>> changes = records == null ? null : byPosition(records);
-            List<Event> events = entries.stream()
-                    .filter(entry -> entry.position() <= through)
-                    .flatMap(entry -> lacking.of(
-                            entry, changes == null ? null : changes.getOrDefault(entry.position(), List.of())))
-                    .toList();
-            return made.append(events).thenApply(_ -> through);
+            var page = new TailEvents(made, clock.getAsLong());
+            long reached = Math.min(knownThrough, entries.getLast().position());
+            for (LogEntry entry : entries) {
+                if (entry.position() > knownThrough
+                        || !page.add(entry, changes == null ? null : changes.getOrDefault(entry.position(), List.of()))) {
+                    break;
+                }
+                reached = entry.position();
+            }
+            long through = reached;
+            return made.append(page.events()).thenApply(_ -> through);
         });
     }
 
@@ -106,29 +101,5 @@ final class LogTail {
             }
             return records;
         });
-    }
-
-    private final class Pass {
-        private final Taker taker;
-        private long after;
-
-        Pass(long after, Taker taker) {
-            this.after = after;
-            this.taker = taker;
-        }
-
-        CompletableFuture<Boolean> advance() {
-            return pageIfKept(Feed.LOG, after, EVENTS_PER_PAGE)
-                    .thenCompose(records -> records == null ? firstKept(after, end) : take(records))
-                    .thenApply(reached -> (after = reached) >= end);
-        }
-
-        private CompletableFuture<Long> take(List<HistoryRecord> records) {
-            List<LogEntry> entries = records.stream()
-                    .flatMap(record -> LogEntry.decode(record).stream())
-                    .filter(entry -> entry.position() > after)
-                    .toList();
-            return entries.isEmpty() ? CompletableFuture.completedFuture(end) : taker.take(entries, after);
-        }
     }
 }

@@ -131,10 +131,9 @@ final class Salvage {
             var tail = new LogTail(
                     request -> log.page(entry(), request, context.deadline()),
                     made,
-                    new TailEvents(made, context.directory()::roughMillis),
+                    context.directory()::roughMillis,
                     remains.allHaveLogTo(),
                     end.position());
-            stages.add(tail::surveyMore);
             stages.add(tail::replayMore);
         }
         addPolicy(policy);
