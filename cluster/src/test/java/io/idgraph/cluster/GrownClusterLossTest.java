@@ -107,6 +107,20 @@ class GrownClusterLossTest extends LossFixture {
     }
 
     @Test
+    void aTenantOutlivesAShardThatItsHomeHasOnlyPassedThrough() {
+        int lost = grow();
+        cluster.moveHome(tenant, lost, List.of(tenant.home()));
+        List<String> ids = writeMany("between");
+        cluster.moveHome(tenant, tenant.home() % 4 + 1, List.of(tenant.home()));
+
+        loseEveryCopy(List.of());
+
+        assertThat(view().problems().toString()).doesNotContain("tenant_set_aside");
+        assertThat(idsOfMany("between")).isEqualTo(ids);
+        write(tenant, "cookie:last");
+    }
+
+    @Test
     void aHomeThatWaitsForAPossibleRivalSaysSo() {
         int wanted = tenant.home() % 4 + 1;
         cluster.starve(_ -> true, shard -> shard == wanted);

@@ -208,6 +208,23 @@ class SalvageTest extends LossFixture {
     }
 
     @Test
+    void aGiftStaysApartFromABuyerWhoseProfileIsLost() {
+        each(i -> link(1, "login:" + i, "email:own" + i + "@example.org"));
+        each(i -> link(1, "cookie:own" + i));
+        each(i -> link(1, "email:friend" + i + "@example.org"));
+        each(i -> link(1, "login:shop" + i, "device:shop" + i, "cookie:shop" + i, "cookie:till" + i));
+        goBackOver(false, () -> {
+            // Whoever this moves to the shard that goes back loses the email that makes the next one a second.
+            each(i -> link(2, "cookie:own" + i, "login:" + i));
+            each(i -> operator(Op.RELEASE, "r", 2, "login:shop" + i, "login:" + i));
+            each(i -> link(2, "login:" + i, "email:friend" + i + "@example.org"));
+            each(i -> link(2, "login:" + i, "email:friend" + i + "@example.org", "cookie:new" + i));
+        });
+
+        assertThat(together(salvage(), "login:%d", "email:friend%d@example.org")).isZero();
+    }
+
+    @Test
     @ExpectedToFail(
             value = "a merge moves links between shards, so they are on no disk",
             withExceptions = AssertionError.class)
