@@ -5,5 +5,6 @@
 - **Cause:** the log has claims and not results. Its end was run over records that had it already or had lost members, under the last policy and block list, and without the IDs of earlier events.
 - **Fix:** an entry leaves alone the profiles that came from a shard which had it. It joins only identifiers that the old `changes` show in one profile, and a block cuts only if they show a split. The changes of a tenant that is set aside no longer expire.
 - **First attempt:** only operators' events needed the changes, and links went to the rules with the blocks of their time. That mended the first bug and not the second.
-- **Cost:** a salvage leaves more apart. A link of the log's end is dropped if the changes have expired, or if it named two older profiles and they do not tell which one grew. Such a pair, and one that was held, is not listed as held unless a shard has its record. If its events are sent again, they are judged against what is left.
-- **Tests:** in `SalvageTest`, `theEndOfTheLogJoinsNobodyWhomItHadLeftApart`, `theEndOfTheLogCutsNothingThatWasLinkedAgain` and `aGiftStaysApartFromABuyerWhoseProfileIsLost`.
+- **Cost:** a salvage leaves more apart. A link of the log's end is dropped if the changes have expired, or if it named two older profiles and they do not tell which one grew. Such a pair, and one that was held, is not listed as held unless a shard has its record.
+- **Open:** a link whose hold no shard has is judged against what is left if it is sent again, and may then join its ends. Retracting every pair that the changes do not show as joined would prevent that, but would also keep out the sound links that must be sent again. Holding the pairs that are known to have stayed apart has not been tried.
+- **Tests:** in `SalvageTest`, `theEndOfTheLogJoinsNobodyWhomItHadLeftApart`, `theEndOfTheLogCutsNothingThatWasLinkedAgain` and `aGiftStaysApartFromABuyerWhoseProfileIsLost`. `aLinkWhoseHoldIsLostStaysHeldWhenItIsSentAgain` is expected to fail.

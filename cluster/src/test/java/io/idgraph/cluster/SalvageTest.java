@@ -221,7 +221,26 @@ class SalvageTest extends LossFixture {
             each(i -> link(2, "login:" + i, "email:friend" + i + "@example.org", "cookie:new" + i));
         });
 
-        assertThat(together(salvage(), "login:%d", "email:friend%d@example.org")).isZero();
+        assertThat(together(salvage(), "login:%d", "email:friend%d@example.org"))
+                .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the hold is on no disk, and the log does not say which pairs an event left held",
+            withExceptions = AssertionError.class)
+    void aLinkWhoseHoldIsLostStaysHeldWhenItIsSentAgain() {
+        each(i -> operator(Op.BLOCK, "b", 1, "device:kiosk" + i));
+        IntFunction<Event> held = i -> link(2, "login:" + i, "device:kiosk" + i);
+        goBackOver(false, () -> {
+            each(held);
+            each(i -> operator(Op.UNBLOCK, "u", 3, "device:kiosk" + i));
+        });
+        TenantEntry salvaged = salvage();
+
+        write(salvaged, PEOPLE, held);
+
+        assertThat(together(salvaged, "login:%d", "device:kiosk%d")).isZero();
     }
 
     @Test

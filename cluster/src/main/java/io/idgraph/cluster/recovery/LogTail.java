@@ -1,12 +1,10 @@
 package io.idgraph.cluster.recovery;
 
-import java.util.function.LongSupplier;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.HistoryRequest.Feed;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.Histories;
-import io.idgraph.graph.event.Event;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.rpc.Failure;
@@ -16,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -60,13 +59,16 @@ final class LogTail {
         }
         long weight = (long) EVENTS_PER_PAGE * Histories.BYTES_PER_CHANGE;
         return pageIfKept(Feed.CHANGES_FOR_SALVAGE, after, weight).thenCompose(records -> {
-            long knownThrough = records == null || records.isEmpty() ? end : records.getLast().lastPosition();
+            long knownThrough = records == null || records.isEmpty()
+                    ? end
+                    : records.getLast().lastPosition();
             Map<Long, List<Change>> changes = records == null ? null : byPosition(records);
             var page = new TailEvents(made, clock.getAsLong());
             long reached = Math.min(knownThrough, entries.getLast().position());
             for (LogEntry entry : entries) {
                 if (entry.position() > knownThrough
-                        || !page.add(entry, changes == null ? null : changes.getOrDefault(entry.position(), List.of()))) {
+                        || !page.add(
+                                entry, changes == null ? null : changes.getOrDefault(entry.position(), List.of()))) {
                     break;
                 }
                 reached = entry.position();

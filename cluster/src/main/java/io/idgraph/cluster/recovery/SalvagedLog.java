@@ -146,7 +146,8 @@ final class SalvagedLog {
                 .thenRun(() -> position = last);
     }
 
-    @Nullable Profile profileOf(Identifier identifier) {
+    @Nullable
+    Profile profileOf(Identifier identifier) {
         TenantReplica tenant = shard.knownTenant(standIn.id());
         Slice slice = tenant.slice().records();
         long[] handles = IntStream.range(0, slice.candidates(tenant.keys().identifier(identifier.packed())))

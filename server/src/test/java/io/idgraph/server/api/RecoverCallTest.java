@@ -22,10 +22,13 @@ class RecoverCallTest {
 
             assertThat(positionAfter(client, "{'discard': false, 'salvage': true, 'policy': {'max_profile_size': 7}}"))
                     .isEqualTo(7);
-            assertThat(positionAfter(client, "{'discard': false, 'salvage': false}")).isEqualTo(EXACT);
+            assertThat(positionAfter(client, "{'discard': false, 'salvage': false}"))
+                    .isEqualTo(EXACT);
             assertThat(positionAfter(client, "{'discard': false}")).isEqualTo(EXACT);
-            assertThat(post(client, "{'discard': true, 'salvage': true}").status()).isEqualTo(400);
-            assertThat(post(client, "{'discard': false, 'salvage': 'yes'}").status()).isEqualTo(400);
+            assertThat(post(client, "{'discard': true, 'salvage': true}").status())
+                    .isEqualTo(400);
+            assertThat(post(client, "{'discard': false, 'salvage': 'yes'}").status())
+                    .isEqualTo(400);
         }
     }
 
