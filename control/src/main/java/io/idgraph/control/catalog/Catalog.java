@@ -275,6 +275,11 @@ public final class Catalog {
             case Change.StandInAsked(int id, int inPlaceOf) -> makeStandIn(id, inPlaceOf);
             case Change.TenantReplaced(int id, int standIn) -> replace(id, standIn);
             case Change.TenantRecalled recalled -> recall(recalled);
+            case Change.TenantGivenUp(int tenant, long seed) -> {
+                if (!isUsed(tenant)) {
+                    replacedSeeds.put(tenant, seed);
+                }
+            }
             case Change.Leapt leapt -> {
                 if (leapt.lossSeconds() > 0) {
                     lossSeconds = Math.toIntExact(Counters.secondsPast(lossSeconds, leapt.lossSeconds()));

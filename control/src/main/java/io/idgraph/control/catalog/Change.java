@@ -58,6 +58,9 @@ public sealed interface Change {
         }
     }
 
+    /** A tenant that the control group had lost ends without being recalled, since a restored namesake goes on. */
+    record TenantGivenUp(int tenant, long seed) implements Change {}
+
     /** Moves the version forward, and the counters of IDs elsewhere. A number that is 0 changes nothing. */
     record Leapt(long version, int nextTenantId, int nextShardId, int lossSeconds) implements Change {}
 
@@ -88,6 +91,7 @@ public sealed interface Change {
             case 23 -> new ReplicasSeen(in.smallVarint(), Lists.readNodes(in), in.varint(), in.varint());
             case 24 -> new TenantRecalled(TenantRecord.read(in), in.smallVarint());
             case 25 -> new Leapt(in.varint(), in.smallVarint(), in.smallVarint(), in.smallVarint());
+            case 26 -> new TenantGivenUp(in.smallVarint(), in.i64());
             default -> throw new MalformedException("unknown catalog change " + tag);
         };
     }
@@ -105,6 +109,8 @@ public sealed interface Change {
                 out.u8(23).varint(shard).strings(nodes).varint(generation).varint(seenAt);
             case TenantRecalled(var tenant, int inPlaceOf) ->
                 out.u8(24).add(tenant::writeTo).varint(inPlaceOf);
+            case TenantGivenUp(int tenant, long seed) ->
+                out.u8(26).varint(tenant).i64(seed);
             case Leapt(long version, int nextTenantId, int nextShardId, int lossSeconds) ->
                 out.u8(25)
                         .varint(version)
