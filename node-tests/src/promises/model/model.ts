@@ -270,7 +270,7 @@ export class Model {
     const obstacle = this.obstacle(edge, op, logins);
     const [a, b] = [this.graph.profileOf(edge.ends[0]), this.graph.profileOf(edge.ends[1])];
     const isHerPiece = kindOf(edge.ends[0]) === "login" && b.version === this.lastBlocks.get(edge.ends[0]);
-    const reason = obstacle === "shared" && op === "retry" && edge.wasLinked && isHerPiece ? undefined : obstacle;
+    const reason = obstacle === "shared" && op === "retry" && edge.partedAPerson && isHerPiece ? undefined : obstacle;
     const strong = named.filter((identifier) => !this.isWeak(identifier));
     const mayBeAGift =
       this.isSecondEmailOfAny(edge, strong) || this.followsAHeldEmail(edge) || this.comesWithAGift(edge, named);

@@ -89,10 +89,10 @@ final class Trial {
         return before.heldAgain(reason, mark, trustAfter(event, a, b, before, reason), block);
     }
 
-    /** Whether it retries a login's cut pair with a piece that is just as that login's block left it, and so hers. */
+    /** Whether the piece has waited for this login, and is just as her block left it. One block may name others too. */
     private boolean bringsBackAPiece(EventCursor event, End login, End other, PairRecord before) {
         return event.op() == Op.RETRY
-                && before.wasLinked()
+                && before.partedAPerson()
                 && login.kind == Kind.LOGIN
                 && other.profile().version() == home.blocklist().lastBlockOf(login.identifier());
     }

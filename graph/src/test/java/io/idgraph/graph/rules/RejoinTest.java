@@ -74,6 +74,20 @@ class RejoinTest {
         assertThat(tenant.together(LOGIN, FRIEND)).isFalse();
     }
 
+    @Test
+    void norDoesAPieceOfSomebodyWhoWasBlockedWithHer() {
+        tenant.apply(link(1, LOGIN, EMAIL), link(1, LOGIN, TABLET));
+        send(Op.BLOCK, TABLET);
+        send(Op.UNBLOCK, TABLET);
+        tenant.apply(link(2, "login:bob", FRIEND, TABLET));
+        send(Op.BLOCK, LOGIN, "login:bob");
+        tenant.apply(link(3, LOGIN, TABLET));
+
+        rejoin(LOGIN);
+
+        assertThat(tenant.together(LOGIN, FRIEND)).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {LOGIN, TABLET})
     void whatAnEarlierBlockCutOrHeldStaysApart(String blockedFirst) {

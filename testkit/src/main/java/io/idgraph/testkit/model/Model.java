@@ -428,7 +428,7 @@ public final class Model {
         HoldReason reason =
                 new Obstacles(policy).between(a, profiles.of(a), b, profiles.of(b), op == Op.RELEASE, trusted);
         boolean isHerPiece = isLogin(a) && profiles.of(b).version == lastBlocks.getOrDefault(a, -1L);
-        if (reason == HoldReason.SHARED && op == Op.RETRY && cutByBlock.contains(pair) && isHerPiece) {
+        if (reason == HoldReason.SHARED && op == Op.RETRY && cutFromAPerson.contains(pair) && isHerPiece) {
             return null;
         }
         boolean weakEnd = Stream.of(a, b).anyMatch(new Obstacles(policy)::isWeak);
