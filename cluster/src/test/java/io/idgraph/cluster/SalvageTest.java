@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileView;
@@ -223,6 +224,34 @@ class SalvageTest extends LossFixture {
 
         assertThat(together(salvage(), "login:%d", "email:friend%d@example.org"))
                 .isZero();
+    }
+
+    @Test
+    void theEndOfTheLogKeepsConfirmationsAndNewerLinks() {
+        each(i -> link(1, "login:a" + i, "email:own" + i + "@example.org"));
+        each(i -> link(1, "login:a" + i, "email:new" + i + "@example.org"));
+        each(i -> link(1, "login:b" + i, "cookie:b" + i));
+        each(i -> operator(Op.UNLINK, "u", 2, "login:b" + i, "cookie:b" + i));
+        each(i -> link(1, "login:b" + i, "device:b" + i));
+        each(i -> link(1, "cookie:b" + i, "device:b" + i));
+        goBackOver(false, () -> {
+            each(i -> new Event(
+                    Op.LINK,
+                    null,
+                    1,
+                    link(1, "login:a" + i, "email:new" + i + "@example.org").identifiers(),
+                    Flags.CONFIRMED));
+            each(i -> link(3, "login:b" + i, "cookie:b" + i));
+            each(i -> operator(Op.UNLINK, "u", 2, "login:b" + i, "cookie:b" + i));
+        });
+
+        TenantEntry salvaged = salvage();
+
+        write(salvaged, PEOPLE, i -> operator(Op.UNLINK, "v", 4, "cookie:b" + i, "device:b" + i));
+        assertThat(List.of(
+                        together(salvaged, "login:a%d", "email:new%d@example.org"),
+                        together(salvaged, "login:b%d", "cookie:b%d")))
+                .containsExactly(PEOPLE, PEOPLE);
     }
 
     @Test

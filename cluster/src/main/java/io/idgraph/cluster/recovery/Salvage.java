@@ -207,7 +207,11 @@ final class Salvage {
             case PROFILES, GIANTS -> made.withoutEarlierSources(page);
             case PERSONAL_CUTS, BLOCKED_PAIRS ->
                 page.stream().map(blocks::linkIfListed).toList();
-            case HOLDS -> page.stream().map(made::holdOrRetract).toList();
+            case HOLDS ->
+                page.stream()
+                        .filter(event -> !made.isLinked(event.identifiers()))
+                        .map(made::holdOrRetract)
+                        .toList();
         };
     }
 

@@ -151,8 +151,10 @@ final class SalvagedEvents {
         if (part != Part.RETRACTIONS) {
             if (staysHeld && part == partOfHeld(pair)) {
                 addLink(pair.mark(), ends);
+            } else if (pair.isHeld() && !staysHeld && part == Part.HOLDS) {
+                addOperation(Op.UNLINK, pair.mark(), ends);
             }
-        } else if (!staysHeld) {
+        } else if (!pair.isHeld()) {
             addOperation(Op.UNLINK, pair.mark(), ends);
         } else if (pair.retractedAt() != Marks.NONE && pair.mark() != Marks.NONE) {
             addOperation(Op.UNLINK, Math.min(pair.retractedAt(), pair.mark() - 1), ends);

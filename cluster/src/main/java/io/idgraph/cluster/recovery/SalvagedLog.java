@@ -86,6 +86,10 @@ final class SalvagedLog {
                 : OptionalLong.of(profile.edges().mark(edge));
     }
 
+    boolean isLinked(List<Identifier> pair) {
+        return markOfLink(pair.getFirst(), pair.getLast()).isPresent();
+    }
+
     void forEachLink(Identifier end, ObjLongConsumer<Identifier> otherEndAndMark) {
         Profile profile = profileOf(end);
         if (profile == null) {
@@ -100,14 +104,12 @@ final class SalvagedLog {
         }
     }
 
-    /** No limit on size holds a pair within one profile, so such a pair is retracted unless it is linked. */
+    /** No limit on size holds a pair within one profile, so such a pair is retracted. It must not be linked. */
     Event holdOrRetract(Event link) {
         Identifier one = link.identifiers().getFirst();
         Identifier other = link.identifiers().getLast();
         Profile profile = profileOf(one);
-        boolean wouldLink = profile != null
-                && profile.members().indexOf(other) != IdentifierList.ABSENT
-                && markOfLink(one, other).isEmpty();
+        boolean wouldLink = profile != null && profile.members().indexOf(other) != IdentifierList.ABSENT;
         return wouldLink ? SalvagedEvents.retraction(link) : link;
     }
 

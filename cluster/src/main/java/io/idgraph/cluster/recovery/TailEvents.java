@@ -6,6 +6,7 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Change;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -48,6 +49,9 @@ final class TailEvents {
         }
         List<Change> known = changes == null ? List.of() : changes;
         boolean mayHaveSplit = changes == null || known.stream().anyMatch(one -> one.kind() == Change.Kind.SPLIT);
+        if (event.op() == Op.UNLINK && !mayHaveSplit && isInPage(event)) {
+            return false; // The marks that tell a repeat are not there yet.
+        }
         Predicate<Identifier> lacksIt = identifier -> made.positionOf(identifier) < position;
         switch (event.op()) {
             case LINK, RELEASE, RETRY -> join(event, known, lacksIt);
@@ -67,8 +71,19 @@ final class TailEvents {
         for (List<Identifier> group : groups.after(event.identifiers(), changes)) {
             List<Identifier> lacking = group.stream().filter(lacksIt).toList();
             naming(event, op, lacking).forEach(events::add);
+            if (op == Op.LINK && !changes.isEmpty() && event.identifiers().size() == 2) {
+                // It may have confirmed a pair in doubt, which is salvaged as retracted.
+                var release = SalvagedEvents.operation(Op.RELEASE, event.ts(), lacking);
+                naming(release, Op.RELEASE, lacking).forEach(events::add);
+            }
             groups.join(lacking);
         }
+    }
+
+    private boolean isInPage(Event event) {
+        return events.stream()
+                .anyMatch(earlier ->
+                        earlier.op() != Op.UNLINK && !Collections.disjoint(earlier.identifiers(), event.identifiers()));
     }
 
     private void addCuts(Stream<Event> cuts) {
