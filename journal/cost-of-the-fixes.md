@@ -12,3 +12,5 @@ entries carry a checksum, and stored files are read again in the background.
 
 At the first commit any cost was smaller than the spread between runs. The second cost 7 to 13% more in each of its three pairs. Which fix that is due to was not looked for.
 Not timed: large profiles, reads during an election, `import`, the Java client and the Kafka source.
+
+The fixes from `696416c1` to `1867437f` were timed in the same way, on all 32 cores: 29.3, 31.3 and 29.9 µs, against 30.7, 28.7 and 31.2 before them. That shows no cost.
