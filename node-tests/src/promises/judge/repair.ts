@@ -52,6 +52,7 @@ export class RepairJudge {
         edge.state !== "held" ||
         edge.reason === "blocked" ||
         this.awaitsConfirmation(edge) ||
+        edge.ends.some((end) => this.isKeptForRejoin(end)) ||
         this.model.obstacle(edge)
       ) {
         this.awaitingRetry.delete(edge);
@@ -72,6 +73,15 @@ export class RepairJudge {
 
   private awaitsConfirmation({ reason, isDoubted }: Edge): boolean {
     return reason === "unconfirmed" || (isDoubted === true && this.model.policy.confirm_emails);
+  }
+
+  /** Whether a pair that a lifted block had cut from it could link again, unless it is that pair's person. */
+  private isKeptForRejoin(end: string): boolean {
+    const isPerson = kindOf(end) === "login" || kindOf(end) === "email";
+    return this.model.graph
+      .edgesAt([end], "held")
+      .filter((cut) => cut.wasLinked && cut.reason === "blocked" && !this.model.obstacle(cut))
+      .some((cut) => !isPerson || cut.ends[0] !== end);
   }
 
   private judgeAutomatic({ op, identifiers, position }: EventEntry): void {

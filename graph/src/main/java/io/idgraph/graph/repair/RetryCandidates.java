@@ -27,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Picks out the held pairs that could link now. This only keeps useless retries out of the log: the rules judge each
@@ -74,12 +75,12 @@ final class RetryCandidates {
 
     /**
      * What a block cut or held waits for a rejoin, so that it does not matter how soon an unblock follows. Nor may a
-     * rival take its place: an end whose cut pair with a login or an email could link again is left alone.
+     * rival take its place: an end whose cut pair could link again is left alone.
      */
     private void handOver(List<Hold> holds, Consumer<SortedMap<Pair, Long>> taker) {
         Set<Identifier> spokenFor = holds.stream()
-                .filter(RetryCandidates::wouldRejoinAPerson)
-                .map(hold -> hold.pair().b())
+                .filter(hold -> hold.wasLinked() && hold.pair().reason() == HoldReason.BLOCKED)
+                .flatMap(RetryCandidates::endsThatCouldBeGivenAway)
                 .collect(Collectors.toSet());
         holds.removeIf(hold -> hold.pair().reason() == HoldReason.BLOCKED
                 || spokenFor.contains(hold.pair().a())
@@ -94,11 +95,12 @@ final class RetryCandidates {
         });
     }
 
-    private static boolean wouldRejoinAPerson(Hold hold) {
-        Kind stronger = hold.pair().a().countsAs();
-        return hold.wasLinked()
-                && hold.pair().reason() == HoldReason.BLOCKED
-                && (stronger == Kind.LOGIN || stronger == Kind.EMAIL);
+    /** A login or an email at the stronger end is the person, whose other pairs are no rivals. */
+    private static Stream<Identifier> endsThatCouldBeGivenAway(Hold cut) {
+        Kind stronger = cut.pair().a().countsAs();
+        return stronger == Kind.LOGIN || stronger == Kind.EMAIL
+                ? Stream.of(cut.pair().b())
+                : Stream.of(cut.pair().a(), cut.pair().b());
     }
 
     private Finding<ProfileTally> lookUp(Finder<ProfileTally> finder, Identifier end) {

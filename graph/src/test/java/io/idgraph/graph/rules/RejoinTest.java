@@ -304,6 +304,20 @@ class RejoinTest {
     }
 
     @Test
+    void repairGivesAwayNoPhoneThatOnlyHisDeviceTiedToHim() {
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, "email:bob@example.com", "device:bobs"));
+        tenant.apply(link(3, PHONE, "device:bobs"), link(4, PHONE, TABLET));
+        send(Op.BLOCK, PHONE);
+        send(Op.UNBLOCK, PHONE);
+        tenant.apply(link(5, PHONE, "cookie:wrong"));
+
+        send(Op.UNLINK, PHONE, "cookie:wrong");
+        tenant.repair();
+
+        assertThat(tenant.together(LOGIN, PHONE)).isFalse();
+    }
+
+    @Test
     void repairGivesAwayNoPhoneThatWasUnblockedWithoutARejoin() {
         tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE, TABLET));
         send(Op.BLOCK, PHONE);

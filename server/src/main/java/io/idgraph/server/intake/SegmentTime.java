@@ -60,11 +60,11 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt, 
     }
 
     boolean isUnsure(long nowMillis) {
-        // Earlier releases dropped or refused a time beside a receipt in seconds.
-        if (receiptError > 0) {
+        long ts = own();
+        // Earlier releases dropped or refused a time beside a receipt in seconds, and a retraction may have followed.
+        if (receiptError > 0 && ts > receivedAt) {
             return true;
         }
-        long ts = own();
         long receipt = isTime(receivedAt) ? Math.min(receivedAt, nowMillis) : nowMillis;
         boolean isBySendersClock = ts == original || receivedAt == ABSENT;
         return (isBySendersClock ? Math.max(ts, sentAt) : ts) > receipt + FAST_CLOCK_MILLIS;

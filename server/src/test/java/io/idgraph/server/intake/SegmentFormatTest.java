@@ -267,8 +267,9 @@ class SegmentFormatTest {
         Event event = only(batch(body, 1_800_000_100_000L));
 
         assertThat(event.ts()).isEqualTo(ts);
-        // Release 0.3.0 dropped or refused such a time, so it must not outrank a retraction made since.
-        assertThat(event.is(Flags.UNSURE)).isEqualTo(ts >= 1_800_000_000_000L);
+        // Release 0.3.0 dropped or refused such a time, so one after its receipt must not outrank a retraction made
+        // since.
+        assertThat(event.is(Flags.UNSURE)).isEqualTo(ts > 1_800_000_060_000L);
     }
 
     @Test
