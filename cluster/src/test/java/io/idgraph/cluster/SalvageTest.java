@@ -255,6 +255,23 @@ class SalvageTest extends LossFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "one that split nothing is taken for a repeat", withExceptions = AssertionError.class)
+    void anUnlinkThatIsOlderThanItsLinkIsKept() {
+        int people = 300;
+        write(tenant, people, i -> link(5, "login:" + i, "device:" + i, "cookie:" + i));
+        goBackOver(false, () -> {
+            write(tenant, people, i -> operator(Op.UNLINK, "u", 2, "device:" + i, "cookie:" + i));
+            write(tenant, people, i -> operator(Op.UNLINK, "u", 2, "login:" + i, "device:" + i));
+        });
+
+        TenantEntry salvaged = salvage();
+
+        assertThat(IntStream.range(0, people))
+                .noneMatch(i -> idOf(salvaged, "login:" + i) != null
+                        && idOf(salvaged, "login:" + i).equals(idOf(salvaged, "device:" + i)));
+    }
+
+    @Test
     @ExpectedToFail(
             value = "the hold is on no disk, and the log does not say which pairs an event left held",
             withExceptions = AssertionError.class)
