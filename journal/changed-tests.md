@@ -25,6 +25,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `ArchitectureTest` | `cli` may use `graph` | A dry run of `import` spells identifiers with the node's own code. It makes no cycle |
 | The promise check's `rebalancing` | It went back to seven nodes, and then to 0.3.0's eight again | A rebuild waits for room, and its data needs seven live nodes. Its ballast is no longer slowed down, but the nodes are added a step earlier |
 | `LostHistoryTest`, the power loss | It no longer shows that three founders go on by themselves while a fourth node is away | They no longer do. The old test was not wrong: this is the price of [never running a shard twice](bug-leftover-replicas.md), and the changelog has it. `LateMemberTest` demands that the wait is explained, and ends with the node or a `vouch` |
+| The promise check's `repair` | It excuses a retry at any end whose cut pair could link again | It had demanded the retry that [gives a phone away](bug-repair-after-plain-unblock.md). The excuse follows the rules, but is wider than what the product does so far |
 
 ## As strict, for a changed behaviour
 
@@ -55,6 +56,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `HistoryTest` | It demands the exact place of the cut. Its cutter is the test's own, so `FeedsTest` covers the real one |
 | `DecodingTest`, `MessageFuzzTest`, `CallFuzzTest`, the simulator | They cover the new messages, and the simulator checks publications too. No fault or check was eased |
 | `ReplayTest`, both models | Only the unreleased third edition changed |
+| `SegmentFormatTest`, the receipt in seconds; `CsvRowsTest`, the phone beside a mobile | Their old rows stated the rules that undid an unlink, and merged colleagues across files |
 
 ## Testers' scripts
 

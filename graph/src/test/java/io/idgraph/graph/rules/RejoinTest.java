@@ -304,6 +304,21 @@ class RejoinTest {
     }
 
     @Test
+    @ExpectedToFail(value = "repair sees only the cut pairs of what was split", withExceptions = AssertionError.class)
+    void repairGivesAwayNoUnblockedPhoneWhenTheStrangersProfileSplits() {
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
+        send(Op.BLOCK, PHONE);
+        tenant.repair();
+        send(Op.UNBLOCK, PHONE);
+        tenant.apply(link(4, LOGIN, "cookie:wrong"));
+        send(Op.UNLINK, LOGIN, "cookie:wrong");
+
+        tenant.repair();
+
+        assertThat(tenant.together(LOGIN, PHONE)).isFalse();
+    }
+
+    @Test
     void repairGivesAwayNoPhoneThatOnlyHisDeviceTiedToHim() {
         tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, "email:bob@example.com", "device:bobs"));
         tenant.apply(link(3, PHONE, "device:bobs"), link(4, PHONE, TABLET));
