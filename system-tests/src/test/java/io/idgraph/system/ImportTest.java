@@ -247,6 +247,25 @@ class ImportTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a row's email is taken for its profile's", withExceptions = AssertionError.class)
+    void anOfficeNumberBesideAHeldEmailJoinsNoColleagues() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("team-address", Map.of());
+
+        importing("team-address", """
+                Customer ID,Email,Phone,Mobile
+                ,ann@acme.org,+14155552000,+14155552671
+                16,sales@acme.org,,+14155552672
+                17,sales@acme.org,+14155552000,+14155552673
+                """).succeeded();
+
+        assertThat(tenant.resolveAll(List.of("login:17"), true)
+                        .getFirst()
+                        .orElseThrow()
+                        .identifiers())
+                .doesNotContain("email:ann@acme.org");
+    }
+
+    @Test
     void sendsNothingOfAFileWhoseLoginsAreOtherPeoplesInTheTenant() throws IOException {
         Tenant tenant = SharedCluster.newTenant("other-numbering", Map.of());
         importing("other-numbering", customers(9_900, 10_000, "shop")).succeeded();

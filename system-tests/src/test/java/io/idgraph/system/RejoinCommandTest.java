@@ -15,33 +15,42 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(SharedCluster.class)
 class RejoinCommandTest {
     private static final List<String> ANN = List.of("login:ann");
 
-    private final AtomicBoolean hasLostAnAnswer = new AtomicBoolean();
+    // The command's writes, in the order in which it sends them.
+    private static final int UNBLOCK = 1;
+    private static final int RETRIES = 2;
+
+    private final AtomicInteger writes = new AtomicInteger();
 
     @Test
     void rejoinsThoughTheAnswerToItsUnblockIsLost() throws IOException {
         withAnnBlocked("lost-answer");
-        HttpServer relay = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        relay.createContext("/", this::passOn);
-        relay.start();
-        try {
-            String url = "http://127.0.0.1:" + relay.getAddress().getPort();
-            run("unblock -t lost-answer --rejoin --id ticket login:ann --key any --url " + url)
-                    .succeeded();
-        } finally {
-            relay.stop(0);
-        }
 
-        assertThat(hasLostAnAnswer).isTrue();
+        runLosingAnswer(UNBLOCK, "unblock -t lost-answer --rejoin --id ticket login:ann")
+                .succeeded();
+
+        assertThat(writes).hasValueGreaterThanOrEqualTo(UNBLOCK);
         assertThat(sizeOfAnn("lost-answer")).isEqualTo(2);
         run("unblock -t lost-answer --rejoin --id ticket login:ann").succeeded();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the second attempt's retries are duplicates", withExceptions = AssertionError.class)
+    void countsAPairAsRejoinedThoughTheAnswerToItsRetryIsLost() throws IOException {
+        withAnnBlocked("lost-count");
+
+        Run run = runLosingAnswer(RETRIES, "unblock -t lost-count --rejoin login:ann");
+
+        assertThat(sizeOfAnn("lost-count")).isEqualTo(2);
+        assertThat(run.json().get("rejoined").asInt()).as(run.out()).isOne();
     }
 
     @Test
@@ -66,7 +75,19 @@ class RejoinCommandTest {
         return run("resolve -t " + tenant + " login:ann").json().get("size").asInt();
     }
 
-    private void passOn(HttpExchange exchange) throws IOException {
+    private Run runLosingAnswer(int lostWrite, String command) throws IOException {
+        HttpServer relay = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        relay.createContext("/", exchange -> passOn(exchange, lostWrite));
+        relay.start();
+        try {
+            return run(command + " --key any --url http://127.0.0.1:"
+                    + relay.getAddress().getPort());
+        } finally {
+            relay.stop(0);
+        }
+    }
+
+    private void passOn(HttpExchange exchange, int lostWrite) throws IOException {
         try (exchange) {
             String method = exchange.getRequestMethod();
             byte[] body = exchange.getRequestBody().readAllBytes();
@@ -74,7 +95,7 @@ class RejoinCommandTest {
                     .call(new Request(method, exchange.getRequestURI().toString(), body, Duration.ZERO))
                     .toString()
                     .getBytes(StandardCharsets.UTF_8);
-            if (method.equals("GET") || hasLostAnAnswer.getAndSet(true)) {
+            if (method.equals("GET") || writes.incrementAndGet() != lostWrite) {
                 exchange.sendResponseHeaders(200, answer.length);
                 exchange.getResponseBody().write(answer);
             }

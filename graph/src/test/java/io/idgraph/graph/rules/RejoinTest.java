@@ -393,6 +393,22 @@ class RejoinTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a bare tablet waits for nobody", withExceptions = AssertionError.class)
+    void aBlockOfBothHerLoginAndEmailGivesHerNobodyElsesEmail() {
+        tenant.apply(link(1, LOGIN, TABLET), flagged(Flags.CONFIRMED, 2, EMAIL, TABLET), link(3, FRIEND, TABLET));
+        send(Op.BLOCK, LOGIN, EMAIL);
+        tenant.repair();
+
+        send(Op.UNBLOCK, LOGIN, EMAIL);
+        send(Op.RETRY, LOGIN, TABLET);
+        send(Op.RETRY, EMAIL, TABLET);
+
+        assertThat(tenant.resolve(LOGIN).members())
+                .map(Identifier::toString)
+                .containsExactlyInAnyOrder(LOGIN, EMAIL, TABLET);
+    }
+
+    @Test
     void thoseWhoPassThroughABlockedPlaceholderStayWhole() {
         tenant.apply(link(1, "login:guest", "email:till@example.com"));
         send(Op.BLOCK, "login:guest", "email:till@example.com");
