@@ -25,12 +25,13 @@ class LateSuccessorTest {
     private TenantEntry restored;
     private TenantEntry successor;
     private int newShard;
+    private Runnable restore;
 
     @BeforeEach
-    void recoverAndRestore() {
+    void recover() {
         restored = cluster.ensureTenant("n0", "shop", 1);
         world.runFor(5_000);
-        Runnable restore = cluster.backUp(FOUNDERS, false);
+        restore = cluster.backUp(FOUNDERS, false);
         cluster.up(6);
         world.runFor(60_000);
         newShard = cluster.ask("n0", Administration::cluster).shards().stream()
@@ -42,15 +43,11 @@ class LateSuccessorTest {
         successor = cluster.ask("n0", _ -> directory.ensureStandIn(restored, true, cluster.deadline("n0")));
         cluster.ask("n0", _ -> directory.replace(restored, successor, List.of(newShard), cluster.deadline("n0")));
         world.runFor(5_000);
-        NEWCOMERS.forEach(node -> world.machine(node).kill());
-        restore.run();
-        reportRestoredAt(100);
-        FOUNDERS.forEach(cluster::start);
-        world.runFor(20_000);
     }
 
     @Test
     void aRestoredTenantThatWasWrittenToStays() {
+        restoreWithoutNewcomers();
         reportRestoredAt(LEAPT);
         world.runFor(12_000);
 
@@ -64,6 +61,7 @@ class LateSuccessorTest {
     @Test
     @ExpectedToFail(value = "the control leader goes by the last report", withExceptions = AssertionError.class)
     void soDoesOneWhoseFirstWriteHasNotBeenReported() {
+        restoreWithoutNewcomers();
         reportSuccessor(List.of(newShard));
         NEWCOMERS.forEach(cluster::start);
         Administration gateway = cluster.control("n0").administration();
@@ -80,6 +78,7 @@ class LateSuccessorTest {
 
     @Test
     void soDoesOneWhoseSuccessorLostSlicesToTheRestore() {
+        restoreWithoutNewcomers();
         startLate(List.of(newShard, restored.home()));
 
         assertThat(shopId()).isEqualTo(restored.id());
@@ -87,9 +86,34 @@ class LateSuccessorTest {
 
     @Test
     void otherwiseTheSuccessorGoesOn() {
+        restoreWithoutNewcomers();
         startLate(List.of(newShard));
 
         assertThat(shopId()).isEqualTo(successor.id());
+    }
+
+    @Test
+    @ExpectedToFail(value = "the restored directory is published first", withExceptions = AssertionError.class)
+    void theNameNeverLeadsBackWhileTheSuccessorRuns() {
+        reportSuccessor(List.of(newShard));
+        restoreFounders();
+
+        for (int step = 0; step < 3_000; step++) {
+            world.runFor(10);
+            assertThat(cluster.control("n3").administration().cachedTenant("shop").id()).isEqualTo(successor.id());
+        }
+    }
+
+    private void restoreWithoutNewcomers() {
+        NEWCOMERS.forEach(node -> world.machine(node).kill());
+        restoreFounders();
+        world.runFor(20_000);
+    }
+
+    private void restoreFounders() {
+        restore.run();
+        reportRestoredAt(100);
+        FOUNDERS.forEach(cluster::start);
     }
 
     private void reportRestoredAt(long position) {

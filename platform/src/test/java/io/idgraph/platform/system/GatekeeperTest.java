@@ -272,7 +272,11 @@ class GatekeeperTest {
                         && troubleOf(callee).contains(calleeSays));
         caller.unreachable.clear();
         caller.send(callee.name, (byte) 2);
-        assertThat(TestNode.next(caller.unreachable)).isEqualTo(callee.name);
+        String reported;
+        do {
+            // The last calls to a peer that was refused earlier may be reported late.
+            reported = TestNode.next(caller.unreachable);
+        } while (!reported.equals(callee.name));
         assertThat(callee.inbox).noneMatch(received -> received.message()[0] == 2);
     }
 
