@@ -26,6 +26,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | The promise check's `rebalancing` | It went back to seven nodes, and then to 0.3.0's eight again | A rebuild waits for room, and its data needs seven live nodes. Its ballast is no longer slowed down, but the nodes are added a step earlier |
 | `LostHistoryTest`, the power loss | It no longer shows that three founders go on by themselves while a fourth node is away | They no longer do. The old test was not wrong: this is the price of [never running a shard twice](bug-leftover-replicas.md), and the changelog has it. `LateMemberTest` demands that the wait is explained, and ends with the node or a `vouch` |
 | The promise check's `repair` | It excuses a retry at any end whose cut pair could link again | It had demanded the retry that [gives a phone away](bug-repair-after-plain-unblock.md). The excuse follows the rules, but is wider than what the product does so far |
+| `SalvageTest`, repeated unlinks | Two cases became tests of their own, which are expected to fail | Passing them [let a salvage undo a retraction](bug-salvage-skips-older-unlink.md) |
 
 ## As strict, for a changed behaviour
 
@@ -57,6 +58,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `DecodingTest`, `MessageFuzzTest`, `CallFuzzTest`, the simulator | They cover the new messages, and the simulator checks publications too. No fault or check was eased |
 | `ReplayTest`, both models | Only the unreleased third edition changed |
 | `SegmentFormatTest`, the receipt in seconds; `CsvRowsTest`, the phone beside a mobile | Their old rows stated the rules that undid an unlink, and merged colleagues across files |
+| `GatekeeperTest` | It failed 2 runs in 10, when the report of an earlier refused peer came late. It now waits for the report of the peer that it called |
 
 ## Testers' scripts
 

@@ -100,7 +100,11 @@ class LateSuccessorTest {
 
         for (int step = 0; step < 3_000; step++) {
             world.runFor(10);
-            assertThat(cluster.control("n3").administration().cachedTenant("shop").id()).isEqualTo(successor.id());
+            assertThat(cluster.control("n3")
+                            .administration()
+                            .cachedTenant("shop")
+                            .id())
+                    .isEqualTo(successor.id());
         }
     }
 

@@ -8,7 +8,6 @@ import io.idgraph.graph.result.Change;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,12 +49,12 @@ final class TailEvents {
         List<Change> known = changes == null ? List.of() : changes;
         boolean mayHaveSplit = changes == null || known.stream().anyMatch(one -> one.kind() == Change.Kind.SPLIT);
         if (event.op() == Op.UNLINK && !mayHaveSplit && isInPage(event)) {
-            return false; // The marks that tell a repeat are not there yet.
+            return false; // The links that it may cut are not there yet.
         }
         Predicate<Identifier> lacksIt = identifier -> made.positionOf(identifier) < position;
         switch (event.op()) {
             case LINK, RELEASE, RETRY -> join(event, known, lacksIt);
-            case UNLINK -> addCuts(retraction(event, lacksIt, mayHaveSplit));
+            case UNLINK -> addCuts(retraction(event, lacksIt));
             case BLOCK -> addCuts(mayHaveSplit ? liftedBlock(event, position, lacksIt) : Stream.of());
             case UNBLOCK -> {}
         }
@@ -93,15 +92,15 @@ final class TailEvents {
         });
     }
 
-    /** One that split nothing and is older than the link may have been a repeat. */
-    private Stream<Event> retraction(Event event, Predicate<Identifier> lacksIt, boolean mayHaveSplit) {
+    /** One that split nothing cannot be told from a repeat. It counts, since a split is better than a wrong merge. */
+    private Stream<Event> retraction(Event event, Predicate<Identifier> lacksIt) {
         List<Identifier> all = event.identifiers();
         List<List<Identifier>> pairs = new ArrayList<>();
         for (int i = 0; i < all.size(); i++) {
             for (Identifier other : all.subList(i + 1, all.size())) {
-                OptionalLong mark = made.markOfLink(all.get(i), other);
-                if (mark.isEmpty() || (lacksIt.test(other) && (mayHaveSplit || mark.getAsLong() <= event.ts()))) {
-                    pairs.add(List.of(all.get(i), other));
+                List<Identifier> pair = List.of(all.get(i), other);
+                if (!made.isLinked(pair) || lacksIt.test(other)) {
+                    pairs.add(pair);
                 }
             }
         }
