@@ -2,8 +2,8 @@
 
 **Found by** the developers, who listed both without a cause. Neither has a test, since neither could be shown.
 
-**A follower that never caught up** ([once in 5,000 seeds](simulation.md)). Another 1,100 seeds and 150 drills passed, each checking every
-replica's lag. That is too few to rule out the old rate, and the seed was not replayed on the old code.
+**A follower that never caught up** ([once in 5,000 seeds](simulation.md)). Since then 20,000 seeds passed at `22fb6a44` and 5,000 at `36ddbc7b`, each checking every
+replica's lag. The seed was not replayed on the old code.
 
 **Leaders that changed without a fault, or kept a slow disk** ([on real machines](waits-under-faults.md)). Three simulated nodes took 100 writes a second
 for a minute, with one seed:

@@ -281,3 +281,6 @@ within the leap that follows a reboot or a loss, and `MovesUnderFaultsTest` has 
 
 At `22fb6a44` all 184 steps and verdicts passed, in one run of 10 minutes beside other load. Its model of the third edition was changed together with the
 rules, so it is no independent evidence of those.
+
+At `1867437f` `repair` failed in five parts, since its judge demanded [a retry that merges](bug-repair-after-plain-unblock.md), and `timing` failed once, at a load of
+about 70 on 32 cores. At `36ddbc7b`, with that judge changed, every verdict passed. One step did not: the floods of `load` brought no 429, so that part did not judge one. It was not run again.
