@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(SharedCluster.class)
 class RejoinCommandTest {
@@ -43,14 +42,14 @@ class RejoinCommandTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the second attempt's retries are duplicates", withExceptions = AssertionError.class)
     void countsAPairAsRejoinedThoughTheAnswerToItsRetryIsLost() throws IOException {
-        withAnnBlocked("lost-count");
+        withAnnBlocked("lost-count").send(List.of(Event.link(3, "login:ann", "login:bob")));
 
         Run run = runLosingAnswer(RETRIES, "unblock -t lost-count --rejoin login:ann");
 
         assertThat(sizeOfAnn("lost-count")).isEqualTo(2);
         assertThat(run.json().get("rejoined").asInt()).as(run.out()).isOne();
+        assertThat(run.json().get("not_rejoined").asInt()).as(run.out()).isOne();
     }
 
     @Test
@@ -65,10 +64,11 @@ class RejoinCommandTest {
         assertThat(sizeOfAnn("cut-short")).isOne();
     }
 
-    private static void withAnnBlocked(String name) {
+    private static Tenant withAnnBlocked(String name) {
         Tenant tenant = SharedCluster.newTenant(name, Map.of());
         tenant.send(List.of(
                 new Event("link", null, 1L, List.of("login:ann", "cookie:c")), new Event("block", "b", 2L, ANN)));
+        return tenant;
     }
 
     private static int sizeOfAnn(String tenant) throws IOException {

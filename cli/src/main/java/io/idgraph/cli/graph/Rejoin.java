@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
  * Tries again the pairs that an identifier's last block was holding. Those that it cut go first, so that whoever provoked the block cannot
@@ -44,11 +45,20 @@ final class Rejoin {
                 .toList();
         long linked = 0;
         for (int from = 0; from < events.size(); from += EVENTS_PER_REQUEST) {
-            linked += tenant.send(events.subList(from, Math.min(events.size(), from + EVENTS_PER_REQUEST))).stream()
-                    .filter(result -> result.status() == Result.Status.APPLIED)
+            List<Event> some = events.subList(from, Math.min(events.size(), from + EVENTS_PER_REQUEST));
+            List<Result> results = tenant.send(some);
+            linked += IntStream.range(0, some.size())
+                    .filter(i -> isLinked(tenant, some.get(i).identifiers(), results.get(i)))
                     .count();
         }
         return Map.of("rejoined", linked, "not_rejoined", events.size() - linked);
+    }
+
+    /** A duplicate is the client's own second attempt, and does not say what became of the first. */
+    private static boolean isLinked(Tenant tenant, List<String> pair, Result ofRetry) {
+        return ofRetry.status() == Result.Status.DUPLICATE
+                ? tenant.explain(pair.getFirst(), pair.getLast()).size() == 2
+                : ofRetry.status() == Result.Status.APPLIED;
     }
 
     static List<String> blockedAmong(Tenant tenant, List<String> identifiers) {
