@@ -8,6 +8,9 @@ import io.idgraph.client.Event;
 import io.idgraph.client.Tenant;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -41,10 +45,7 @@ class ImportTest {
         Run first = importing("sheet", sheet).succeeded();
         assertThat(first.out()).startsWith("2 events: 2 applied; 1 value ignored");
         assertThat(first.err()).contains("line 4: ignored email:NULL");
-        assertThat(tenant.resolveAll(List.of("login:007"), true)
-                        .getFirst()
-                        .orElseThrow()
-                        .identifiers())
+        assertThat(membersOf(tenant, "login:007"))
                 .containsExactlyInAnyOrder("login:007", "email:ada@example.com", "phone:+14155552671");
 
         tenant.send(List.of(Event.unlink("u", "login:007", "email:ada@example.com", "phone:+14155552671")));
@@ -247,7 +248,6 @@ class ImportTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a row's email is taken for its profile's", withExceptions = AssertionError.class)
     void anOfficeNumberBesideAHeldEmailJoinsNoColleagues() throws IOException {
         Tenant tenant = SharedCluster.newTenant("team-address", Map.of());
 
@@ -258,11 +258,68 @@ class ImportTest {
                 17,sales@acme.org,+14155552000,+14155552673
                 """).succeeded();
 
-        assertThat(tenant.resolveAll(List.of("login:17"), true)
-                        .getFirst()
-                        .orElseThrow()
-                        .identifiers())
-                .doesNotContain("email:ann@acme.org");
+        assertThat(membersOf(tenant, "login:17")).doesNotContain("email:ann@acme.org");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"block, admin", "block, write", "unlink, admin", "unlink, write"})
+    void norBesideOneThatIsBlockedOrRetracted(String op, String role) throws IOException {
+        String name = "office-" + op + "-" + role;
+        Tenant tenant = SharedCluster.newTenant(name, Map.of());
+        tenant.send(
+                op.equals("block")
+                        ? List.of(Event.block("b", "email:sales@acme.org"))
+                        : List.of(
+                                Event.unlink("u", "email:sales@acme.org", "login:17"),
+                                Event.unlink("u", "email:sales@acme.org", "phone:+14155552673")));
+
+        importingWithKey(name, tenant.keys().create(role, "").key(), """
+                Customer ID,Email,Phone,Mobile
+                ,ann@acme.org,+14155552000,+14155552671
+                17,sales@acme.org,+14155552000,+14155552673
+                """).succeeded();
+
+        assertThat(membersOf(tenant, "login:17")).containsExactlyInAnyOrder("login:17", "phone:+14155552673");
+    }
+
+    @Test
+    void aNumberGoesWithItsRowsEmailUnlessThatIsSomebodyElses() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("couple", Map.of());
+        String sheet = """
+                Customer ID,Email,Phone,Mobile
+                1,home@x.org,+14155552001,+14155552671
+                2,home@x.org,+14155552002,+14155552672
+                3,own@x.org,+14155552003,+14155552671
+                4,four@x.org,12,+14155552674
+                """;
+
+        for (int again = 0; again < 2; again++) {
+            Run run = importing("couple", sheet).succeeded();
+
+            assertThat(run.out()).startsWith("4 events: 2 applied, 2 held; 2 values ignored");
+            assertThat(run.err()).contains("line 3: ignored phone:+14155552002: not_read", "line 5: ignored phone:12");
+            assertThat(membersOf(tenant, "login:1"))
+                    .contains("phone:+14155552001")
+                    .hasSize(4);
+            assertThat(membersOf(tenant, "login:3"))
+                    .contains("phone:+14155552003")
+                    .hasSize(3);
+        }
+    }
+
+    @Test
+    void linksTheOfficeNumbersOfALongFileThatBreaksOff() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("many-offices", Map.of());
+        int rows = 10_500;
+        String sheet = IntStream.range(0, rows)
+                .mapToObj(i -> "u%1$d,e%1$d@x.org,+1415%2$d,\n".formatted(i, 2_340_000 + i))
+                .collect(Collectors.joining("", "user_id,Email,Phone,Mobile\n", "\"broken\n"));
+
+        Run run = importing("many-offices", sheet);
+
+        assertThat(run.out()).startsWith("10,500 events: 10,500 applied");
+        assertThat(List.of(tenant.info().profiles(), tenant.info().identifiers()))
+                .containsExactly((long) rows, 3L * rows);
     }
 
     @Test
@@ -320,14 +377,34 @@ class ImportTest {
     @Test
     void aKeyThatCannotReadStillImports() throws IOException {
         Tenant tenant = SharedCluster.newTenant("write-only", Map.of());
-        Path file = Files.writeString(directory.resolve("file"), customers(0, 10, "shop"));
-        String url = SharedCluster.cluster().url(0).toString();
-        String key = tenant.keys().create("write", "").key();
 
-        Run run = Run.of("import", file.toString(), "-t", "write-only", "--url", url, "--key", key);
+        Run run =
+                importingWithKey("write-only", tenant.keys().create("write", "").key(), customers(0, 10, "shop"));
 
         assertThat(run.succeeded().err()).contains("not compared");
         assertThat(tenant.info().profiles()).isEqualTo(10);
+    }
+
+    @Test
+    void aDryRunComparesLoginsThoughItsFirstNodeIsDead() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("dry-numbering", Map.of());
+        importing("dry-numbering", customers(0, 10, "shop")).succeeded();
+        Path file = Files.writeString(directory.resolve("file"), customers(0, 10, "crm"));
+        String key = tenant.keys().create("read", "").key();
+
+        try (var unlistening = new Socket()) {
+            unlistening.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            String urls = "http://127.0.0.1:%d,%s"
+                    .formatted(
+                            unlistening.getLocalPort(), SharedCluster.cluster().url(0));
+            // The client may pick either node first.
+            for (int again = 0; again < 8; again++) {
+                Run run = Run.of(
+                        "import", file.toString(), "-t", "dry-numbering", "--url", urls, "--key", key, "--dry-run");
+
+                assertThat(run.err()).contains("--new-emails");
+            }
+        }
     }
 
     @ParameterizedTest
@@ -341,6 +418,13 @@ class ImportTest {
     @Test
     void saysHowToMakeAMissingTenant() throws IOException {
         assertThat(importing("nobody", "login\na\n").err()).contains("idgraph tenant create nobody");
+    }
+
+    private static List<String> membersOf(Tenant tenant, String identifier) {
+        return tenant.resolveAll(List.of(identifier), true)
+                .getFirst()
+                .orElseThrow()
+                .identifiers();
     }
 
     private static String customers(int from, int to, String system) {
@@ -369,6 +453,12 @@ class ImportTest {
     private Run importingGzip(String tenant, String bytes) throws IOException {
         Path file = Files.writeString(directory.resolve("file.gz"), bytes, ISO_8859_1);
         return Run.onSharedCluster("import", file.toString(), "--tenant", tenant);
+    }
+
+    private Run importingWithKey(String tenant, String key, String content) throws IOException {
+        Path file = Files.writeString(directory.resolve("file"), content);
+        String url = SharedCluster.cluster().url(0).toString();
+        return Run.of("import", file.toString(), "-t", tenant, "--url", url, "--key", key);
     }
 
     private Run importing(String tenant, String content, String... options) throws IOException {

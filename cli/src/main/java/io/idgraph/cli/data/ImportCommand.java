@@ -134,7 +134,7 @@ public final class ImportCommand extends TenantScoped {
     }
 
     private void compare(LoginSample logins, Rows rows) throws IOException {
-        Tenant tenant = patientTenant(dryRun ? Duration.ZERO : RETRY_FOR);
+        Tenant tenant = toRead();
         try {
             if (tenant.info().identifiers() > 0) {
                 logins.takeFrom(rows);
@@ -146,6 +146,11 @@ public final class ImportCommand extends TenantScoped {
             }
             terminal.remark("The file's logins are not compared with the tenant's: " + e.getMessage());
         }
+    }
+
+    /** A dry run goes on without the cluster, so it waits only as long as it takes to try other nodes. */
+    private Tenant toRead() throws IOException {
+        return dryRun ? tenant() : patientTenant(RETRY_FOR);
     }
 
     private void refuseIfAny(List<String> objections) throws IOException {
@@ -161,14 +166,14 @@ public final class ImportCommand extends TenantScoped {
 
     private int rehearse(Rows rows, EventFormat eventFormat) throws IOException {
         ImportReport report = new ImportReport(terminal);
-        new DryRun(spelling(Duration.ZERO), eventFormat).run(rows, report);
+        new DryRun(spelling(), eventFormat).run(rows, report);
         return report.rehearsed() ? Exit.OK : Exit.REFUSED;
     }
 
-    private Spelling spelling(Duration retryFor) throws IOException {
+    private Spelling spelling() throws IOException {
         if (spelling == null) {
             try {
-                JsonNode policy = patientTenant(retryFor).call(Request.get());
+                JsonNode policy = toRead().call(Request.get());
                 spelling = new Spelling(
                         policy.path("phone_region").textValue(),
                         policy.path("hashed_emails").asBoolean());
@@ -184,7 +189,7 @@ public final class ImportCommand extends TenantScoped {
     private boolean isValid(String identifier) {
         byte[] text = identifier.getBytes(UTF_8);
         try {
-            return Normaliser.of(spelling(RETRY_FOR)).normalise(text, 0, text.length) == null;
+            return Normaliser.of(spelling()).normalise(text, 0, text.length) == null;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

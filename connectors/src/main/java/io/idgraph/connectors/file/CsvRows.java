@@ -111,13 +111,19 @@ public final class CsvRows implements Rows {
         if (header.columns().size() > 1 && Cells.isTotal(cells.getFirst()) && areTotals(identifiers)) {
             return new Row.Unusable(line, "this is a row of totals");
         }
-        List<String> unread =
-                officeNumbers.isEmpty() || switchboards.areSafeAmong(identifiers) ? List.of() : officeNumbers;
+        return link(line, ts, identifiers, officeNumbers);
+    }
+
+    private Row link(long line, long ts, List<String> identifiers, List<String> officeNumbers) {
+        boolean mayJoinColleagues = !officeNumbers.isEmpty() && !switchboards.areAloneAmong(identifiers);
+        String email = mayJoinColleagues ? switchboards.emailAmong(identifiers).orElse(null) : null;
+        OfficeRow office = email != null && identifiers.size() > 2 ? new OfficeRow(email, officeNumbers) : null;
+        List<String> unread = mayJoinColleagues && email == null ? officeNumbers : List.of();
         // One at a time, since the mobile may be the same number.
         unread.forEach(identifiers::remove);
         return identifiers.isEmpty()
                 ? new Row.Unusable(line, "the row has no identifier")
-                : new Row.Link(line, new Event("link", null, ts, identifiers).asConfirmed(), unread);
+                : new Row.Link(line, new Event("link", null, ts, identifiers).asConfirmed(), unread, office);
     }
 
     /** A person named Total has something besides counts. */

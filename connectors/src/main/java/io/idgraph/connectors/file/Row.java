@@ -5,15 +5,29 @@ import io.idgraph.client.Result;
 import io.idgraph.graph.identifier.Flaw;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What one row of a file holds, and the line on which it starts. */
 public sealed interface Row {
     long line();
 
-    /** The identifiers that are {@code unread} may be a stranger's, and are not in the event. */
-    record Link(long line, Event event, List<String> unread) implements Row {
+    /**
+     * A row of identifiers.
+     *
+     * @param unread identifiers that may be a stranger's, and are not in the event
+     * @param office unless null, how the event is to be taken apart
+     */
+    record Link(
+            long line,
+            Event event,
+            List<String> unread,
+            @Nullable OfficeRow office) implements Row {
         /** What to report, given what became of the event. */
         public Result result(Result ofEvent) {
+            return ignoring(unread, ofEvent);
+        }
+
+        static Result ignoring(List<String> unread, Result ofEvent) {
             if (unread.isEmpty()) {
                 return ofEvent;
             }

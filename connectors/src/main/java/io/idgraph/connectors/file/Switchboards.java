@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Normaliser;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +15,15 @@ import org.jspecify.annotations.Nullable;
 final class Switchboards {
     private final Normaliser normaliser = new Normaliser(null);
 
-    /** Whether such a number may stay among a row's identifiers, which include it. */
-    boolean areSafeAmong(List<String> identifiers) {
-        return identifiers.stream().anyMatch(identifier -> KnownColumns.isEmail(identifier) && mayBeLinked(identifier))
-                || identifiers.stream().distinct().filter(this::mayBeLinked).count() < 2;
+    /** Whether a row's identifiers, which include such a number, have nothing to pair it with. */
+    boolean areAloneAmong(List<String> identifiers) {
+        return identifiers.stream().distinct().filter(this::mayBeLinked).count() < 2;
+    }
+
+    Optional<String> emailAmong(List<String> identifiers) {
+        return identifiers.stream()
+                .filter(identifier -> KnownColumns.isEmail(identifier) && mayBeLinked(identifier))
+                .findFirst();
     }
 
     /** Only the tenant knows the region that a phone needs. */
