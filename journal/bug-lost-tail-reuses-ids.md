@@ -7,9 +7,9 @@
 - **Not done:** dropping that end, since it may hold acknowledged writes.
 - **Cost:** about 10 bytes for each active group in a frame, and one more sync when the log goes idle. A write that was acknowledged just before a lone survivor died gets a new position and ID.
 - **Two bugs of this fix:** [it dropped some of that end](bug-uncertain-tail-dropped.md). And a disk last written by 0.3.0 has no Commit record, and as a lone survivor it lost up to a thousand acknowledged entries a shard. A model testing the fix found that. Entries in the older format count as committed, so for them the first bug remains. `SavedDirectoryTest.oneDiskOfAnEarlierReleaseKeepsAllThatItHoldsWhenTheLossIsAccepted` shows it.
-- **Test:** `AcceptedLossTest.aWriteThatOnlyADeadLeaderHadTakesNothingThatWentToAnother`.
+- **Test:** `OverwrittenWriteTest.aWriteThatOnlyADeadLeaderHadTakesNothingThatWentToAnother`.
 
-## Still open for unmarked snapshots
+## Unmarked snapshots
 
 No rule at the start can mend it. Take three rebooted disks, of which only A has Bob's entry, which makes profile 7.
 
@@ -29,11 +29,22 @@ seeds and 100 drills, but it failed 3 of the other 222 tests of `cluster`:
 
 A small fixed step for each term should avoid the first. It needs a third kind of leap that a replay of the log can recognise, and still breaks the second.
 
+**Fixed for IDs: a gap at every election.** Positions stay consecutive, and only the ID counter skips 2^21, so Alice never gets 7. A leader
+proposes nothing until its first entry is committed, so an overwritten write always lies before a gap that the other history has. The gaps
+of an idle tenant add up, since Bob's write has taken those that were due before it. The batch after a gap carries the counter in the tenant's log,
+for `recover`. Terms that earlier releases began leave no gap, so their logs replay as they did.
+
+- **Cost:** IDs take 4 or 5 bytes from a tenant's first election on, where a small tenant's took 1 to 3. An election queues one command for each tenant of the shard.
+  The counter has room for 16 million elections of a shard. Each puts it a minute ahead of the clock that leaps go by, and while it is ahead, only their series keep two restores apart.
+- **Limit:** uncommitted entries that make over 2 million profiles pass the gap. That takes splits of nine profiles of the largest size allowed.
+- **Tests:** `OverwrittenWriteTest.norDoesItTakeAnIdAfterUnmarkedSnapshots`, `FailingEntryTest.recoveriesKeepTheIdsThatSeveralLeadersGave`.
+
 **Not built:**
 
 - Acknowledge a write, and show it to readers, only once two disks have synced its commit too. Every write then waits for two rounds of syncs.
   A start in doubt must also drop what no disk knows to be committed, even from a replica that is proven. Only a reopening can do that, and every power loss would then fetch its shards again.
-- Take an ID's series from the identifier that founds the profile, so that Bob's 7 is not Alice's. That changes the IDs that a stored log
-  replays to, so it needs a new edition. A mirror at Alice's position would still go on.
+- Take an ID's series from the identifier that founds the profile. An ID has no bits to spare, so one in 32,768 would still collide, and so would
+  as many after [two restores that follow a backfill](bug-k21-restore-after-backfill.md), where none does now.
 
-`aWriteThatOnlyADeadLeaderHadTakesNothingAfterUnmarkedSnapshots` is expected to fail.
+**Still open for positions.** Bob keeps the position that Alice had, and a mirror that stopped exactly there goes on without a 410. One that had read
+past the dead leader's last entry is told. It takes the second round of syncs, or the gap in positions that was undone. `OverwrittenWriteTest.norAPosition` is expected to fail.

@@ -16,14 +16,12 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
-import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,25 +70,6 @@ class AcceptedLossTest extends LossFixture {
         assertFeedsAreGone(tenant, lost);
         var changes = cluster.call("n1", service -> service.changes(tenant, kept, 10));
         assertThat(changes).singleElement().matches(change -> change.position() == next);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aWriteThatOnlyADeadLeaderHadTakesNothingThatWentToAnother(boolean restores) {
-        assertOverwrittenWriteRepeatsNothing((leader, backups) -> {
-            if (restores) {
-                restore(backups);
-            } else {
-                loseDisksAndAccept(others(leader));
-                cluster.startStopped();
-            }
-        });
-    }
-
-    @Test
-    @ExpectedToFail("after a power loss the best log must run as it is, since a second disk may have had its end too")
-    void aWriteThatOnlyADeadLeaderHadTakesNothingAfterUnmarkedSnapshots() {
-        assertOverwrittenWriteRepeatsNothing((_, snapshots) -> rebootOn(snapshots));
     }
 
     @Test
@@ -415,30 +394,5 @@ class AcceptedLossTest extends LossFixture {
         assertThat(cluster.failureOf("n1", service -> service.describe(tenant))).isNull();
         cluster.world.runFor(15_000);
         assertThat(cluster.failureOf("n1", service -> service.describe(tenant))).isEqualTo(Failure.SET_ASIDE);
-    }
-
-    /** A leader dies with a write of its own, the others give its position away, and then the shard goes back. */
-    private void assertOverwrittenWriteRepeatsNothing(BiConsumer<String, List<Drive.Image>> goBack) {
-        TenantEntry tenant = tenantWithHistory(1);
-        String leader = cluster.leaderOfHome(tenant);
-        long kept = write(tenant, "cookie:last");
-        String keptId = idOf(tenant, "cookie:last");
-        others(leader).forEach(node -> cluster.world.machine(node).kill());
-        Futures.detach(cluster.service(leader).write(tenant, "", EventBatch.of(List.of(link(1, "login:bob")))));
-        cluster.world.runFor(100);
-        cluster.world.machine(leader).kill();
-        List<Drive.Image> backups = backUp();
-        others(leader).forEach(cluster::start);
-        cluster.world.runFor(10_000);
-        String other = others(leader).getFirst();
-        long lost = cluster.write(other, tenant, link(1, "login:alice")).position(0);
-        String lostId = idOf(other, tenant, "login:alice");
-
-        goBack.accept(leader, backups);
-
-        assertThat(idOf(tenant, "login:bob")).isNotIn(null, lostId);
-        assertFeedsAreGone(tenant, lost);
-        assertThat(idOf(tenant, "cookie:last")).isEqualTo(keptId);
-        assertThat(cluster.log("n1", tenant, kept, 10)).hasSize(1);
     }
 }

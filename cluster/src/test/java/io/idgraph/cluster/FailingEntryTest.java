@@ -28,6 +28,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.simulated.Machine;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -112,6 +113,35 @@ class FailingEntryTest {
         cluster.awaitSetAside(false);
         cluster.world.runFor(6_000);
         assertThat(loadsOf(tenant)).allMatch(load -> load.homeMoves() == -1 && load.bytes() < leastBytesBefore);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void recoveriesKeepTheIdsThatSeveralLeadersGave(int partitions) {
+        TenantEntry tenant = cluster.put("t", partitions);
+        List<String> people = new ArrayList<>();
+        for (int recovery = 0; recovery < 2; recovery++) {
+            for (int leader = 0; leader < 3; leader++) {
+                cluster.nodeMachines().forEach(Machine::kill);
+                cluster.startStopped();
+                cluster.put("t", partitions);
+                people.add("login:u" + people.size());
+                cluster.write("n0", tenant, link(1, people.getLast()));
+            }
+            String[] logins = people.toArray(String[]::new);
+            var before = cluster.resolve("n0", tenant, IdentityService.LATEST, logins)
+                    .profiles();
+            commitBrokenBatch(tenant);
+            cluster.awaitSetAside(true);
+
+            cluster.recover(tenant, false);
+
+            cluster.awaitSetAside(false);
+            tenant = cluster.call("n2", service -> service.tenant("t"));
+            assertThat(cluster.resolve("n2", tenant, IdentityService.LATEST, logins)
+                            .profiles())
+                    .isEqualTo(before);
+        }
     }
 
     @Test

@@ -50,6 +50,12 @@ public interface StateMachine {
      */
     default void resumeAfterDoubt(int seconds, long random) {}
 
+    /**
+     * The entries that follow are a new leader's. They may stand in the place of others, which a snapshot of the former
+     * leader's disk could bring back. This too is an entry of the log, and a doubt replaces it.
+     */
+    default void resumeUnderNewLeader() {}
+
     /** Takes the next chunk of a snapshot. Called only on a new machine, before {@link #start}. */
     void restore(byte[] chunk);
 

@@ -4,6 +4,7 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -12,11 +13,22 @@ import org.jspecify.annotations.Nullable;
 
 /** One position of a tenant's log. */
 public sealed interface LogEntry {
+    /** Before the flag that tells events from a policy, says that a gap in the profile IDs comes first. */
+    int AFTER_ID_GAP = 2;
+
     long position();
 
     /** The content of a {@link HistoryRecord} in the log. */
     static ByteWriter encode(EventBatch batch) {
-        var content = new ByteWriter(batch.byteSize() + 16).bool(false);
+        return encode(batch, ProfileIds.NONE);
+    }
+
+    static ByteWriter encode(EventBatch batch, long endOfIdGap) {
+        var content = new ByteWriter(batch.byteSize() + 32);
+        if (endOfIdGap != ProfileIds.NONE) {
+            content.u8(AFTER_ID_GAP).varint(endOfIdGap);
+        }
+        content.bool(false);
         batch.writeTo(content);
         return content;
     }
@@ -30,11 +42,22 @@ public sealed interface LogEntry {
     /** Null if the record is of a policy. */
     static @Nullable EventBatch eventsOf(HistoryRecord record) {
         ByteReader in = record.content().fork();
+        readEndOfIdGap(in);
         return in.bool() ? null : EventBatch.of(in);
+    }
+
+    /** {@link ProfileIds#NONE} if no gap comes before the record. */
+    static long endOfIdGap(HistoryRecord record) {
+        return readEndOfIdGap(record.content().fork());
+    }
+
+    private static long readEndOfIdGap(ByteReader in) {
+        return in.skipIf(AFTER_ID_GAP) ? in.varint() : ProfileIds.NONE;
     }
 
     static List<LogEntry> decode(HistoryRecord record) {
         ByteReader in = record.content();
+        readEndOfIdGap(in);
         if (in.bool()) {
             return List.of(new OfPolicy(record.lastPosition(), Policy.read(in), in.hasMore() && in.bool()));
         }

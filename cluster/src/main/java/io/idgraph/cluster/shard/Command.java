@@ -130,6 +130,8 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         /** The seconds since 2025, and the same as for {@link #ADOPT}, which it replaces. */
         ADOPT_AT,
         /** An {@link EpochHeader}, and how many of the epochs after it a lost history has used. */
-        SKIP_EPOCHS
+        SKIP_EPOCHS,
+        /** The shard has a new leader. It is never proposed, but may wait in a checkpoint. */
+        NEW_LEADER
     }
 }

@@ -29,6 +29,7 @@ import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -152,6 +153,9 @@ final class CommandRunner {
             }
             case FORGET -> ownership.forget(body.smallVarint());
             case LEAP -> ownership.resumeAfterLoss(Leap.read(body), slice);
+            case NEW_LEADER ->
+                Optional.ofNullable(ownership.active())
+                        .ifPresent(home -> home.idGap().leaderChanged());
             case SKIP_EPOCHS -> ownership.require().skipEpochs(EpochHeader.read(body), body.varint(), slice);
             case GIVE_WAY -> giveWay(body.varint(), Standing.read(body));
             case FORGET_EPOCHS -> ownership.require().recent().forgetThrough(body.varint());
@@ -197,6 +201,7 @@ final class CommandRunner {
             home.prepareReplay(after, record.lastPosition() - (events == null ? 1 : events.count()));
         }
         if (events != null) {
+            readyForEvents().idGap().leaveThrough(LogEntry.endOfIdGap(record), home.rules());
             stepEvents(events, budget);
         } else if (LogEntry.decode(record).getFirst() instanceof LogEntry.OfPolicy entry) {
             home.takePendingLeap();
@@ -249,12 +254,17 @@ final class CommandRunner {
         nextEvent %= batch.count();
     }
 
-    private void decideEvents(EventBatch batch, long budget) {
+    private HomeReplica readyForEvents() {
         HomeReplica home = ownership.require();
         if (!home.isWhole()) {
             throw new ServiceException(Failure.OVERTAKEN, "the tenant has spread");
         }
         home.takePendingLeap();
+        return home;
+    }
+
+    private void decideEvents(EventBatch batch, long budget) {
+        HomeReplica home = readyForEvents();
         Decided piece = Rules.decide(home.rules(), slice.records(), batch, nextEvent, null, budget);
         eventIsPaused = home.rules().isMidEvent();
         slice.changedInPlace(home.rules().position());
@@ -280,7 +290,8 @@ final class CommandRunner {
 
     private void record(EventBatch batch, int firstEvent, Decided piece) {
         if (piece.eventCount() > 0) {
-            histories.decided(tenant, batch, firstEvent, piece);
+            histories.decided(
+                    tenant, batch, firstEvent, piece, ownership.require().idGap());
             outcomes.add(piece.outcomes());
         }
         histories.countWork(piece.work());

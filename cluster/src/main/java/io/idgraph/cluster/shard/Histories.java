@@ -4,6 +4,7 @@ import io.idgraph.cluster.history.Cut;
 import io.idgraph.cluster.history.History;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.state.IdGap;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Changes;
@@ -54,7 +55,7 @@ public final class Histories {
     }
 
     /** A batch may be decided in several pieces. It enters the log with the last. */
-    void decided(int tenant, EventBatch batch, int firstEvent, Decided piece) {
+    void decided(int tenant, EventBatch batch, int firstEvent, Decided piece, IdGap gap) {
         long lastPosition = piece.firstPosition() + piece.eventCount() - 1;
         // Under the position of their last change, which is all that a reader who has them knows.
         Changes.forEachRun(piece.changes(), RECORD_BYTES_WANTED, (run, position) -> {
@@ -65,7 +66,7 @@ public final class Histories {
             }
         });
         if (firstEvent + piece.eventCount() == batch.count()) {
-            appendToLog(tenant, lastPosition, batch.count(), LogEntry.encode(batch));
+            appendToLog(tenant, lastPosition, batch.count(), LogEntry.encode(batch, gap.takeUnloggedEnd()));
         }
     }
 

@@ -297,6 +297,12 @@ public final class Shard implements StateMachine {
         leapPast(seconds);
     }
 
+    @Override
+    public void resumeUnderNewLeader() {
+        long freshAt = logFreshAt();
+        tenants.values().forEach(tenant -> tenant.leaderChanged(freshAt));
+    }
+
     private void leapPast(int seconds) {
         noteActivity();
         Leap next = new Leap(seconds).after(leap);

@@ -217,6 +217,10 @@ public final class TenantReplica implements WorkScheduler.Worker {
         Futures.detach(accept(Command.of(Command.Kind.LEAP, ref, new ByteWriter().add(leap::writeTo)), Long.MIN_VALUE));
     }
 
+    void leaderChanged(long logFreshAt) {
+        Futures.detach(accept(Command.of(Command.Kind.NEW_LEADER, ref, new ByteWriter(0)), logFreshAt));
+    }
+
     /** Runs nothing more, but keeps its memory. */
     void stop() {
         park(new ServiceException(Failure.UNAVAILABLE, "the replica was replaced"));

@@ -28,6 +28,7 @@ public final class HomeReplica {
     private final List<FormerHome> formerHomes = new ArrayList<>();
     private final RecentEpochs recent = new RecentEpochs();
     private final LostPositions lost = new LostPositions();
+    private final IdGap idGap = new IdGap();
     private View view;
 
     /** Asked for every batch, and four cache misses away in the view. */
@@ -121,6 +122,10 @@ public final class HomeReplica {
 
     public boolean hasRangeOn(int slice) {
         return view.placement().shards().contains(slice);
+    }
+
+    public IdGap idGap() {
+        return idGap;
     }
 
     public RecentEpochs recent() {
@@ -247,6 +252,7 @@ public final class HomeReplica {
         }
         pendingLeap = leap;
         shift = Shift.NONE;
+        idGap.cancel();
     }
 
     /** By shard, the epochs that its slice can be at, oldest first: the last one delivered, and those still owed. */
@@ -272,7 +278,9 @@ public final class HomeReplica {
             lost.add(rules.position(), positionAfter(0));
             pendingLeap.applyTo(rules);
             pendingLeap = null;
+            idGap.leapt(rules);
         }
+        idGap.leaveIfDue(rules);
     }
 
     /** This shard's own part is applied at once, and the others wait in the outbox. */
@@ -336,6 +344,7 @@ public final class HomeReplica {
         lost.writeTo(ledger);
         Snapshot overflows = recent.saveOverflows(ledger);
         ledger.varint(unearnedPositions);
+        idGap.writeTo(ledger);
         return Snapshots.concat(
                 List.of(Snapshots.of(ledger), overflows, Snapshots.of(rules.scan()), Snapshots.onClose(hold())));
     }
@@ -378,6 +387,9 @@ public final class HomeReplica {
         if (in.hasMore()) { // Version 3 ends here.
             recent.expectOverflows(in);
             unearnedPositions = in.varint();
+        }
+        if (in.hasMore()) {
+            idGap.restore(in);
         }
     }
 

@@ -5,6 +5,7 @@ import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.Checksum;
 import io.idgraph.wire.MalformedException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of one log entry.
@@ -14,7 +15,7 @@ import java.util.List;
 public record Entry(int term, Kind kind, byte[] payload, int checksum) {
     private static final Kind[] KINDS = Kind.values();
 
-    /** Only proposals reach the state machine, and the {@link Doubt} that a new term may carry. */
+    /** Only proposals reach the state machine, and the mark or {@link Doubt} of a new term. */
     public enum Kind {
         PROPOSAL,
         NEW_TERM,
@@ -27,6 +28,11 @@ public record Entry(int term, Kind kind, byte[] payload, int checksum) {
 
     public static Entry of(int term, Membership members) {
         return new Entry(term, Kind.MEMBERS, members.write(new ByteWriter()).toBytes());
+    }
+
+    /** Releases before 0.4.0 left the payload empty, and state machines hear nothing of those terms. */
+    public static Entry ofNewTerm(int term, @Nullable Doubt doubt) {
+        return new Entry(term, Kind.NEW_TERM, doubt == null ? new byte[1] : doubt.toBytes());
     }
 
     public Membership members() {
@@ -70,8 +76,8 @@ public record Entry(int term, Kind kind, byte[] payload, int checksum) {
         if (entry.kind == Kind.MEMBERS && entry.members().voters().isEmpty()) {
             throw new MalformedException("a group needs a voter");
         }
-        if (entry.kind == Kind.NEW_TERM && entry.payload.length != 0 && entry.payload.length != Doubt.BYTES) {
-            throw new MalformedException("a new term carries a doubt or nothing");
+        if (entry.kind == Kind.NEW_TERM && entry.payload.length > 1 && entry.payload.length != Doubt.BYTES) {
+            throw new MalformedException("a new term carries a doubt, a mark or nothing");
         }
         return entry;
     }

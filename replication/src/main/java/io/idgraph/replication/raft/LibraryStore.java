@@ -43,8 +43,8 @@ final class LibraryStore implements RaftStore, StateMachine {
     @Override
     public Object getNewTermOperation() {
         boolean isInDoubt = store.term() - store.log().last().term() >= Doubt.SKIPPED_TERMS;
-        byte[] payload = isInDoubt ? doubts.get().toBytes() : new byte[0];
-        return new StoredEntry(store.log().lastIndex() + 1, new Entry(store.term(), Entry.Kind.NEW_TERM, payload));
+        return new StoredEntry(
+                store.log().lastIndex() + 1, Entry.ofNewTerm(store.term(), isInDoubt ? doubts.get() : null));
     }
 
     @Override

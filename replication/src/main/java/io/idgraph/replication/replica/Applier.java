@@ -239,6 +239,8 @@ final class Applier implements AppliedState {
             members = Objects.requireNonNullElse(stored.members(), members);
             if (entry.kind() == Entry.Kind.PROPOSAL) {
                 replica.entryApplied(index, target.apply(entry.payload()));
+            } else if (entry.kind() == Entry.Kind.NEW_TERM && entry.payload().length == 1) {
+                target.resumeUnderNewLeader();
             } else if (entry.kind() == Entry.Kind.NEW_TERM && entry.payload().length > 0) {
                 Doubt doubt = Doubt.read(entry.payload());
                 target.resumeAfterDoubt(doubt.seconds(), doubt.random());
