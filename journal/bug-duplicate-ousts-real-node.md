@@ -4,5 +4,10 @@
 - **It showed** as the real node being turned away, by a peer whose connection to it had broken and which the duplicate had called meanwhile.
 - **Cause:** a peer gives the ID of a failed holder to the next claimant, for good. A process that had been turned away went on claiming until it had exited.
 - **Fix:** it makes no more claims. No cost.
-- **Still open:** a duplicate that meets that peer first, and is turned away elsewhere afterwards. The peer cannot tell it from a replacement that has made promises, which the old process must not undo. The node exits, and joins again at its next start. Nothing is lost.
-- **Tests:** `GatekeeperTest.aProcessThatWasTurnedAwayOustsNobodyElsewhere`, and the one after it, which is expected to fail.
+- **Second fix,** for a duplicate that meets that peer first and is turned away elsewhere afterwards. The peer that decides tells the winner, which names
+  the loser in its handshakes. Other peers give the ID back once the loser has gone. For a new holder's first 5 seconds they turn nobody away, so that this news can come.
+  If the duplicate made promises there, the peer knows its run, and the node gives up its proof as after a restart.
+- **Rejected:** letting the node count the pings that it has answered. One that wakes from a pause answers a ping that it has already lost by.
+- **Cost:** a list in the handshake. A replaced process that wakes at once exits up to 5 seconds later.
+- **Not a bug:** if no peer that the duplicate meets can reach the node, the duplicate is its replacement.
+- **Tests:** `GatekeeperTest.aProcessThatWasTurnedAwayOustsNobodyElsewhere` and `norDoesOneThatIsTurnedAwayLater`.

@@ -58,6 +58,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
         void answeredPing(String node, long token);
 
+        void keptIdAgainst(long rival);
+
         void received(String node, Frame message);
 
         void receivedAddress(String node, Frame questionOrAnswer);
@@ -128,6 +130,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         if (isOpen()) {
             awaitsReceipt = true;
             send(new Frame(Frame.PING, new ByteWriter().i64(token).toBytes()));
+        }
+    }
+
+    void tellOfVerdictAgainst(long rival) {
+        if (isOpen()) {
+            send(new Frame(Frame.VERDICT, new ByteWriter().i64(rival).toBytes()));
         }
     }
 
@@ -235,6 +243,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             send(new Frame(Frame.PONG, frame.body()));
         } else if (frame.kind() == Frame.PONG) {
             events.answeredPing(claimed.node(), new ByteReader(frame.body()).i64());
+        } else if (frame.kind() == Frame.VERDICT) {
+            events.keptIdAgainst(new ByteReader(frame.body()).i64());
         } else if (frame.kind() == Frame.GOODBYE) {
             state = State.RETIRING;
             awaitsReceipt = true;

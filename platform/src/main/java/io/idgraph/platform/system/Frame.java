@@ -16,7 +16,7 @@ record Frame(int kind, byte[] body) {
     /** The sender will write nothing more on this connection, and nothing is wrong. */
     static final int GOODBYE = 3;
 
-    /** The last step of the handshake. */
+    /** The last step of the handshake. On an open connection it names a rival against which the receiver keeps its ID. */
     static final int VERDICT = 4;
 
     /** Asks for a {@link #PONG} with the same body. */

@@ -5,19 +5,24 @@ import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.Problem;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which of the processes that know the cluster secret this node talks to, and remembers why not. */
 final class Gatekeeper {
+    private static final int BEATEN_KEPT = 4;
+
     private final Loop loop;
     private final ClusterMembership membership;
     private final String address;
     private final long process;
     private final NodeIdClaims claims = new NodeIdClaims();
+    private final SequencedSet<Long> beaten = new LinkedHashSet<>();
     private final HandshakeFailures failures = new HandshakeFailures();
     private final CompletableFuture<String> turnedAway = new CompletableFuture<>();
 
@@ -38,6 +43,7 @@ final class Gatekeeper {
                 membership.lineage().origin(),
                 process,
                 loop.millis(),
+                List.copyOf(beaten),
                 express,
                 screen == null || turnedAway.isDone()
                         ? null
@@ -112,6 +118,13 @@ final class Gatekeeper {
 
     void outlived(String node, long rival) {
         claims.outlived(node, rival);
+    }
+
+    void keptIdAgainst(long rival) {
+        beaten.add(rival);
+        if (beaten.size() > BEATEN_KEPT) {
+            beaten.removeFirst();
+        }
     }
 
     void failed(String peer, String kind, String message) {

@@ -2,6 +2,7 @@ package io.idgraph.platform.system;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param address where it listens
  * @param process drawn at each start
+ * @param beaten the last processes with its ID that a peer has decided against
  * @param express whether this end dialed the connection for express messages
  * @param description for the peer's screen, or null while this node makes no claim to its ID: it is starting, or was turned away
  */
@@ -19,6 +21,7 @@ record Hello(
         Lineage.Origin origin,
         long process,
         long uptimeMillis,
+        List<Long> beaten,
         boolean express,
         byte @Nullable [] description) {
     static Hello read(ByteReader in) {
@@ -29,6 +32,7 @@ record Hello(
                 Lineage.Origin.read(in),
                 in.i64(),
                 in.varint(),
+                in.list(ByteReader::i64),
                 in.bool(),
                 in.optional(ByteReader::blob));
     }
@@ -40,6 +44,7 @@ record Hello(
                 .add(origin::writeTo)
                 .i64(process)
                 .varint(uptimeMillis)
+                .list(beaten, (rival, item) -> item.i64(rival))
                 .bool(express)
                 .optional(description, (bytes, to) -> to.blob(bytes));
     }

@@ -315,6 +315,11 @@ public final class TcpNetwork implements Network {
         }
 
         @Override
+        public void keptIdAgainst(long rival) {
+            gatekeeper.keptIdAgainst(rival);
+        }
+
+        @Override
         public void authenticated(Connection connection, Hello identity) {
             gatekeeper.connected(identity);
             Peer peer = connection.isExpress() ? expressPeer(identity.node()) : peer(identity.node());

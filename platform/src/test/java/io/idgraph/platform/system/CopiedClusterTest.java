@@ -99,7 +99,7 @@ class CopiedClusterTest {
 
     private Hello helloOf(String cluster, String node) throws IOException {
         ClusterMembership member = open(cluster, node, OptionalLong.empty());
-        return new Hello(node, node + ":1", member.cluster(), member.lineage().origin(), 1, 0, false, null);
+        return new Hello(node, node + ":1", member.cluster(), member.lineage().origin(), 1, 0, List.of(), false, null);
     }
 
     /** Returns the ID that the nodes have once they have all met. */

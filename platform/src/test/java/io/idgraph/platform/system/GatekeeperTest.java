@@ -15,12 +15,14 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Strangers, duplicates and bad certificates, on real sockets. */
 @Timeout(60)
@@ -171,9 +173,9 @@ class GatekeeperTest {
         assertKeepsItsId(real, c);
     }
 
-    @Test
-    @ExpectedToFail(value = "c cannot know that the other promised nothing", withExceptions = AssertionError.class)
-    void norDoesOneThatIsTurnedAwayLater() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneThatIsTurnedAwayLater(boolean realNodeCallsMeanwhile) throws Exception {
         TestNode a = member("a", PATIENT);
         TestNode real = member("b", PATIENT);
         assertReaches(real, a);
@@ -183,6 +185,10 @@ class GatekeeperTest {
 
         assertReaches(duplicate, c);
         thaw.release();
+        if (realNodeCallsMeanwhile) {
+            real.unreachable.clear();
+            callUntil(real, c, () -> real.unreachable.size() > 2);
+        }
         callUntil(duplicate, a, duplicate.network.turnedAway()::isDone);
         stop(duplicate);
 
@@ -272,11 +278,8 @@ class GatekeeperTest {
                         && troubleOf(callee).contains(calleeSays));
         caller.unreachable.clear();
         caller.send(callee.name, (byte) 2);
-        String reported;
-        do {
-            // The last calls to a peer that was refused earlier may be reported late.
-            reported = TestNode.next(caller.unreachable);
-        } while (!reported.equals(callee.name));
+        // The last calls to a peer that was refused earlier may be reported late.
+        await(() -> caller.unreachable.contains(callee.name), () -> "no report of " + callee.name);
         assertThat(callee.inbox).noneMatch(received -> received.message()[0] == 2);
     }
 
@@ -311,11 +314,20 @@ class GatekeeperTest {
     private static void callUntil(TestNode caller, TestNode callee, BooleanSupplier condition)
             throws InterruptedException {
         caller.learn(callee.name, callee.port);
+        await(
+                () -> {
+                    boolean isMet = condition.getAsBoolean();
+                    if (!isMet) {
+                        caller.send(callee.name, (byte) 1);
+                    }
+                    return isMet;
+                },
+                () -> troubleOf(caller) + " and " + troubleOf(callee));
+    }
+
+    private static void await(BooleanSupplier condition, Supplier<String> trouble) throws InterruptedException {
         for (int i = 0; !condition.getAsBoolean(); i++) {
-            assertThat(i)
-                    .as("tries, with %s and %s", troubleOf(caller), troubleOf(callee))
-                    .isLessThan(1_000);
-            caller.send(callee.name, (byte) 1);
+            assertThat(i).as("tries, with %s", trouble.get()).isLessThan(1_000);
             Thread.sleep(20);
         }
     }
