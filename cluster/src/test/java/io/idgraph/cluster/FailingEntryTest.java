@@ -174,15 +174,9 @@ class FailingEntryTest {
         long last = outgrowTheLog(tenant);
         var before = cluster.resolve("n0", tenant, IdentityService.LATEST, "cookie:kept")
                 .profiles();
-        var counts = cluster.call("n0", service -> service.describe(tenant)).counts();
-        commitBrokenBatch(tenant);
-        cluster.awaitSetAside(true);
 
-        cluster.recover(tenant, false);
+        TenantEntry recovered = breakAndRecoverWithTheSameCounts(tenant);
 
-        TenantEntry recovered = cluster.call("n2", service -> service.tenant("t"));
-        assertThat(cluster.call("n2", service -> service.describe(recovered)).counts())
-                .isEqualTo(counts);
         assertThat(cluster.failureOf("n0", service -> service.changes(recovered, last - 1, 10)))
                 .isEqualTo(Failure.GONE);
         assertThat(cluster.log("n0", recovered, last, 10)).hasSize(1);
@@ -237,15 +231,8 @@ class FailingEntryTest {
     void aSpreadTenantWhoseLogHasExpiredComesBackWithoutTheFailedEntry() {
         TenantEntry tenant = cluster.put("t", 4);
         outgrowTheLog(tenant);
-        var counts = cluster.call("n2", service -> service.describe(tenant)).counts();
-        commitBrokenBatch(tenant);
-        cluster.awaitSetAside(true);
 
-        cluster.recover(tenant, false);
-
-        TenantEntry recovered = cluster.call("n2", service -> service.tenant("t"));
-        assertThat(cluster.call("n2", service -> service.describe(recovered)).counts())
-                .isEqualTo(counts);
+        breakAndRecoverWithTheSameCounts(tenant);
     }
 
     @Test
@@ -324,6 +311,19 @@ class FailingEntryTest {
         byte[] body = new ByteWriter().add(batch::writeTo).toBytes();
         Arrays.fill(body, body.length - 40, body.length, (byte) 0xFF);
         return body;
+    }
+
+    private TenantEntry breakAndRecoverWithTheSameCounts(TenantEntry tenant) {
+        var counts = cluster.call("n0", service -> service.describe(tenant)).counts();
+        commitBrokenBatch(tenant);
+        cluster.awaitSetAside(true);
+
+        cluster.recover(tenant, false);
+
+        TenantEntry recovered = cluster.call("n2", service -> service.tenant("t"));
+        assertThat(cluster.call("n2", service -> service.describe(recovered)).counts())
+                .isEqualTo(counts);
+        return recovered;
     }
 
     /** A spread tenant's home would turn a batch down unread, so that gets another command with no body. */

@@ -117,39 +117,15 @@ class DiskEvidenceTest {
     void soIsOneWhoseSnapshotWasTakenEarlierInTheRunThatThePeerKnew() {
         cluster = TestCluster.ofThree(ReplicationSettings.tiny());
         cluster.lead("b");
-        cluster.world.runFor(10_000);
-        Drive.Image snapshot = cluster.drive("b").copy();
-        byte[] note = cluster.drive("b").note();
-        cluster.write(1);
-        cluster.world.runFor(1000);
-        writeWithoutCAndStop(0);
 
-        cluster.drive("b").restore(snapshot, true);
-        setNote("b", note);
-        cluster.start("b");
-        cluster.start("c");
-        cluster.world.runFor(1000);
-
-        cluster.assertWaitsForAAndLosesNothing();
+        assertNoticesThatBWentBackWithItsNote();
     }
 
     @Test
     void soIsAFollowerThatOnlyTheOtherFollowerIsLeftToKnow() {
         cluster = TestCluster.ofThree(ReplicationSettings.tiny());
-        cluster.world.runFor(10_000);
-        Drive.Image snapshot = cluster.drive("b").copy();
-        byte[] note = cluster.drive("b").note();
-        cluster.write(1);
-        cluster.world.runFor(1000);
-        writeWithoutCAndStop(0);
 
-        cluster.drive("b").restore(snapshot, true);
-        setNote("b", note);
-        cluster.start("b");
-        cluster.start("c");
-        cluster.world.runFor(1000);
-
-        cluster.assertWaitsForAAndLosesNothing();
+        assertNoticesThatBWentBackWithItsNote();
     }
 
     /** Two worlds from one seed are the same machine up to its snapshot, memory included. */
@@ -281,6 +257,23 @@ class DiskEvidenceTest {
                 .filter(name -> name.startsWith("log-"))
                 .toList()
                 .getLast();
+    }
+
+    private void assertNoticesThatBWentBackWithItsNote() {
+        cluster.world.runFor(10_000);
+        Drive.Image snapshot = cluster.drive("b").copy();
+        byte[] note = cluster.drive("b").note();
+        cluster.write(1);
+        cluster.world.runFor(1000);
+        writeWithoutCAndStop(0);
+
+        cluster.drive("b").restore(snapshot, true);
+        setNote("b", note);
+        cluster.start("b");
+        cluster.start("c");
+        cluster.world.runFor(1000);
+
+        cluster.assertWaitsForAAndLosesNothing();
     }
 
     private void writeWithoutCAndStop(int id) {

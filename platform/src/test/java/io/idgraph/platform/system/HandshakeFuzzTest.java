@@ -37,10 +37,14 @@ class HandshakeFuzzTest {
         var events = new Recorder(new ArrayList<>());
         var channel = new EmbeddedChannel();
         var listener = new Handshake(
-                SECRET, new Hello("a", "a:1", ClusterId.upgraded(1), Lineage.Origin.NONE, 1, 0, List.of(3L), false, null), false);
+                SECRET,
+                new Hello("a", "a:1", ClusterId.upgraded(1), Lineage.Origin.NONE, 1, 0, List.of(3L), false, null),
+                false);
         channel.pipeline().addLast(new Connection(channel, listener, null, PeerTimeouts.DEFAULT, events));
         var dialer = new Handshake(
-                SECRET, new Hello("b", "b:1", ClusterId.upgraded(1), Lineage.Origin.NONE, 2, 0, List.of(3L), false, null), true);
+                SECRET,
+                new Hello("b", "b:1", ClusterId.upgraded(1), Lineage.Origin.NONE, 2, 0, List.of(3L), false, null),
+                true);
         dialer.readHello(listener.hello());
 
         ByteBuf sent = new Frame(Frame.HELLO, dialer.hello()).writeTo(Unpooled.buffer());
