@@ -11,6 +11,8 @@ import io.idgraph.cluster.gateway.Gateway;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.home.HomeWrites;
 import io.idgraph.cluster.home.MixedWrites;
+import io.idgraph.cluster.home.NameContests;
+import io.idgraph.cluster.home.Predecessors;
 import io.idgraph.cluster.home.Rivals;
 import io.idgraph.cluster.home.Sequencers;
 import io.idgraph.cluster.read.ExportPins;
@@ -106,6 +108,10 @@ public final class Node {
         new SliceCopy(homes, shards).serve(calls);
         var setAside = new SetAsideTenants(homes, shards);
         setAside.start();
+        new Predecessors(shards, sequencers).serve(calls);
+        var contests = new NameContests(homes, shards);
+        contests.start();
+        control.reportProblems(contests::problems);
         control.reportMemory(capacity::memory);
         control.reportProblems(setAside::problems);
         control.reportProblems(sequencers::problems);
@@ -113,7 +119,7 @@ public final class Node {
 
         new Salvages(homes, shards, gateway::readHistory).serve(calls);
         shards.start(replicas, sequencers::leadershipChanged);
-        control.start(replicas, groups, shards::ledLoads);
+        control.start(replicas, groups, shards::loads);
         replicas.start();
     }
 
@@ -194,6 +200,6 @@ public final class Node {
     }
 
     public List<ShardLoad> loads() {
-        return shards.loads();
+        return shards.loads(_ -> true);
     }
 }

@@ -215,6 +215,8 @@ class CallFuzzTest {
                         .writeTo(new LogEnd(1, 0, Policy.DEFAULT)
                                 .writeTo(new TenantRef(905, 7).writeTo(home.request()))));
         add(Method.KEEP_HOME, home.request());
+        add(Method.ASK_PREDECESSOR, home.request());
+        add(Method.STOP_PREDECESSOR, home.request());
         add(Method.SURVEY_SLICE, home.request());
         add(Method.COPY_SLICE, new TenantRef(904, 7).writeTo(home.request()).bool(true));
         add(Method.CLOSE_EXPORT, new ByteWriter().i64(1));

@@ -1,13 +1,10 @@
 package io.idgraph.cluster;
 
-import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.state.Leap;
-import io.idgraph.control.api.ClusterView;
-import io.idgraph.control.api.StallReport;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.graph.event.EventBatch;
@@ -23,8 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Losses in a cluster whose newer nodes have shards of their own. */
-class GrownClusterLossTest extends LossFixture {
-    private static final List<String> NEWCOMERS = List.of("n3", "n4", "n5");
+class GrownClusterLossTest extends GrownClusterFixture {
     private static final int MANY = 20;
 
     private final TenantEntry tenant = tenantWithHistory(1);
@@ -160,6 +156,28 @@ class GrownClusterLossTest extends LossFixture {
     }
 
     @Test
+    void aShardThatARestoreLeavesWithOneCopyWaitsAndThenBringsBackItsTenants() {
+        List<Drive.Image> backups = backUp();
+        int later = grow();
+        TenantEntry born = tenantBornOn(later);
+        write(born, "cookie:a");
+        cluster.wish(new Change.ReplicasWanted(later, List.of("n0", "n1", "n3")));
+        cluster.world.runFor(30_000);
+        restoreWithoutNewcomers(backups);
+        NEWCOMERS.forEach(cluster::start);
+        cluster.world.runFor(30_000);
+
+        assertThat(idOf(tenant, "cookie:kept")).isNotNull();
+        assertThat(view().problems().toString()).contains("Shard " + later + " serves nothing");
+        acceptLoss(List.of());
+        cluster.world.runFor(30_000);
+
+        assertThat(view().problems().toString()).doesNotContain("stalled_shard");
+        assertThat(idOf(cluster.call("n1", service -> service.tenant(born.name())), "cookie:a"))
+                .isNotNull();
+    }
+
+    @Test
     void aTenantWhoseHomeHasNoCopyIsSalvagedFromItsSlices() {
         int lost = grow();
         TenantEntry born = tenantBornOn(lost);
@@ -199,16 +217,6 @@ class GrownClusterLossTest extends LossFixture {
                 .orElseThrow();
     }
 
-    private void restoreWithoutNewcomers(List<Drive.Image> backups) {
-        NEWCOMERS.forEach(node -> cluster.world.machine(node).kill());
-        for (int i = 0; i < backups.size(); i++) {
-            cluster.nodeMachines().get(i).kill();
-            cluster.nodeMachines().get(i).drive().restore(backups.get(i), false);
-        }
-        cluster.startStoppedWithoutWaiting();
-        cluster.world.runFor(20_000);
-    }
-
     private void spreadOver(int home, List<Integer> slices) {
         cluster.wish(tenant, home, slices);
         cluster.world.runFor(10_000);
@@ -242,25 +250,5 @@ class GrownClusterLossTest extends LossFixture {
         assertThat(acceptLoss(gone).stalls()).isNotEmpty().allMatch(Stall::isReopening);
         cluster.world.runFor(20_000);
         assertThat(view().problems().toString()).doesNotContain("stalled_shard");
-    }
-
-    private StallReport acceptLoss(List<String> gone) {
-        return cluster.world.await(cluster.administration("n1").acceptLoss(gone), CALL_MILLIS);
-    }
-
-    /** Gives a new shard that lies on the new nodes alone. */
-    private int grow() {
-        NEWCOMERS.forEach(cluster.world::addMachine);
-        NEWCOMERS.forEach(cluster::start);
-        cluster.world.runFor(60_000);
-        int shard = view().shards().getLast().id();
-        cluster.wish(new Change.ReplicasWanted(shard, NEWCOMERS));
-        cluster.world.runFor(20_000);
-        assertThat(view().shards().getLast().replicas()).isEqualTo(NEWCOMERS);
-        return shard;
-    }
-
-    private ClusterView view() {
-        return cluster.world.await(cluster.administration("n0").cluster(), CALL_MILLIS);
     }
 }

@@ -113,7 +113,7 @@ public final class Control {
         return new ControlMachine(loop, settings, copy::catalog, elected -> coordinator = elected);
     }
 
-    public void start(Replicas replicas, GroupCalls groupCalls, Supplier<List<ShardLoad>> loads) {
+    public void start(Replicas replicas, GroupCalls groupCalls, ShardLoad.Source loads) {
         this.replicas = replicas;
         link.start(groupCalls);
         replicas.consult(new CatalogGuide(loop, copy, news, heartbeats, clock));

@@ -97,7 +97,11 @@ final class BareCluster {
                 platform,
                 ReplicationSettings.tiny(),
                 group -> group == ShardEntry.CONTROL_GROUP ? control.newMachine() : new EmptyMachine());
-        control.start(host, new GroupCalls(platform.loop(), calls, host, control.directory()::nodesOf), () -> loads);
+        control.start(
+                host,
+                new GroupCalls(platform.loop(), calls, host, control.directory()::nodesOf),
+                wanted ->
+                        loads.stream().filter(load -> wanted.test(load.shard())).toList());
         host.start();
         controls.put(node, control);
         hosts.put(node, host);

@@ -46,7 +46,9 @@ public enum Method {
     COPY_SLICE,
     SALVAGE,
     READ_REMAINS,
-    KEEP_HOME;
+    KEEP_HOME,
+    ASK_PREDECESSOR,
+    STOP_PREDECESSOR;
 
     /** Whether a lookup may be waiting for it. */
     boolean isExpress() {

@@ -25,6 +25,7 @@ import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.Problem;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
@@ -174,6 +175,19 @@ public final class Sequencer {
         return result;
     }
 
+    /** Fails if the home has taken an entry since a loss, or one may be on its way. */
+    CompletableFuture<Void> setAsideIfUnwritten(String cause) {
+        if (inStep
+                || !caughtUp
+                || writesUnderWay()
+                || !tenant.ownership().require().hasPendingLeap()) {
+            return ServiceException.failed(Failure.UNAVAILABLE, "the tenant is not at rest");
+        }
+        CompletableFuture<Void> stopped = shard.setAside(tenant.ref(), cause);
+        step(() -> stopped);
+        return stopped;
+    }
+
     public <R> CompletableFuture<R> inquire(HomeReplica home, Function<ReadPlanner, ScatterGather<R>> opener) {
         var point = ReadPoint.awaiting(home.publish(home.view()));
         var asker = home.isWhole()
@@ -275,6 +289,10 @@ public final class Sequencer {
                 recover();
             }
             return;
+        }
+        if (home.hasPendingLeap()
+                && context.directory().successions().holds(tenant.ref().id())) {
+            return; // Its first entry would end the tenant that had replaced it.
         }
         TenantEntry wish = wishToSettleFirst(home);
         if (wish != null) {

@@ -169,14 +169,27 @@ public final class AgreementChecks {
         return !context.directory().nodesOf(shard).isEmpty();
     }
 
-    /** With no epochs named, it only fails if the tenant is set aside here. */
+    /**
+     * With no epochs named, it only fails if the tenant is set aside here. One that was freed after a recovery
+     * disagrees with any home that still asks.
+     */
     private CompletableFuture<ByteWriter> answerForSlice(Address address, List<Long> epochs) {
         return shards.leader(address.shard())
-                .latestIfAny(address.tenant())
-                .thenApply(tenant -> new ByteWriter()
-                        .bool(epochs.isEmpty()
-                                || tenant.map(here -> here.slice().isAtOrPast(epochs))
-                                        .orElse(epochs.getFirst() == 0)));
+                .latestEvenIfSetAside(address.tenant())
+                .thenApply(tenant -> {
+                    TenantReplica here = tenant.orElse(null);
+                    if (here == null) {
+                        return epochs.isEmpty() || epochs.getFirst() == 0;
+                    }
+                    if (here.isDropped() && !epochs.isEmpty()) {
+                        return false;
+                    }
+                    if (here.whySetAside() != null) {
+                        throw here.setAsideFailure();
+                    }
+                    return epochs.isEmpty() || here.slice().isAtOrPast(epochs);
+                })
+                .thenApply(new ByteWriter()::bool);
     }
 
     /** The former home has let go of its copy, so this shard had committed the move. */

@@ -90,16 +90,11 @@ public final class Shards {
         return running.values().stream().mapToLong(Shard::bytes).sum();
     }
 
-    /** Those of the shards that this node leads. */
-    public List<ShardLoad> ledLoads() {
+    public List<ShardLoad> loads(IntPredicate wanted) {
         return running.values().stream()
-                .filter(shard -> shard.group().isLeader())
+                .filter(shard -> wanted.test(shard.id()))
                 .map(Shards::load)
                 .toList();
-    }
-
-    public List<ShardLoad> loads() {
-        return running.values().stream().map(Shards::load).toList();
     }
 
     private static ShardLoad load(Shard shard) {

@@ -51,6 +51,8 @@ public interface Directory {
     /** Whether a later tenant has taken this one's place, so that its records may be freed. */
     boolean isReplaced(int id, long seed);
 
+    Successions successions();
+
     /** Notes, for placement, that this node was asked to read from the tenant. */
     void countLookup(int tenant);
 

@@ -1,9 +1,15 @@
 package io.idgraph.control.api;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** What one shard replica holds and how busy it is, for placement. */
 public record ShardLoad(int shard, long bytes, List<TenantLoad> tenants) {
+    /** Measures this node's replicas of the wanted shards. */
+    public interface Source {
+        List<ShardLoad> of(IntPredicate wanted);
+    }
+
     public Footprint size() {
         return new Footprint(
                 bytes,

@@ -397,6 +397,11 @@ public final class Catalog {
 
     private void recall(Change.TenantRecalled recalled) {
         if (hasPlaceFor(recalled)) {
+            TenantRecord standIn = recalled.isSuccession() ? standInFor(recalled.inPlaceOf()) : null;
+            if (standIn != null) { // It has the predecessor's data, and would pass for the successor's.
+                standInsByName.remove(standIn.entry().name());
+                end(standIn.entry().id());
+            }
             tenants.remove(recalled.inPlaceOf());
             put(recalled.tenant().wishingOnlyFor(groups.keySet()));
         }

@@ -56,6 +56,11 @@ public sealed interface Change {
         public boolean isMove() {
             return inPlaceOf == tenant.entry().id();
         }
+
+        /** Whether the catalog has the tenant that this one had replaced. */
+        public boolean isSuccession() {
+            return inPlaceOf != 0 && !isMove();
+        }
     }
 
     /** A tenant that the control group had lost ends without being recalled, since a restored namesake goes on. */

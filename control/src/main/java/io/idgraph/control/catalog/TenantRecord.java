@@ -1,6 +1,5 @@
 package io.idgraph.control.catalog;
 
-import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -28,8 +27,8 @@ public record TenantRecord(TenantEntry entry, int partitions, int homeMoves) {
     }
 
     /** Placed where its home says that it is. */
-    public TenantRecord foundAt(int home, ShardLoad.TenantLoad load) {
-        return new TenantRecord(placed(home, home, load.slices()), partitions, load.homeMoves());
+    public TenantRecord foundAt(int home, int moves, List<Integer> slices) {
+        return new TenantRecord(placed(home, home, slices), partitions, moves);
     }
 
     /** Without wishes for shards that the catalog has lost. */

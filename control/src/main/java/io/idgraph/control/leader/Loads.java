@@ -21,7 +21,6 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Turns the shards' load reports into each tenant's size, rate and whereabouts. */
 final class Loads {
@@ -83,28 +82,6 @@ final class Loads {
         return homesByShard.getOrDefault(shard, Set.of()).contains(tenant);
     }
 
-    /** What the tenant's home last reported, or null if no shard claims to be that. */
-    @Nullable
-    TenantLoad homeOf(int tenant) {
-        HomeSample home = homes.get(tenant);
-        return home != null && isHomeOf(home.shard(), tenant) ? home.load() : null;
-    }
-
-    static boolean hasLeaptPast(TenantLoad home, TenantLoad other) {
-        return home.events() - other.events() > EVENTS_PER_SECOND_MAX;
-    }
-
-    boolean isMeasured(int shard) {
-        return sizes.containsKey(shard);
-    }
-
-    /** Whether the shard has reported, and has no part of the tenant. */
-    boolean lacks(int shard, int tenant) {
-        ShardLoad load = shards.get(shard);
-        return isMeasured(shard)
-                && (load == null || load.tenants().stream().noneMatch(part -> part.tenant() == tenant));
-    }
-
     /** After a loss two shards may each have a home, so the listed one is heard first, unless it is silent and has made fewer moves. */
     List<Change> movedHomes(IntPredicate isSilent) {
         moved.removeIf(id -> !isNews(id));
@@ -138,7 +115,7 @@ final class Loads {
     }
 
     boolean knows(String node, Stream<Integer> ledShards) {
-        return memories.containsKey(node) && ledShards.allMatch(this::isMeasured);
+        return memories.containsKey(node) && ledShards.allMatch(sizes::containsKey);
     }
 
     /** For the shards that a node led when it sent its loads: it lists all that hold anything. */

@@ -2,7 +2,6 @@ package io.idgraph.control.leader;
 
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ControlSettings;
-import io.idgraph.control.api.ShardLoad.TenantLoad;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
@@ -257,42 +256,7 @@ final class Reports {
             return Stream.of(new Change.HomeSeen(
                     tenant.id(), known.entry().home(), recalled.tenant().homeMoves()));
         }
-        if (catalog.group(tenant.home()) == null) {
-            return Stream.of();
-        }
-        TenantRecord predecessor = recalled.isMove() ? null : catalog.tenant(recalled.inPlaceOf());
-        return predecessor == null ? Stream.of(recalled) : succession(predecessor.entry(), recalled);
-    }
-
-    /**
-     * The recalled tenant had replaced one that a restore may have brought back. That one stays if it has been written
-     * to since, or if the restore has taken slices from the other. Nothing is decided until the loads can tell.
-     */
-    private Stream<Change> succession(TenantEntry predecessor, Change.TenantRecalled recalled) {
-        TenantEntry successor = recalled.tenant().entry();
-        TenantLoad restored = loads.homeOf(predecessor.id());
-        TenantLoad late = loads.homeOf(successor.id());
-        if (restored == null) {
-            return isUnmeasuredSinceLoss(predecessor.home()) ? Stream.of() : Stream.of(recalled);
-        }
-        if (late == null) {
-            return Stream.of();
-        }
-        List<Integer> slices = late.slices();
-        if (Loads.hasLeaptPast(restored, late)
-                || slices.stream().anyMatch(shard -> wentBack(shard) && loads.lacks(shard, successor.id()))) {
-            return Stream.of(new Change.TenantGivenUp(successor.id(), successor.seed()));
-        }
-        return slices.stream().anyMatch(this::isUnmeasuredSinceLoss) ? Stream.of() : Stream.of(recalled);
-    }
-
-    private boolean isUnmeasuredSinceLoss(int shard) {
-        return wentBack(shard) && !loads.isMeasured(shard);
-    }
-
-    /** Whether the shard was reopened with the control group, or after it. */
-    private boolean wentBack(int shard) {
-        return catalog.generationOf(shard) >= Math.max(1, catalog.generationOf(ShardEntry.CONTROL_GROUP));
+        return catalog.group(tenant.home()) == null ? Stream.of() : Stream.of(recalled);
     }
 
     private Stream<Integer> ledShards(Report report) {

@@ -43,6 +43,7 @@ public final class CatalogCopy {
     private long ownGroupsVersion;
     private List<Change> lost = List.of();
     private final Map<Integer, Change.ReplicasSeen> lostWhereabouts = new HashMap<>();
+    private final HeldNames heldNames = new HeldNames();
     private volatile Set<KeyHash> lostRevocations = Set.of();
     private volatile boolean outsider;
     private long edits;
@@ -92,6 +93,10 @@ public final class CatalogCopy {
         return lost;
     }
 
+    HeldNames heldNames() {
+        return heldNames;
+    }
+
     /** Where the shard was seen later than the catalog says, if it was. */
     Change.@Nullable ReplicasSeen lostWhereabouts(int shard) {
         return lostWhereabouts.get(shard);
@@ -137,7 +142,7 @@ public final class CatalogCopy {
             case Update.Whole(Catalog whole) -> {
                 if (whole.version() > catalog.version()) {
                     List<Change> missing = LostChanges.between(catalog, whole);
-                    // No thread may see the new catalog without the revocations that it lacks.
+                    // No thread may see the new catalog without the revocations and successions that it lacks.
                     keep(Stream.concat(lost.stream(), missing.stream()));
                     catalog = whole;
                     learnAllAddresses();
@@ -176,6 +181,7 @@ public final class CatalogCopy {
             }
         }
         lostRevocations = revocations;
+        heldNames.follow(lost);
     }
 
     private void apply(Change change) {

@@ -1,6 +1,7 @@
 package io.idgraph.control.node;
 
 import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
@@ -74,6 +75,12 @@ public final class ControlLink {
         return groupCalls
                 .toLeader(ShardEntry.CONTROL_GROUP, Method.CONTROL, request, deadline)
                 .thenApply(this::takeUpdate);
+    }
+
+    /** For the changes by which one tenant takes another's place. */
+    CompletableFuture<Void> commit(long deadline, Change... changes) {
+        return askLeader(Ask.RECOVER_TENANT, out -> out.list(List.of(changes), Change::writeTo), deadline)
+                .thenAccept(_ -> {});
     }
 
     /** For a request that may be repeated. It is sent again if a round passes in silence, as after a lost message. */

@@ -1,6 +1,7 @@
 package io.idgraph.control.node;
 
 import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.Successions;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
@@ -9,6 +10,7 @@ import io.idgraph.control.message.Ask;
 import io.idgraph.control.placement.Sizing;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The directory, answered from this node's copy of the catalog wherever that will do. */
 public final class LocalDirectory implements Directory {
+    private static final long HELD_POLL_MILLIS = 50;
+
     private final Loop loop;
     private final CatalogCopy copy;
     private final ControlLink link;
@@ -25,6 +29,7 @@ public final class LocalDirectory implements Directory {
     private final ClusterClock clock;
     private final LoadMeter meter;
     private final TenantCreations creations;
+    private final Successions successions;
 
     public LocalDirectory(
             Loop loop, ClusterClock clock, LoadMeter meter, CatalogCopy copy, ControlLink link, PeerNews news) {
@@ -35,6 +40,7 @@ public final class LocalDirectory implements Directory {
         this.clock = clock;
         this.meter = meter;
         creations = new TenantCreations(loop, link, copy);
+        successions = new LocalSuccessions(copy, link);
     }
 
     @Override
@@ -104,21 +110,41 @@ public final class LocalDirectory implements Directory {
         return entryOf(copy.catalog().tenant(id));
     }
 
-    /** None at a start: the tenant's shards may have been reopened elsewhere since the copy was saved. */
+    /** None at a start, since the tenant's shards may have been reopened elsewhere, and none while the name is held. */
     @Nullable
     TenantEntry cachedTenant(String name) {
-        return askedAround.isDone() ? entryOf(copy.catalog().tenant(name)) : null;
+        TenantEntry listed = askedAround.isDone() ? entryOf(copy.catalog().tenant(name)) : null;
+        return listed == null || successions.holds(listed.id()) ? null : listed;
+    }
+
+    /** What a call by this name must wait for before it looks again, if anything. */
+    private @Nullable CompletableFuture<Void> waitBeforeResolving(String name, long deadline) {
+        if (!askedAround.isDone()) {
+            return link.await(askedAround, deadline);
+        }
+        TenantEntry listed = entryOf(copy.catalog().tenant(name));
+        if (listed == null || !successions.holds(listed.id())) {
+            return null;
+        }
+        return loop.millis() + HELD_POLL_MILLIS < deadline
+                ? Futures.sleep(loop, HELD_POLL_MILLIS)
+                : ServiceException.failed(
+                        Failure.UNAVAILABLE,
+                        "the directory has lost the tenant's recovery, and waits for its shards; see idgraph status");
     }
 
     @Override
     public CompletableFuture<TenantEntry> tenant(String name, long deadline) {
-        if (!askedAround.isDone()) {
-            return link.await(askedAround, deadline).thenCompose(_ -> tenant(name, deadline));
-        }
         TenantEntry cached = cachedTenant(name);
-        return cached != null
-                ? CompletableFuture.completedFuture(cached)
-                : link.refreshUnless(() -> cachedTenant(name) != null, deadline).thenApply(_ -> require(name));
+        if (cached != null) {
+            return CompletableFuture.completedFuture(cached);
+        }
+        CompletableFuture<Void> wait = waitBeforeResolving(name, deadline);
+        if (wait == null) {
+            wait = link.refreshUnless(() -> cachedTenant(name) != null, deadline)
+                    .thenRun(() -> require(name));
+        }
+        return wait.thenCompose(_ -> tenant(name, deadline));
     }
 
     @Override
@@ -136,8 +162,9 @@ public final class LocalDirectory implements Directory {
 
     @Override
     public CompletableFuture<TenantEntry> ensureTenant(String name, int partitions, long deadline) {
-        if (!askedAround.isDone()) {
-            return link.await(askedAround, deadline).thenCompose(_ -> ensureTenant(name, partitions, deadline));
+        CompletableFuture<Void> wait = waitBeforeResolving(name, deadline);
+        if (wait != null) {
+            return wait.thenCompose(_ -> ensureTenant(name, partitions, deadline));
         }
         TenantRecord cached = copy.catalog().tenant(name);
         if (cached != null && cached.partitions() >= partitions) {
@@ -176,7 +203,8 @@ public final class LocalDirectory implements Directory {
                     TenantEntry known = standInFor(tenant);
                     return known != null && !afresh
                             ? CompletableFuture.completedFuture(null)
-                            : commit(deadline, new Change.StandInAsked(tenant.id(), known == null ? 0 : known.id()));
+                            : link.commit(
+                                    deadline, new Change.StandInAsked(tenant.id(), known == null ? 0 : known.id()));
                 })
                 .thenApply(
                         _ -> Optional.ofNullable(standInFor(tenant)).orElseThrow(LocalDirectory::recoveredElsewhere));
@@ -185,7 +213,7 @@ public final class LocalDirectory implements Directory {
     @Override
     public CompletableFuture<Void> replace(
             TenantEntry tenant, TenantEntry standIn, List<Integer> wantedShards, long deadline) {
-        return commit(
+        return link.commit(
                         deadline,
                         new Change.TenantReplaced(tenant.id(), standIn.id()),
                         new Change.PlacementWanted(standIn.id(), standIn.home(), wantedShards))
@@ -203,9 +231,9 @@ public final class LocalDirectory implements Directory {
         return copy.catalog().isReplaced(id, seed);
     }
 
-    private CompletableFuture<Void> commit(long deadline, Change... changes) {
-        return link.askLeader(Ask.RECOVER_TENANT, out -> out.list(List.of(changes), Change::writeTo), deadline)
-                .thenAccept(_ -> {});
+    @Override
+    public Successions successions() {
+        return successions;
     }
 
     private static ServiceException recoveredElsewhere() {

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Reports on this node's replicas, and makes them follow the catalog. */
@@ -31,11 +30,11 @@ public final class LocalReplicas {
     private final NodeInfo self;
     private final List<String> seeds;
     private final Replicas replicas;
-    private final Supplier<List<ShardLoad>> loads;
+    private final ShardLoad.Source loads;
     private final CatalogCopy copy;
 
     public LocalReplicas(
-            NodeInfo self, List<String> seeds, CatalogCopy copy, Replicas replicas, Supplier<List<ShardLoad>> loads) {
+            NodeInfo self, List<String> seeds, CatalogCopy copy, Replicas replicas, ShardLoad.Source loads) {
         this.self = self;
         this.seeds = seeds;
         this.copy = copy;
@@ -93,17 +92,17 @@ public final class LocalReplicas {
 
     /** Whether each shard that is to stay here is at most this far behind its leader, or loads while that serves. */
     boolean allWithin(long millis) {
-        return keptShards().allMatch(shard -> isWithin(shard, millis) || replicas.isLoading(shard.id()));
+        return keptShards().allMatch(shard -> isWithin(shard.id(), millis) || replicas.isLoading(shard.id()));
     }
 
     /** Whether one is, or there is none. */
     boolean anyWithin(long millis) {
-        return keptShards().findAny().isEmpty() || keptShards().anyMatch(shard -> isWithin(shard, millis));
+        return keptShards().findAny().isEmpty() || keptShards().anyMatch(shard -> isWithin(shard.id(), millis));
     }
 
     List<ShardLoad> loadsOfLedShards() {
         List<Integer> led = led().stream().map(Group::id).toList();
-        return loads.get().stream().filter(load -> led.contains(load.shard())).toList();
+        return loads.of(led::contains);
     }
 
     /** Only for a catalog fresh from the control leader: an old one would move replicas back. */
@@ -124,23 +123,26 @@ public final class LocalReplicas {
         }
     }
 
-    /** A tenant is recalled only by its home's leader. If the home went back too, it would meet its own lost slices. */
+    /**
+     * A tenant is recalled only by a current replica of its home: if that went back too, it would meet its own lost slices.
+     * The leader will not do alone, since its node may have been restored.
+     */
     private List<Change> recalled() {
         List<Change> changes = new ArrayList<>();
         Map<Integer, Change.TenantRecalled> tenants = new HashMap<>();
         for (Change change : copy.lost()) {
-            if (change instanceof Change.TenantRecalled recalled && !recalled.isMove()) {
-                tenants.put(recalled.tenant().entry().id(), recalled);
-            } else {
+            if (!(change instanceof Change.TenantRecalled recalled) || recalled.isMove()) {
                 changes.add(change);
+            } else if (!recalled.isSuccession()) {
+                tenants.put(recalled.tenant().entry().id(), recalled);
             }
         }
-        for (ShardLoad shard : tenants.isEmpty() ? List.<ShardLoad>of() : loadsOfLedShards()) {
+        for (ShardLoad shard : tenants.isEmpty() ? List.<ShardLoad>of() : loads.of(id -> isWithin(id, BEHIND_MILLIS))) {
             for (ShardLoad.TenantLoad part : shard.tenants()) {
                 Change.TenantRecalled lost = tenants.get(part.tenant());
                 if (lost != null && part.homeMoves() >= 0) {
-                    changes.add(
-                            new Change.TenantRecalled(lost.tenant().foundAt(shard.shard(), part), lost.inPlaceOf()));
+                    changes.add(new Change.TenantRecalled(
+                            lost.tenant().foundAt(shard.shard(), part.homeMoves(), part.slices()), 0));
                 }
             }
         }
@@ -178,8 +180,8 @@ public final class LocalReplicas {
                 .filter(group -> group.id() != ShardEntry.CONTROL_GROUP && group.open() && group.staysOn(self.id()));
     }
 
-    private boolean isWithin(ShardEntry shard, long millis) {
-        Group group = replicas.group(shard.id());
+    private boolean isWithin(int shard, long millis) {
+        Group group = replicas.group(shard);
         return group != null && group.stalenessMillis() <= millis;
     }
 

@@ -147,6 +147,20 @@ class CatalogTest {
     }
 
     @Test
+    void aRecalledSuccessorDoesNotInheritAStandIn() {
+        EVERY_KIND.forEach(catalog::apply);
+        catalog.apply(new Change.StandInAsked(1, 0));
+        Catalog restored = Catalog.read(catalog.writeTo(new ByteWriter()).reader());
+        catalog.apply(new Change.StandInAsked(1, 2));
+        catalog.apply(new Change.TenantReplaced(1, 3));
+
+        LostChanges.between(catalog, restored).forEach(restored::apply);
+
+        assertThat(restored.tenants()).extracting(tenant -> tenant.entry().id()).containsExactly(3);
+        assertThat(restored.standInFor(3)).isNull();
+    }
+
+    @Test
     void keysStopAtTheLimit() {
         IntStream.rangeClosed(0, ApiKeys.PER_TENANT_MAX).forEach(i -> catalog.apply(created("key " + i)));
         assertThat(catalog.keys().of("shop")).hasSize(ApiKeys.PER_TENANT_MAX);
