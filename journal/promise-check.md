@@ -284,3 +284,6 @@ rules, so it is no independent evidence of those.
 
 At `1867437f` `repair` failed in five parts, since its judge demanded [a retry that merges](bug-repair-after-plain-unblock.md), and `timing` failed once, at a load of
 about 70 on 32 cores. At `36ddbc7b`, with that judge changed, every verdict passed. One step did not: the floods of `load` brought no 429, so that part did not judge one. It was not run again.
+
+That step had always depended on luck. A flood has twelve requests of 500 events under way, which is under 2 MB, and 8 MiB may wait. So it gets a 429 only if a write waits 400 ms at a leader that is
+slow but in office. Beside other load a run got 14 among 57,000 answers. Admission was sound. The part now has one more step, which sends 40 MB at once and demands a 429. The floods and all assertions are as before.

@@ -30,6 +30,10 @@ test("five nodes through faults in the middle of floods", async (context) => {
   const kill = (node: number) => restart(nodes, [node]);
 
   await trial.step("a flood with no fault", () => strike(hot, async () => {}));
+  // A flood has under 2 MB on its way, so it gets a 429 only if a node is slow. This has 40 MB, and 8 MiB may wait.
+  await trial.step("send hot more than may wait", async () => {
+    assert.ok((await hot.overload(60, 200)) > 0, "nothing was refused");
+  });
   for (const clients of [unread, hot, ...giants]) {
     await trial.step(`kill the leader of ${clients.tenant}`, () => strike(clients, kill));
   }

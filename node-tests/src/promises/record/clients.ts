@@ -131,6 +131,13 @@ export class Clients implements Sender {
     await Promise.all(readers);
   }
 
+  /** Sends all these requests at the same moment, each only once, and counts those that are refused with 429. */
+  async overload(requests: number, batchesEach: number): Promise<number> {
+    const bodies = times(requests, () => times(batchesEach, () => this.traffic.events()).flat());
+    const sent = bodies.map((events) => this.ask(below(this.nodes.size), { kind: "events", events }));
+    return (await Promise.all(sent)).filter(({ reply }) => reply.status === 429).length;
+  }
+
   /** Asks until some node gives a final answer. */
   insist(question: Question): Promise<Exchange> {
     return eventually(`${this.tenant} to answer`, async () => {
