@@ -8,6 +8,28 @@
 - **Fix:** such write sets are freed too, and while the node is over its memory the watch tries again, after 5 seconds and then twice as long each time. With the first of these, the one hub's nodes settled at 980 to 1,140 MiB.
 - **Cost:** one more command in the log, and a few more collections on a full node.
 - **Test:** `LargeEpochTest.itsWritesAreFreedThoughNoEpochFollows` and `HeapWatchTest.whatDiesLaterIsCollectedThoughTheHeapGrowsNoMore`.
-- **Still open:** the peak, and the tables' growth. A block is weighed by its own bytes, but turns each link of its identifiers into a held pair that spells out both ends, and an epoch holds its writes several times over.
-  No fix has been tried. Reserving that for every giant would refuse links up to ten times sooner, and refusing the block would leave a full tenant no way to part a hub.
-  `MemorySharesTest.aBlockOfALargeStarLeavesRoomForANeighbour` is expected to fail. No test shows the peak.
+
+## The peak
+
+- **Cause:** a block is weighed by its own bytes, but turns each link of its identifiers into a held pair that spells out both ends. The one hub's 240,000 cuts come to about 500 MiB of tables.
+  On one shard that is all, and the nodes peaked at 995 MiB. In a spread tenant the resident size was sampled, and its parts were worked out from the code. It peaked at 1,825 MiB while the epoch ran, with the pairs in the scratch
+  slice, in its list of changes and in the write sets. It peaked again at 1,640 MiB while those were delivered, when they are in the outbox, on their way into the slices and in the tables.
+- **Rejected:** cutting copies. The outbox must stay until every slice has it, and that and the tables alone pass 1 GiB with the JVM. Refusing the block would leave a full tenant no way to part a hub.
+- **Fix:** the links that make a hub pay for its block. Each giant is weighed by what cutting its 16 heaviest members would add, and a tenant's links must leave room for its 16 heaviest giants, three times over if it is spread (`BlockReserve`).
+  Blocks, moves, recoveries and other tenants may use that room.
+- **Wrong first tries:** weighing all of a giant's pairs refused a chain, which has no hub, at a third of its size or less. Leaving out that pieces with several long held partners stay on the heap let 16 hubs fill the node.
+- **Cost:** such a tenant is refused sooner, and the balancer does not know why. A pass over a giant's pairs whenever a 32nd of them has changed, at most four times a second. Reports of room between nodes have one more number.
+
+On three real nodes of 1 GiB, with identifiers of 500 bytes, links were sent until they were refused, and then all hubs were blocked at once. No neighbour's link got an error:
+
+| Hubs | Shards | Links taken | Highest resident size |
+|---|---|---|---|
+| 1 | 1 | 126,000 | 907 MiB |
+| 1 | 4 | 65,000 | 869 MiB |
+| 16 | 1 | 180,000 | 879 MiB |
+| 16 | 4 | 74,000 | 859 MiB |
+
+- **Test:** `MemorySharesTest.aFullTenantsBlockFitsTheNodeAndLeavesRoomForANeighbour` samples tables and stashes during the block. It replaces a test whose 20,000 links all had to be taken, which no node of that size can part.
+  `MemorySurveyTest.onlyTheTenantsOwnLinksLeaveRoomForItsWorstBlock`.
+- **Still open:** the room is for one event, and only the tenant's own links respect it. So it falls short if one request blocks the hubs of many profiles, or if neighbours have filled the node, the tenant has spread or its home has moved to smaller nodes
+  since the hubs grew, or they grew under an earlier release. Holding the room against neighbours would give them 429 on nodes that the balancer sees as nearly empty. `MemorySharesTest.soDoesOneRequestThatBlocksVeryManyHubs` is expected to fail.

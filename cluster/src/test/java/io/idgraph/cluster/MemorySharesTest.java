@@ -12,17 +12,21 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Status;
+import io.idgraph.graph.table.Stash;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -56,32 +60,54 @@ class MemorySharesTest {
         assertThat(graphBytes(cluster)).isBetween(4L << 20, partitions == 1 ? 9L << 20 : 10L << 20);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a block is weighed by its size, not by the pairs that it cuts",
-            withExceptions = AssertionError.class)
-    void aBlockOfALargeStarLeavesRoomForANeighbour() {
-        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
-        TenantEntry greedy = cluster.put("greedy", 1);
+    @ParameterizedTest
+    @CsvSource({"1, 1", "4, 1", "1, 16", "4, 16"})
+    void aFullTenantsBlockFitsTheNodeAndLeavesRoomForANeighbour(int partitions, int hubCount) {
+        var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
+        TenantEntry greedy = cluster.put("greedy", partitions);
         TenantEntry neighbour = cluster.put("neighbour", 1);
-        String hub = "device:" + "~".repeat(500);
+        String[] hubs = Arrays.copyOf(wide("device", 0, 480), hubCount);
         var noCap = new PolicyChange(PolicyChange.PROFILE_SIZE_MAX, null, null, null, null, null);
         cluster.call("n0", service -> service.putTenant("greedy", noCap));
-        for (int first = 0; first < 20_000; first += 1_000) {
+        sendUntilRefused(cluster, greedy, 250, i -> link(1, hubs[i % hubCount], cookie(i / hubCount)));
+
+        long peak = peakWhile(cluster, greedy, operator(Op.BLOCK, "b", 2, hubs));
+
+        assertThat(peak).isBetween(SMALL_MEMORY_BYTES / 8, SMALL_MEMORY_BYTES / 5 * 4);
+        assertThat(cluster.write("n0", neighbour, link(1, "cookie:a", "cookie:b"))
+                        .status(0))
+                .isEqualTo(Status.APPLIED);
+        assertThat(cluster.write("n0", greedy, operator(Op.UNLINK, "u", 3, hubs[0], cookie(0)))
+                        .status(0))
+                .isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "links leave room for only one block", withExceptions = AssertionError.class)
+    void soDoesOneRequestThatBlocksVeryManyHubs() {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+        TenantEntry greedy = cluster.put("greedy", 1);
+        IntFunction<String> hub = number -> "device:" + number + "~".repeat(500);
+        int hubs = 300;
+        int cookiesEach = 80;
+        for (int number = 0; number < hubs; number++) {
             cluster.write(
                     "n0",
                     greedy,
-                    IntStream.range(first, first + 1_000)
-                            .mapToObj(i -> link(1, hub, "cookie:" + i))
+                    IntStream.range(number * cookiesEach, (number + 1) * cookiesEach)
+                            .mapToObj(i -> link(1, hub.apply(i / cookiesEach), "cookie:" + i))
                             .toArray(Event[]::new));
         }
 
-        cluster.write("n0", greedy, operator(Op.BLOCK, "b", 2, hub));
+        cluster.write(
+                "n0",
+                greedy,
+                IntStream.range(0, hubs)
+                        .mapToObj(number -> operator(Op.BLOCK, "b", 2, hub.apply(number)))
+                        .toArray(Event[]::new));
         cluster.world.runFor(1_000);
 
-        var batch = EventBatch.of(List.of(link(1, "cookie:a", "cookie:b")));
-        assertThat(cluster.failureOf("n0", service -> service.write(neighbour, "", batch)))
-                .isNull();
+        assertThat(graphBytes(cluster)).isLessThan((20 << 20) / 5 * 4);
     }
 
     @ParameterizedTest
@@ -159,6 +185,20 @@ class MemorySharesTest {
                         .counts()
                         .identifiers())
                 .isEqualTo(30_000);
+    }
+
+    /** The most that a node's tables and stashes hold while the event is saved. The three nodes share one process. */
+    private static long peakWhile(TestCluster cluster, TenantEntry tenant, Event event) {
+        long stashedBefore = Stash.bytesInProcess();
+        var peak = new LongAccumulator(Math::max, 0);
+        var saved = cluster.service("n0").write(tenant, "", EventBatch.of(List.of(event)));
+        for (int millis = 0; millis < 5_000; millis += 5) {
+            cluster.world.runFor(5);
+            peak.accumulate(graphBytes(cluster) + (Stash.bytesInProcess() - stashedBefore) / 3);
+        }
+        assertThat(cluster.world.await(saved, TestCluster.CALL_MILLIS).status(0))
+                .isEqualTo(Status.APPLIED);
+        return peak.get();
     }
 
     private static TenantEntry fullAndSetAside(TestCluster cluster) {

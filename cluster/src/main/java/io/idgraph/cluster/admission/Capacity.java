@@ -58,6 +58,7 @@ public final class Capacity {
     private MemorySurvey survey = MemorySurvey.AMPLE;
     private MemorySurvey.@Nullable Use surveyed;
     private long usedAtSurvey;
+    private long heapWritesSurveyed;
     private double heapShare;
     private boolean wasShort;
 
@@ -84,9 +85,9 @@ public final class Capacity {
             int shard = shards.leader(in.smallVarint()).id();
             int tenant = in.smallVarint();
             List<String> ignored = in.list(ByteReader::string);
-            long forLinks = room(shard, tenant, true, ignored);
-            Room room = forLinks < lowBytes ? new Room(forLinks, room(shard, tenant, false, ignored)) : Room.AMPLE;
-            return CompletableFuture.completedFuture(room.writeTo(new ByteWriter()));
+            Room room = room(shard, tenant, ignored);
+            return CompletableFuture.completedFuture(
+                    (room.forLinks() < lowBytes ? room : Room.AMPLE).writeTo(new ByteWriter()));
         });
         loop.every(CHECK_MILLIS, this::check);
         shards.onReplicaClosed(() -> {
@@ -99,7 +100,12 @@ public final class Capacity {
 
     /** For a shard that this node leads. There is none unless the result is positive. */
     public long room(int shard, int tenant, boolean forLinks) {
-        return room(shard, tenant, forLinks, List.of());
+        return room(shard, tenant, List.of()).of(forLinks);
+    }
+
+    /** The same for {@link Room#forCopies}. */
+    public long roomForCopies(int shard, int tenant) {
+        return room(shard, tenant, List.of()).forCopies();
     }
 
     public NodeMemory memory() {
@@ -142,25 +148,25 @@ public final class Capacity {
     public static ServiceException outOfRoom() {
         return new ServiceException(
                 Failure.OVERLOADED,
-                "a shard of this tenant is out of memory or disk; add nodes, or raise -Xmx if it has profiles of over 1,024 members");
+                "a shard of this tenant is out of memory or disk; add nodes, or raise --memory and -Xmx if it has profiles of over 1,024 members");
     }
 
-    private long room(int shard, int tenant, boolean forLinks, List<String> ignoredNodes) {
+    private Room room(int shard, int tenant, List<String> ignoredNodes) {
+        if (!diskTakesWrites() || !majorityTakesWrites(shard)) {
+            return Room.NONE;
+        }
         long grown = Math.max(0, context.memory().usedBytes() - usedAtSurvey);
-        long room = ignoredNodes.contains(self)
-                ? Long.MAX_VALUE
-                : survey.roomOf(tenant).of(forLinks) - grown;
+        Room room =
+                ignoredNodes.contains(self) ? Room.AMPLE : survey.roomOf(tenant).less(grown);
         Map<String, Report> ofReplicas = reportsOfMembers(shard);
         if (ofReplicas != null) {
             for (var report : ofReplicas.entrySet()) {
                 if (!ignoredNodes.contains(report.getKey())) {
-                    room = Math.min(
-                            room, report.getValue().survey.roomOf(tenant).of(forLinks));
+                    room = room.least(report.getValue().survey.roomOf(tenant));
                 }
             }
         }
-        boolean diskStops = !diskTakesWrites() || !majorityTakesWrites(shard) || (forLinks && isShortOfDisk(shard));
-        return diskStops ? 0 : room;
+        return isShortOfDisk(shard) ? new Room(0, 0, room.forRetractions()) : room;
     }
 
     /** A node that has left the shard will hold no more of it, and stops reporting without a last word. */
@@ -199,8 +205,9 @@ public final class Capacity {
 
         long heapBytesMax = context.settings().heapBytesMax();
         MemorySurvey.Use used = MemorySurvey.measure(shards, context.memory());
-        if (!used.equals(surveyed)) {
+        if (!used.equals(surveyed) || context.memory().heapWrites() != heapWritesSurveyed) {
             surveyed = used;
+            heapWritesSurveyed = context.memory().heapWrites();
             survey =
                     MemorySurvey.take(MemorySurvey.measureTenants(shards), used, tableBytesMax, heapBytesMax, ceilings);
         }

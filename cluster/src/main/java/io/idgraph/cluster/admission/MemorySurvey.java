@@ -3,6 +3,7 @@ package io.idgraph.cluster.admission;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.graph.profile.PartingWeight;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -13,7 +14,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /**
  * The room that one node has left, for each tenant. A tenant must leave an eighth or more of its own size free, both of the
- * node's memory and of its heap. So the largest is refused first, and its neighbours can still grow.
+ * node's memory and of its heap. So the largest is refused first, and its neighbours can still grow. Its links must
+ * also leave its {@link BlockReserve}.
  *
  * @param ofSmall the room of a tenant too small to be listed
  */
@@ -27,13 +29,18 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
     private static final long RESERVE_BYTES_MIN = 16 << 20;
 
     /** What tenants hold. The collector needs as much again as the heap holds. */
-    record Use(long allBytes, long heapBytes) {
+    record Use(long allBytes, long heapBytes, PartingWeight blockReserve) {
+        Use(long allBytes, long heapBytes) {
+            this(allBytes, heapBytes, PartingWeight.NONE);
+        }
+
         long cost() {
             return allBytes + heapBytes;
         }
 
         Use plus(Use other) {
-            return new Use(allBytes + other.allBytes, heapBytes + other.heapBytes);
+            return new Use(
+                    allBytes + other.allBytes, heapBytes + other.heapBytes, blockReserve.plus(other.blockReserve));
         }
     }
 
@@ -47,16 +54,19 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
         var large = new Int2ObjectAVLTreeMap<Room>();
         for (var tenant : byTenant.int2ObjectEntrySet()) {
             Use own = tenant.getValue();
-            if (own.allBytes > Math.min(bytesMax, heapBytesMax) / LARGE_ABOVE_ONE_IN) {
-
-                long room = Math.min(free - toLeave(own.cost()), heapFree - toLeave(own.heapBytes));
+            if (own.allBytes + own.blockReserve.bytes() > Math.min(bytesMax, heapBytesMax) / LARGE_ABOVE_ONE_IN) {
+                long tableRoom = free - toLeave(own.cost());
+                long heapRoom = heapFree - toLeave(own.heapBytes);
+                long room = Math.min(tableRoom, heapRoom);
                 // Neighbours may use what it has to leave, so its reserve counts from the size at which it was stopped.
                 long size = own.allBytes;
                 long ceiling = room > 0 ? size + room : Math.min(size, ceilings.getOrDefault(tenant.getIntKey(), size));
                 ceilings.put(tenant.getIntKey(), ceiling);
+                var block = new Use(own.blockReserve.bytes(), own.blockReserve.heapBytes());
+                long forLinks = Math.min(tableRoom - block.cost(), heapRoom - block.heapBytes);
                 large.put(
                         tenant.getIntKey(),
-                        new Room(room, Math.min(ofSmall.forRetractions(), ceiling - size + reserve)));
+                        new Room(forLinks, room, Math.min(ofSmall.forRetractions(), ceiling - size + reserve)));
             }
         }
         ceilings.keySet().retainAll(large.keySet());
@@ -73,8 +83,8 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
         var byTenant = new Int2ObjectOpenHashMap<Use>();
         for (Shard shard : shards.all()) {
             for (TenantReplica tenant : shard.tenants()) {
-                long heapBytes = tenant.heapBytes();
-                byTenant.merge(tenant.ref().id(), new Use(tenant.bytes(), heapBytes), Use::plus);
+                PartingWeight blockReserve = BlockReserve.of(tenant.ownership().active());
+                byTenant.merge(tenant.ref().id(), new Use(tenant.bytes(), tenant.heapBytes(), blockReserve), Use::plus);
             }
         }
         return byTenant;
@@ -109,6 +119,6 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
     }
 
     private static Room withReserve(long room, long reserve) {
-        return new Room(room, Math.min(room, Long.MAX_VALUE - reserve) + reserve);
+        return new Room(room, room, Math.min(room, Long.MAX_VALUE - reserve) + reserve);
     }
 }

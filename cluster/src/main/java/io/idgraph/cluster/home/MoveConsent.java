@@ -49,7 +49,7 @@ final class MoveConsent {
                 asking = false;
                 if (unanswered == null) {
                     last = new Answer(
-                            from, to, room.forLinks() > 0, context.loop().millis());
+                            from, to, room.forCopies() > 0, context.loop().millis());
                     if (!allowed && (last.hasRoom() || !needsRoom)) {
                         onGiven.run();
                     }

@@ -94,7 +94,7 @@ public record LogReplay(Shards shards, Capacity capacity) {
     }
 
     static void requireRoom(Capacity capacity, Shard shard, TenantRef standIn) {
-        if (capacity.room(shard.id(), standIn.id(), true) <= 0) {
+        if (capacity.roomForCopies(shard.id(), standIn.id()) <= 0) {
             throw new ServiceException(
                     Failure.CONFLICT,
                     "shard " + shard.id()

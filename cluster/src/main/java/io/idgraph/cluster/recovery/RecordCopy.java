@@ -90,7 +90,7 @@ public record RecordCopy(LeaderContext context, Shards shards) {
                             .toList(),
                     allHaveLogTo,
                     isCopyable,
-                    slices.size() > 1 && bytes > context.capacity().room(address.shard(), address.tenant(), true));
+                    slices.size() > 1 && bytes > context.capacity().roomForCopies(address.shard(), address.tenant()));
         });
     }
 

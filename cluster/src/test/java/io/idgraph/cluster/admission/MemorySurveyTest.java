@@ -2,6 +2,7 @@ package io.idgraph.cluster.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.graph.profile.PartingWeight;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -16,10 +17,23 @@ class MemorySurveyTest {
     @Test
     void aFullTenantKeepsItsReserveWhateverItsNeighbourTakesAndGetsNoMore() {
         assertThat(roomOfFirst(319, 0).forLinks()).isPositive();
-        assertThat(roomOfFirst(320, 0)).isEqualTo(new Room(0, 16 * MIB));
+        assertThat(roomOfFirst(320, 0)).isEqualTo(new Room(0, 0, 16 * MIB));
 
-        assertThat(roomOfFirst(320, 60)).isEqualTo(new Room(-60 * MIB, 16 * MIB));
+        assertThat(roomOfFirst(320, 60)).isEqualTo(new Room(-60 * MIB, -60 * MIB, 16 * MIB));
         assertThat(roomOfFirst(336, 60).forRetractions()).isZero();
+    }
+
+    @Test
+    void onlyTheTenantsOwnLinksLeaveRoomForItsWorstBlock() {
+        var own = new MemorySurvey.Use(MIB, 0, new PartingWeight(390 * MIB, 20 * MIB));
+
+        var survey =
+                MemorySurvey.take(new Int2ObjectOpenHashMap<>(Map.of(1, own)), own, 400 * MIB, 500 * MIB, ceilings);
+
+        assertThat(survey.roomOf(1).forLinks()).isNegative();
+        assertThat(survey.roomOf(1).forCopies()).isGreaterThan(398 * MIB);
+        assertThat(survey.roomOf(1).forRetractions()).isGreaterThan(398 * MIB);
+        assertThat(survey.roomOf(2).forLinks()).isEqualTo(399 * MIB);
     }
 
     /** On a node whose tables may take 400 MiB. */

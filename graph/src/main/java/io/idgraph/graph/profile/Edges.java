@@ -21,6 +21,7 @@ public final class Edges {
     private long[] marks;
     private int slots;
     private int holes;
+    private long changes;
     private @Nullable Neighbours neighbours;
     /** Lists that are out of date, kept for the sake of their arrays. */
     private @Nullable Neighbours outdated;
@@ -68,6 +69,7 @@ public final class Edges {
             neighbours.add(b, a, slots);
         }
         slots++;
+        changes++;
     }
 
     public void remove(int edge) {
@@ -116,6 +118,11 @@ public final class Edges {
         return holes;
     }
 
+    /** How many edges have ever been added or removed. */
+    long changes() {
+        return changes;
+    }
+
     boolean isHole(int edge) {
         return ends[edge] == HOLE;
     }
@@ -133,6 +140,7 @@ public final class Edges {
     void forget(int edge) {
         ends[edge] = HOLE;
         holes++;
+        changes++;
     }
 
     /** Copies another profile's edges. Its members have these numbers here, or if none are given, follow the base. */

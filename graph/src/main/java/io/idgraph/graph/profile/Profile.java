@@ -32,6 +32,7 @@ public final class Profile implements LargeRecord, Tally {
     private static final long OWNS_LAST = 1L << 62;
     private static final int COMPACT_FOR_GUESTS_OF_ONE_IN = 8;
     private static final int HOLES_PER_MEMBER_OF_A_GIANT = 3;
+    private static final int REWEIGH_ABOVE_ONE_IN = 32;
     private static final int NO_OWNER = -1;
 
     private final IdentifierList members;
@@ -45,6 +46,8 @@ public final class Profile implements LargeRecord, Tally {
     private long id;
     private long version;
     private long splitAt;
+    private PartingWeight partingWeight = PartingWeight.NONE;
+    private long edgeChangesWeighed;
 
     public Profile(Keys keys) {
         this(keys, FIRST_CAPACITY, FIRST_CAPACITY * USUAL_IDENTIFIER_BYTES, FIRST_CAPACITY * 2);
@@ -359,6 +362,15 @@ public final class Profile implements LargeRecord, Tally {
     @Override
     public long bytes() {
         return OBJECT_BYTES + members.heapBytes() + times.heapBytes() + edges.heapBytes() + holds.heapBytes();
+    }
+
+    /** It includes the twin's. Weighing visits every pair, so it is done again only once a share of them has changed. */
+    public PartingWeight partingWeight() {
+        if (edges.changes() - edgeChangesWeighed > edges.size() / REWEIGH_ABOVE_ONE_IN) {
+            edgeChangesWeighed = edges.changes();
+            partingWeight = PartingWeight.of(members, edges);
+        }
+        return partingWeight;
     }
 
     /** Completes a member whose identifier is in the list already, and returns its number. */

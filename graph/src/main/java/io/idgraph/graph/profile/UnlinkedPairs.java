@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UnlinkedPairs {
     /** Room for about 450 partners. A hub's list is dropped when it outgrows this, which keeps its holds cheap. */
-    private static final int LIST_BYTES_MAX = 8192;
+    static final int LIST_BYTES_MAX = 8192;
 
     private static final int OBJECT_BYTES = 56;
     private static final long NO_TIME = 0;

@@ -13,6 +13,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One tenant's records on one shard. */
@@ -99,6 +100,10 @@ public class Slice implements AutoCloseable {
     /** The profile as an object, if it is kept as one. */
     public @Nullable LargeRecord liveProfileAt(long profileKey) {
         return profiles.live(profileKey);
+    }
+
+    public Stream<LargeRecord> liveProfiles() {
+        return profiles.allLive();
     }
 
     public void putProfile(long handle, byte[] record, int offset, int length) {

@@ -32,6 +32,7 @@ public final class Memory {
     private int nextChunkBytes = FIRST_CHUNK_BYTES;
     private long usedBytes;
     private long heapBytes;
+    private long heapWrites;
     private final AtomicLong pooledBytes = new AtomicLong();
 
     public Memory() {
@@ -52,6 +53,11 @@ public final class Memory {
     /** The part of {@link #usedBytes} that is on the Java heap. */
     public long heapBytes() {
         return heapBytes;
+    }
+
+    /** Rises whenever a record on the heap changes, which may leave its size as it was. */
+    public long heapWrites() {
+        return heapWrites;
     }
 
     /** Whether a record may take more of the heap than it needs, for the sake of speed. */
@@ -93,6 +99,7 @@ public final class Memory {
     void countHeapBytes(long change) {
         usedBytes += change;
         heapBytes += change;
+        heapWrites++;
     }
 
     private LongArrayList freeBlocksOf(int blockBytes) {

@@ -4,6 +4,7 @@ import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,11 @@ public final class RecordTable implements Records {
         forgetAll(1);
     }
 
+    /** Whether a record of this length is too large for a cell. */
+    public static boolean keepsOnHeap(long length) {
+        return HEADER_BYTES + length > Cells.LARGEST_BYTES;
+    }
+
     @Override
     public long size() {
         return slots.size();
@@ -99,10 +105,15 @@ public final class RecordTable implements Records {
         return counted == null || counted.record instanceof Packed ? null : counted.record;
     }
 
+    /** All that {@link #live} can give, in no particular order. */
+    public Stream<LargeRecord> allLive() {
+        return large.values().stream().map(Counted::record).filter(record -> !(record instanceof Packed));
+    }
+
     @Override
     public void put(long key, byte[] source, int offset, int length) {
         int recordBytes = HEADER_BYTES + length;
-        if (recordBytes > Cells.LARGEST_BYTES) {
+        if (keepsOnHeap(length)) {
             put(key, new Packed(Arrays.copyOfRange(source, offset, offset + length)));
             return;
         }
