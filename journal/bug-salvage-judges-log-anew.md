@@ -5,7 +5,11 @@
 - **Cause:** the log has claims and not results. Its end was run over records that had it already or had lost members, under the last policy and block list, and without the IDs of earlier events.
 - **Fix:** an entry leaves alone the profiles that came from a shard which had it. It joins only identifiers that the old `changes` show in one profile, and a block cuts only if they show a split. The changes of a tenant that is set aside no longer expire.
 - **First attempt:** only operators' events needed the changes, and links went to the rules with the blocks of their time. That mended the first bug and not the second.
-- **A second tester** found that it dropped confirmations of a second email, since the pair in doubt is salvaged as retracted, and that a repeated `unlink` cut a link from the same page. Such a pair is now retracted only after the profiles, and only if none has it linked. A link of two identifiers that joined them is followed by a `release`, and the fix for such an `unlink` was [undone](bug-salvage-skips-older-unlink.md). A confirmation that names three or more identifiers is still dropped, and needs a `release`; that was only read in the code.
-- **Cost:** a salvage leaves more apart. A link of the log's end is dropped if the changes have expired, or if it named two older profiles and they do not tell which one grew. Such a pair, and one that was held, is not listed as held unless a shard has its record.
-- **Open:** a link whose hold no shard has is judged against what is left if it is sent again, and may then join its ends. Retracting every pair that the changes do not show as joined would prevent that, but would also keep out the sound links that must be sent again. Holding the pairs that are known to have stayed apart has not been tried.
-- **Tests:** in `SalvageTest`, `theEndOfTheLogJoinsNobodyWhomItHadLeftApart`, `theEndOfTheLogCutsNothingThatWasLinkedAgain`, `theEndOfTheLogKeepsConfirmationsAndNewerLinks` and `aGiftStaysApartFromABuyerWhoseProfileIsLost`. `aLinkWhoseHoldIsLostStaysHeldWhenItIsSentAgain` is expected to fail.
+- **A second tester** found that it dropped confirmations of a second email, since the pair in doubt is salvaged as retracted, and that a repeated `unlink` cut a link from the same page. Such a pair is now retracted only after the profiles, and only if none has it linked.
+- **A third round** wrote tests for what had only been read. A confirmation that named three or more identifiers was still dropped. A limit that was lowered later held earlier links. A link whose hold was lost joined its ends when it was sent again. And the `release` that stood in for a confirmation could join two logins, if the `unlink` between them had left the log.
+- **Second fix:** a record of the log now ends with its events' outcomes, which every replica had anyway. So a salvage skips duplicates, links just the pairs that were linked, and makes the holds again after each page. It runs without limits, since those have been applied. If a profile is older than the log, the limit on logins and the rule `shared` stay. A retraction that stands in for a hold has an ID of its own, and only such a one is released.
+- **Measured:** `RandomSalvageTest` follows 4,800 identifiers. Before, 12 came back with a stranger and 286 with less than they had. Now it is 0 and 23.
+- **Cost:** a byte for each event in the log's history and so in checkpoints, about eight for each record, and the ends of held pairs. Repairs that were due when the tenant stopped are dropped. A lost hold that may have been in doubt, or whose block was lifted, comes back as retracted.
+- **Outcomes are not kept** for entries from before 0.4.0, for a batch with over 1 MiB of them, or for the part of a batch that a replica had run before the checkpoint that it started from. The changes decide there, as after the first fix.
+- **Open:** a hold that has left the log, or was lost with the home's own last entries, if its shard has lost it too. The link that is sent again is then just like one that was never sent, and holding those would keep out everything that must be sent again.
+- **Tests:** `SalvagedOutcomesTest`, `RandomSalvageTest`, and in `SalvageTest`, `theEndOfTheLogJoinsNobodyWhomItHadLeftApart`, `theEndOfTheLogCutsNothingThatWasLinkedAgain`, `theEndOfTheLogKeepsConfirmations`, `aGiftStaysApartFromABuyerWhoseProfileIsLost` and `aLinkWhoseHoldIsLostStaysHeldWhenItIsSentAgain`. `soDoesOneThatTheLogHasLostToo` is expected to fail.

@@ -2,10 +2,8 @@ package io.idgraph.cluster;
 
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
-import static io.idgraph.cluster.api.IdentityService.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
@@ -16,7 +14,6 @@ import io.idgraph.graph.result.Status;
 import io.idgraph.rpc.Failure;
 import io.idgraph.simulated.Machine;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,16 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A spread tenant whose log has expired, and one of whose shards has gone back. */
-class SalvageTest extends LossFixture {
-    private static final int PEOPLE = 60;
-
-    private final TenantEntry tenant = tenantWithHistory(4);
-
-    SalvageTest() {
-        super(NodeSettings.defaults().withEventsKept(1_000));
-    }
-
+class SalvageTest extends SalvageFixture {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void whatNoLostEntryTouchedIsKept(boolean homeGoesBack) {
@@ -239,7 +227,6 @@ class SalvageTest extends LossFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "a repeat is taken for an unlink that split nothing", withExceptions = AssertionError.class)
     void aRepeatedUnlinkCutsNothingThatWasLinkedAgain() {
         each(i -> operator(Op.UNLINK, "u", 1, "login:b" + i, "cookie:b" + i));
         each(i -> link(2, "login:b" + i, "cookie:b" + i));
@@ -249,7 +236,6 @@ class SalvageTest extends LossFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "a repeat is taken for an unlink that split nothing", withExceptions = AssertionError.class)
     void norALinkFromTheEndOfTheLog() {
         each(i -> link(1, "login:b" + i, "cookie:b" + i));
         each(i -> operator(Op.UNLINK, "u", 2, "login:b" + i, "cookie:b" + i));
@@ -283,9 +269,6 @@ class SalvageTest extends LossFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the hold is on no disk, and the log does not say which pairs an event left held",
-            withExceptions = AssertionError.class)
     void aLinkWhoseHoldIsLostStaysHeldWhenItIsSentAgain() {
         each(i -> operator(Op.BLOCK, "b", 1, "device:kiosk" + i));
         IntFunction<Event> held = i -> link(2, "login:" + i, "device:kiosk" + i);
@@ -294,6 +277,20 @@ class SalvageTest extends LossFixture {
             each(i -> operator(Op.UNBLOCK, "u", 3, "device:kiosk" + i));
         });
         TenantEntry salvaged = salvage();
+
+        write(salvaged, PEOPLE, held);
+
+        assertThat(together(salvaged, "login:%d", "device:kiosk%d")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the hold is on no disk", withExceptions = AssertionError.class)
+    void soDoesOneThatTheLogHasLostToo() {
+        each(i -> operator(Op.BLOCK, "b", 1, "device:kiosk" + i));
+        IntFunction<Event> held = i -> link(2, "login:" + i, "device:kiosk" + i);
+        goBackOver(true, () -> each(held));
+        TenantEntry salvaged = salvage();
+        write(salvaged, PEOPLE, i -> operator(Op.UNBLOCK, "u", Long.MAX_VALUE / 2, "device:kiosk" + i));
 
         write(salvaged, PEOPLE, held);
 
@@ -353,59 +350,5 @@ class SalvageTest extends LossFixture {
                         salvaged,
                         IntStream.range(0, PEOPLE).mapToObj(i -> "cookie:" + i).toList()))
                 .allMatch(profile -> profile.size() == 2);
-    }
-
-    private void goBackOver(boolean homeGoesBack, Runnable lostOnOneShard) {
-        for (int round = 0; round < 100; round++) {
-            each(i -> link(1, "cookie:" + "long-".repeat(90) + i));
-        }
-        cluster.world.runFor(2_000);
-        int victim = homeGoesBack ? tenant.home() : tenant.home() % 4 + 1;
-        cluster.starve("n0", shard -> shard == victim);
-        // Until it stops leading, it would keep what it proposes.
-        cluster.world.runFor(5_000);
-        lostOnOneShard.run();
-        for (int repeat = 0; repeat < 4; repeat++) {
-            long ts = 2L + repeat;
-            each(i -> link(ts, "cookie:" + "long-".repeat(90) + i));
-        }
-        goBackToStarvedNode();
-        cluster.awaitSetAside(true);
-    }
-
-    private void limitEmails(int most) {
-        var change = new PolicyChange(null, Map.of("email", most), null, null, null, null);
-        cluster.call("n1", service -> service.putTenant("t", change));
-    }
-
-    /** For how many people the two identifiers are in one profile. */
-    private int together(TenantEntry of, String one, String other) {
-        return (int) IntStream.range(0, PEOPLE)
-                .filter(i -> idOf(of, one.formatted(i)) != null)
-                .filter(i -> idOf(of, one.formatted(i)).equals(idOf(of, other.formatted(i))))
-                .count();
-    }
-
-    private TenantEntry salvage() {
-        RecoveryProgress progress;
-        do {
-            progress = cluster.call("n1", service -> service.salvage(tenant, null));
-        } while (!progress.done());
-        cluster.awaitSetAside(false);
-        return cluster.call("n1", service -> service.tenant("t"));
-    }
-
-    private void each(IntFunction<Event> event) {
-        write(tenant, PEOPLE, event);
-    }
-
-    private void write(TenantEntry to, int count, IntFunction<Event> event) {
-        cluster.write("n1", to, IntStream.range(0, count).mapToObj(event).toArray(Event[]::new));
-    }
-
-    private List<ProfileView> profilesOf(TenantEntry of, List<String> identifiers) {
-        return identifiers.stream()
-                .map(one -> cluster.resolve("n1", of, LATEST, one).profiles().getFirst())
-                .toList();
     }
 }

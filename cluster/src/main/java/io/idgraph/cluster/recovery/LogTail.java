@@ -5,16 +5,21 @@ import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.HistoryRequest.Feed;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.Histories;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -24,32 +29,57 @@ final class LogTail {
 
     private final Function<HistoryRequest, CompletableFuture<List<HistoryRecord>>> history;
     private final SalvagedLog made;
+    private final SalvagePolicies policies;
+    private final TailHolds holds;
     private final LongSupplier clock;
     private final long end;
+    /** What is left of the page that has been read. A write that fails is tried again. */
+    private final Deque<Supplier<CompletableFuture<Void>>> writes = new ArrayDeque<>();
+
+    private Policy policyOfLinks;
     private long after;
 
     LogTail(
             Function<HistoryRequest, CompletableFuture<List<HistoryRecord>>> history,
             SalvagedLog made,
+            SalvagePolicies policies,
             LongSupplier clock,
             long after,
             long end) {
         this.history = history;
         this.made = made;
+        this.policies = policies;
+        holds = new TailHolds(made);
+        policyOfLinks = policies.linking();
         this.clock = clock;
         this.after = after;
         this.end = end;
     }
 
-    /** Says whether that was the last page. */
+    /** Reads a page or makes one write, and says whether that was the last. The policy must be the linking one. */
     CompletableFuture<Boolean> replayMore() {
-        return pageIfKept(Feed.LOG, after, EVENTS_PER_PAGE)
-                .thenCompose(records -> records == null ? firstKept(after, end) : replay(records))
-                .thenApply(reached -> (after = reached) >= end);
+        CompletableFuture<Void> step = writes.isEmpty()
+                ? pageIfKept(Feed.LOG, after, EVENTS_PER_PAGE)
+                        .thenCompose(records -> records == null ? skipGap() : plan(records))
+                        .thenAccept(reached -> after = reached)
+                : writes.getFirst().get().thenRun(writes::removeFirst);
+        return step.thenApply(_ -> writes.isEmpty() && after >= end);
+    }
+
+    /** A profile from before the gap may have members that it lost there. */
+    private CompletableFuture<Long> skipGap() {
+        return firstKept(after, end).thenApply(kept -> {
+            if (made.hasSourceBefore(kept)) {
+                policyOfLinks = policies.guarding();
+                writes.add(() -> made.append(policyOfLinks));
+            }
+            return kept;
+        });
     }
 
     /** Gives the position that it has got to. */
-    private CompletableFuture<Long> replay(List<HistoryRecord> log) {
+    private CompletableFuture<Long> plan(List<HistoryRecord> log) {
+        Map<Long, Fate> fates = Fate.byPosition(log);
         List<LogEntry> entries = log.stream()
                 .flatMap(record -> LogEntry.decode(record).stream())
                 .filter(entry -> entry.position() > after)
@@ -58,24 +88,35 @@ final class LogTail {
             return CompletableFuture.completedFuture(end);
         }
         long weight = (long) EVENTS_PER_PAGE * Histories.BYTES_PER_CHANGE;
-        return pageIfKept(Feed.CHANGES_FOR_SALVAGE, after, weight).thenCompose(records -> {
+        return pageIfKept(Feed.CHANGES_FOR_SALVAGE, after, weight).thenApply(records -> {
             long knownThrough = records == null || records.isEmpty()
                     ? end
                     : records.getLast().lastPosition();
             Map<Long, List<Change>> changes = records == null ? null : byPosition(records);
-            var page = new TailEvents(made, clock.getAsLong());
+            var page = new TailEvents(made, holds, clock.getAsLong());
             long reached = Math.min(knownThrough, entries.getLast().position());
             for (LogEntry entry : entries) {
                 if (entry.position() > knownThrough
                         || !page.add(
-                                entry, changes == null ? null : changes.getOrDefault(entry.position(), List.of()))) {
+                                entry,
+                                fates.getOrDefault(entry.position(), Fate.UNKNOWN),
+                                changes == null ? null : changes.getOrDefault(entry.position(), List.of()))) {
                     break;
                 }
                 reached = entry.position();
             }
-            long through = reached;
-            return made.append(page.events()).thenApply(_ -> through);
+            writes.add(() -> made.append(page.events()).thenRun(this::planHolds));
+            return reached;
         });
+    }
+
+    private void planHolds() {
+        List<Event> events = holds.take();
+        if (!events.isEmpty()) {
+            writes.add(() -> made.append(policies.holding()));
+            writes.add(() -> made.append(events));
+            writes.add(() -> made.append(policyOfLinks));
+        }
     }
 
     private Map<Long, List<Change>> byPosition(List<HistoryRecord> records) {

@@ -10,7 +10,6 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.Policy;
-import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
@@ -101,18 +100,17 @@ final class Salvage {
         shards.removeIf(shard -> context.directory().nodesOf(shard).isEmpty());
         return SliceSurvey.ask(context, tenant, shards).thenApply(answers -> {
             surveys.putAll(answers);
-            addStages(Objects.requireNonNull(end.policy()));
+            addStages(new SalvagePolicies(Objects.requireNonNull(end.policy())));
             return true;
         });
     }
 
-    private void addStages(Policy policy) {
+    private void addStages(SalvagePolicies policies) {
         List<Source> profiles = new ArrayList<>(sources(Part.PROFILES));
         profiles.add(new Source(remains.home(), Part.GIANTS, end.position()));
         profiles.sort(Comparator.comparingLong(Source::position).reversed());
 
-        // What was linked has been judged already, and what was held must stay so, whatever has been lost around it.
-        addPolicy(interim(policy, PolicyChange.PROFILE_SIZE_MAX));
+        addPolicy(policies.linking());
         addSources(List.of(new Source(remains.home(), Part.BLOCKS, end.position())));
         addSources(sources(Part.RETRACTIONS));
         addSources(profiles);
@@ -124,19 +122,20 @@ final class Salvage {
         addEvents(blocks::blocks);
         addSources(sources(Part.BLOCKED_PAIRS));
         addEvents(blocks::lifts);
-        addPolicy(interim(policy, 1));
+        addPolicy(policies.holding());
         addSources(sources(Part.HOLDS));
         if (remains.allHaveLogTo() < end.position()) {
-            addPolicy(unfinished(policy));
+            addPolicy(policies.linking());
             var tail = new LogTail(
                     request -> log.page(entry(), request, context.deadline()),
                     made,
+                    policies,
                     context.directory()::roughMillis,
                     remains.allHaveLogTo(),
                     end.position());
             stages.add(tail::replayMore);
         }
-        addPolicy(policy);
+        addPolicy(policies.own());
     }
 
     private List<Source> sources(Part part) {
@@ -222,36 +221,5 @@ final class Salvage {
                     Failure.UNAVAILABLE, "this node does not know the tenant that is being salvaged");
         }
         return entry;
-    }
-
-    private static Policy interim(Policy own, int maxProfileSize) {
-        return unfinished(new Policy(
-                maxProfileSize,
-                Map.of(),
-                List.of(),
-                false,
-                own.phoneRegion(),
-                own.partitions(),
-                false,
-                own.hashedEmails(),
-                own.edition(),
-                own.upgradedAt(),
-                own.editionSince()));
-    }
-
-    /** A stand-in counts as finished once it has the tenant's own policy, so this differs in what no rule reads. */
-    private static Policy unfinished(Policy policy) {
-        return new Policy(
-                policy.maxProfileSize(),
-                policy.limits(),
-                policy.weakTypes(),
-                policy.autoRepair(),
-                policy.phoneRegion(),
-                policy.partitions() == 1 ? 2 : 1,
-                policy.confirmEmails(),
-                policy.hashedEmails(),
-                policy.edition(),
-                policy.upgradedAt(),
-                policy.editionSince());
     }
 }

@@ -48,7 +48,7 @@ final class SalvagedBlocks {
                                         link.identifiers().getLast())
                                 .isPresent()
                 ? link
-                : SalvagedEvents.retraction(link);
+                : SalvagedEvents.inPlaceOfHold(link.ts(), link.identifiers());
     }
 
     /** Logins and emails go first, while they still have the profiles that are to wait for them. */

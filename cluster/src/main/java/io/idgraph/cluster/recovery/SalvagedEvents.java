@@ -152,7 +152,7 @@ final class SalvagedEvents {
             if (staysHeld && part == partOfHeld(pair)) {
                 addLink(pair.mark(), ends);
             } else if (pair.isHeld() && !staysHeld && part == Part.HOLDS) {
-                addOperation(Op.UNLINK, pair.mark(), ends);
+                events.add(inPlaceOfHold(pair.mark(), ends));
             }
         } else if (!pair.isHeld()) {
             addOperation(Op.UNLINK, pair.mark(), ends);
@@ -182,9 +182,9 @@ final class SalvagedEvents {
         return new Event(op, "salvage:" + ts, ts, identifiers);
     }
 
-    /** In place of a link that is meant to be held, and would not be. */
-    static Event retraction(Event link) {
-        return operation(Op.UNLINK, link.ts(), link.identifiers());
+    /** Retracts a pair that is meant to be held, and would not be. Its ID tells it from a true retraction. */
+    static Event inPlaceOfHold(long mark, List<Identifier> pair) {
+        return new Event(Op.UNLINK, "salvage-held:" + mark, mark, pair);
     }
 
     private boolean isFull() {

@@ -4,20 +4,22 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.Shard;
-import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.PairRecord;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -73,6 +75,29 @@ final class SalvagedLog {
         return source == null ? NO_SOURCE : source.getValue();
     }
 
+    boolean hasSourceBefore(long oldPosition) {
+        return sourcePositions.values().stream().anyMatch(source -> source < oldPosition);
+    }
+
+    /** Of a pair that is not linked. */
+    PairRecord recordOf(List<Identifier> pair) {
+        byte[] one = pair.getFirst().packed();
+        byte[] other = pair.getLast().packed();
+        long key = keys().pair(keys().identifier(one), keys().identifier(other));
+        byte[] value = records().pair(key, PairRecord.name(one, 0, other, 0));
+        return value == null ? PairRecord.NEVER_SEEN : PairRecord.of(value);
+    }
+
+    boolean isRetractedInPlaceOfHold(List<Identifier> pair) {
+        PairRecord record = recordOf(pair);
+        if (!record.isStored() || record.isHeld()) {
+            return false;
+        }
+        EventCursor retraction = EventBatch.of(List.of(SalvagedEvents.inPlaceOfHold(record.mark(), pair)))
+                .cursor();
+        return retraction.next() && records().hasOp(Rules.opHash(keys(), retraction));
+    }
+
     /** Empty unless the pair is linked. */
     OptionalLong markOfLink(Identifier one, Identifier other) {
         Profile profile = profileOf(one);
@@ -110,7 +135,7 @@ final class SalvagedLog {
         Identifier other = link.identifiers().getLast();
         Profile profile = profileOf(one);
         boolean wouldLink = profile != null && profile.members().indexOf(other) != IdentifierList.ABSENT;
-        return wouldLink ? SalvagedEvents.retraction(link) : link;
+        return wouldLink ? SalvagedEvents.inPlaceOfHold(link.ts(), link.identifiers()) : link;
     }
 
     boolean isBlocked(Identifier identifier) {
@@ -150,20 +175,23 @@ final class SalvagedLog {
 
     @Nullable
     Profile profileOf(Identifier identifier) {
-        TenantReplica tenant = shard.knownTenant(standIn.id());
-        Slice slice = tenant.slice().records();
-        long[] handles = IntStream.range(0, slice.candidates(tenant.keys().identifier(identifier.packed())))
+        Slice slice = records();
+        long[] handles = IntStream.range(0, slice.candidates(keys().identifier(identifier.packed())))
                 .mapToLong(slice::candidate)
                 .toArray();
         for (long handle : handles) {
             var reader = new ProfileReader();
             reader.look(home().rules().giantsOr(slice, handle), handle);
-            Profile profile = reader.unpack(new Profile(tenant.keys()));
+            Profile profile = reader.unpack(new Profile(keys()));
             if (profile.members().indexOf(identifier) != IdentifierList.ABSENT) {
                 return profile;
             }
         }
         return null;
+    }
+
+    private Slice records() {
+        return shard.knownTenant(standIn.id()).slice().records();
     }
 
     private HomeReplica home() {

@@ -2,10 +2,12 @@ package io.idgraph.cluster.recovery;
 
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Change;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
@@ -13,19 +15,23 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of what the salvaged records lack of the old log's end. The log has claims and not results. Run as it stands, an
- * entry would meet records that have it already, profiles that have lost members, the last policy and block list, and no
- * memory of which IDs were repeats. So it leaves alone the profiles that are newer than it, and the old changes tell what
- * it joined or split.
+ * One page of what the salvaged records lack of the old log's end. Run as it stands, an entry would meet records that
+ * have it already, profiles that have lost members, the last block list, and no memory of which IDs were repeats. So it
+ * leaves alone the profiles that are newer than it, and does only what its {@link Fate}, or else the old changes, show.
  */
 final class TailEvents {
+    /** One entry can make an event for each of its pairs. */
+    private static final int EVENTS_MAX = 4_000;
+
     private final SalvagedLog made;
+    private final TailHolds holds;
     private final long nowMillis;
     private final KnownGroups groups;
     private final List<Event> events = new ArrayList<>();
 
-    TailEvents(SalvagedLog made, long nowMillis) {
+    TailEvents(SalvagedLog made, TailHolds holds, long nowMillis) {
         this.made = made;
+        this.holds = holds;
         this.nowMillis = nowMillis;
         groups = new KnownGroups(made);
     }
@@ -39,11 +45,12 @@ final class TailEvents {
      *
      * @param changes those that the entry made, or null if they are no longer kept. Doubt then leaves people apart
      */
-    boolean add(LogEntry entry, @Nullable List<Change> changes) {
-        if (!(entry instanceof LogEntry.OfEvent(long position, Event event))) {
+    boolean add(LogEntry entry, Fate fate, @Nullable List<Change> changes) {
+        if (!(entry instanceof LogEntry.OfEvent(long position, Event event)) || fate.isDuplicate()) {
             return true;
         }
-        if (event.identifiers().stream().anyMatch(groups::isBeingCut)) {
+        if (events.size() + holds.countInPage() >= EVENTS_MAX
+                || event.identifiers().stream().anyMatch(groups::isBeingCut)) {
             return false;
         }
         List<Change> known = changes == null ? List.of() : changes;
@@ -53,7 +60,7 @@ final class TailEvents {
         }
         Predicate<Identifier> lacksIt = identifier -> made.positionOf(identifier) < position;
         switch (event.op()) {
-            case LINK, RELEASE, RETRY -> join(event, known, lacksIt);
+            case LINK, RELEASE, RETRY -> join(event, fate, known, lacksIt);
             case UNLINK -> addCuts(retraction(event, lacksIt));
             case BLOCK -> addCuts(mayHaveSplit ? liftedBlock(event, position, lacksIt) : Stream.of());
             case UNBLOCK -> {}
@@ -61,21 +68,29 @@ final class TailEvents {
         return true;
     }
 
-    private void join(Event event, List<Change> changes, Predicate<Identifier> lacksIt) {
-        if (event.op() != Op.LINK && changes.isEmpty()) {
+    private void join(Event event, Fate fate, List<Change> changes, Predicate<Identifier> lacksIt) {
+        holds.note(event, fate.held());
+        boolean hasLinked = fate.isExact() || !changes.isEmpty();
+        if (event.op() != Op.LINK && !hasLinked) {
             return; // It may have been a repeat.
         }
         // A pair that was retried may have lost its hold and its link, which lie on different shards.
-        Op op = event.op() == Op.RETRY && event.identifiers().size() == 2 ? Op.RELEASE : event.op();
-        for (List<Identifier> group : groups.after(event.identifiers(), changes)) {
-            List<Identifier> lacking = group.stream().filter(lacksIt).toList();
-            naming(event, op, lacking).forEach(events::add);
-            if (op == Op.LINK && !changes.isEmpty() && event.identifiers().size() == 2) {
-                // It may have confirmed a pair in doubt, which is salvaged as retracted.
-                var release = SalvagedEvents.operation(Op.RELEASE, event.ts(), lacking);
-                naming(release, Op.RELEASE, lacking).forEach(events::add);
+        boolean namesLinkedPairs = fate.isExact() || event.identifiers().size() == 2;
+        Op op = event.op() == Op.RETRY && namesLinkedPairs ? Op.RELEASE : event.op();
+        // Only so can it free a hold that is no older than itself.
+        int flags = event.flags() | (op == Op.LINK && hasLinked ? Flags.CONFIRMED : Flags.NONE);
+        var model = new Event(op, event.id(), event.ts(), event.identifiers(), flags);
+        Collection<List<Identifier>> profiles =
+                fate.isExact() ? List.of(event.identifiers()) : groups.after(event.identifiers(), changes);
+        for (List<Identifier> profile : profiles) {
+            for (List<Identifier> linked :
+                    fate.withoutHeldPairs(profile.stream().filter(lacksIt).toList())) {
+                naming(model, op, linked).forEach(events::add);
+                if (hasLinked) {
+                    Pairs.among(linked).flatMap(holds::afterLinkOf).forEach(events::add);
+                }
+                groups.join(linked);
             }
-            groups.join(lacking);
         }
     }
 
@@ -92,19 +107,14 @@ final class TailEvents {
         });
     }
 
-    /** One that split nothing cannot be told from a repeat. It counts, since a split is better than a wrong merge. */
+    /** Without a fate, one that split nothing may be a repeat. It counts, since a split is better than a wrong merge. */
     private Stream<Event> retraction(Event event, Predicate<Identifier> lacksIt) {
-        List<Identifier> all = event.identifiers();
-        List<List<Identifier>> pairs = new ArrayList<>();
-        for (int i = 0; i < all.size(); i++) {
-            for (Identifier other : all.subList(i + 1, all.size())) {
-                List<Identifier> pair = List.of(all.get(i), other);
-                if (!made.isLinked(pair) || lacksIt.test(other)) {
-                    pairs.add(pair);
-                }
-            }
-        }
-        return pairs.size() == all.size() * (all.size() - 1) / 2
+        List<List<Identifier>> all = Pairs.among(event.identifiers()).toList();
+        all.stream().flatMap(holds::beforeUnlinkOf).forEach(events::add);
+        List<List<Identifier>> pairs = all.stream()
+                .filter(pair -> !made.isLinked(pair) || lacksIt.test(pair.getLast()))
+                .toList();
+        return pairs.size() == all.size()
                 ? Stream.of(event)
                 : pairs.stream().flatMap(pair -> naming(event, Op.UNLINK, pair));
     }

@@ -290,9 +290,9 @@ final class CommandRunner {
 
     private void record(EventBatch batch, int firstEvent, Decided piece) {
         if (piece.eventCount() > 0) {
-            histories.decided(
-                    tenant, batch, firstEvent, piece, ownership.require().idGap());
             outcomes.add(piece.outcomes());
+            histories.decided(
+                    tenant, batch, firstEvent, piece, ownership.require().idGap(), outcomes);
         }
         histories.countWork(piece.work());
         work += piece.work();

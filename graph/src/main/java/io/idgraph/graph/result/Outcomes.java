@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The results of a row of events. They stay bytes until somebody asks, since two replicas of three never do.
+ * This is a stored format: a tenant's log keeps them.
  *
  * <pre>
  * run      the first position as a varint; events at consecutive positions; END_OF_RUN
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Outcomes {
+    public static final Outcomes NONE = new Outcomes(0, new byte[0]);
+
     private static final Status[] STATUSES = Status.values();
     private static final HoldReason[] REASONS = HoldReason.values();
     private static final int STATUS_MASK = 3;
@@ -61,6 +64,10 @@ public final class Outcomes {
 
     public int count() {
         return count;
+    }
+
+    public int byteSize() {
+        return bytes.length;
     }
 
     /** A copy of the outcomes from {@code from} up to, but without, {@code to}. */
