@@ -40,7 +40,7 @@ class ControlWithoutCopyTest {
         world.runFor(20_000);
 
         assertThat(cluster.ask("n3", Administration::cluster).problems().toString())
-                .contains("The control group serves nothing: no copy");
+                .contains("The control group serves nothing: no copy", "from the directory that the nodes keep");
         cluster.ask("n3", admin -> admin.acceptLoss(gone));
         cluster.awaitView("n3", 30_000, view -> view.controlLeader() != null);
         world.runFor(20_000);

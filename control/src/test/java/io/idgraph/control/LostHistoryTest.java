@@ -7,10 +7,14 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster of three grows by n3, which then stays away while the others restart. */
 class LostHistoryTest {
     private static final List<String> FOUNDERS = List.of("n0", "n1", "n2");
+    private static final long HOUR_MILLIS = 3_600_000;
 
     private final BareCluster cluster = new BareCluster(1).up(3);
     private final World world = cluster.world;
@@ -62,6 +66,70 @@ class LostHistoryTest {
         cluster.start("n3"); // The others know of it, and so wait for it.
 
         assertIsNeverKeptOut(FOUNDERS, late);
+    }
+
+    @Test
+    void andAfterASecondRestore() {
+        assertIsNeverKeptOut(FOUNDERS, growBetweenRestores(0, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void unlessWrongClocksHaveDatedTheAbandonedHistoryLater(boolean wereFastAtFirst) {
+        byte[] late = growBetweenRestores(wereFastAtFirst ? HOUR_MILLIS : 0, wereFastAtFirst ? 0 : -HOUR_MILLIS);
+        world.runFor(20_000);
+
+        assertThat(FOUNDERS)
+                .allSatisfy(node -> assertThat(objectionOf(node, late)).contains("clocks", "empty directory"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "neither node can tell which history is wanted", withExceptions = AssertionError.class)
+    void evenByANodeThatIsItselfStarting() {
+        byte[] late = growBetweenRestores(0, -HOUR_MILLIS);
+        world.runFor(20_000);
+        world.machine("n0").kill();
+        cluster.start("n0");
+
+        assertThat(objectionOf("n0", late)).isNotNull();
+    }
+
+    @Test
+    void aNodeOfTheAbandonedHistoryKeepsOutNoNodeOfTheLaterOne() {
+        growBetweenRestores(0, 0);
+        world.runFor(20_000);
+        world.addMachine("n4");
+        cluster.start("n4");
+        world.runFor(5_000);
+        world.machine("n4").kill();
+        cluster.start("n4");
+        cluster.start("n3");
+        var description = new ByteWriter().add(cluster.control("n4").screen()::describeSelf);
+
+        assertThat(cluster.control("n3").screen().objectionTo("n4", description.reader()))
+                .isNull();
+    }
+
+    /** Returns what n3 would say of itself at a start after the second restore, which has only begun. */
+    private byte[] growBetweenRestores(long firstSkewMillis, long secondSkewMillis) {
+        Runnable restore = cluster.backUp(FOUNDERS, false);
+        restoreWithClocksOff(restore, firstSkewMillis);
+        world.runFor(20_000);
+        cluster.up(4);
+        world.runFor(1_000);
+        world.machine("n3").kill();
+        cluster.start("n3");
+        byte[] description = descriptionOfNewcomer();
+        world.machine("n3").kill();
+        world.runFor(90_000);
+        restoreWithClocksOff(restore, secondSkewMillis - firstSkewMillis);
+        return description;
+    }
+
+    private void restoreWithClocksOff(Runnable restore, long jumpMillis) {
+        restore.run();
+        FOUNDERS.forEach(node -> world.machine(node).jumpWallClock(jumpMillis));
+        FOUNDERS.forEach(cluster::start);
     }
 
     /** Returns what n3 would say of itself. */

@@ -34,6 +34,7 @@ public record Stall(
 
     /** For an operator: what it waits for, why, and what ends that. */
     public String explanation() {
+        String afresh = group == 0 ? "from the directory that the nodes keep" : "empty";
         String start = "Start " + String.join(", ", absent);
         String accept =
                 "idgraph accept-loss" + (absent.isEmpty() ? "" : " --gone " + String.join(",", absent)) + " --yes";
@@ -50,8 +51,8 @@ public record Stall(
                                 absent.isEmpty() ? "Bring back a current disk" : start,
                                 accept);
             case NO_COPY ->
-                "no copy of it is left on the nodes that answer. %s, or let it start empty with %s"
-                        .formatted(absent.isEmpty() ? "Bring back one of its disks" : start, accept);
+                "no copy of it is left on the nodes that answer. %s, or let it start %s with %s"
+                        .formatted(absent.isEmpty() ? "Bring back one of its disks" : start, afresh, accept);
             case TERM_NOT_OPEN ->
                 best
                         + " was elected, but no follower stores its entries. Their disks may be full or failing; see their logs";

@@ -140,6 +140,9 @@ class UpAndDownTest {
                 .contains("Start node-2; or, if no disk was restored, run idgraph vouch node-0 node-1")) {
             Thread.sleep(200);
         }
+        Run declined = acceptLoss("--yes");
+        assertThat(declined.out()).contains("Nothing need be lost", "idgraph vouch");
+        assertThat(declined.err()).doesNotContain("--gone", "revoked");
         assertThat(run("vouch", "node-7").err()).contains("no node named node-7");
         run("vouch", "node-0", "node-1");
 

@@ -60,20 +60,23 @@ public final class AcceptLossCommand implements Callable<Integer> {
         }
         if (report.path("stalls")
                 .valueStream()
-                .anyMatch(stall -> stall.path("id").asInt() == 0)) {
+                .anyMatch(stall -> stall.path("id").asInt() == 0 && isReopening(stall))) {
             terminal.remark(
                     "Keys that were revoked lately work again, unless some node still knows. Revoke them again.");
         }
-        boolean someRemain = hasStall(report, false);
-        while (hasStall(report, true)) {
+        List<JsonNode> remaining = report.path("stalls")
+                .valueStream()
+                .filter(stall -> !isReopening(stall))
+                .toList();
+        while (report.path("stalls").valueStream().anyMatch(AcceptLossCommand::isReopening)) {
             Thread.sleep(Duration.ofMillis(500));
             report = client.call(list);
         }
-        if (someRemain) {
+        if (!remaining.stream().allMatch(AcceptLossCommand::needsOnlyAWord)) {
             terminal.remark("Some still wait. Two of a shard's nodes must be running, if only with empty directories,"
                     + " and any other must be named with --gone.");
         }
-        return someRemain ? Exit.FAILED : Exit.OK;
+        return remaining.isEmpty() ? Exit.OK : Exit.FAILED;
     }
 
     private void describe(JsonNode stall) {
@@ -81,21 +84,23 @@ public final class AcceptLossCommand implements Callable<Integer> {
         terminal.say("%s %s: %s; forgetful: %s; absent: %s"
                 .formatted(
                         VouchCommand.nameOf(id),
-                        stall.path("reopening").asBoolean() ? "reopens" : "waits",
+                        isReopening(stall) ? "reopens" : "waits",
                         stall.path("cause").asText().equals("no_copy")
                                 ? "no copy is left"
                                 : "best copy on " + stall.path("best").asText(),
                         names(stall.path("forgetful")),
                         names(stall.path("absent"))));
-        if (!yes && stall.path("cause").asText().equals("unproven_disks")) {
+        if (needsOnlyAWord(stall)) {
             terminal.say("  Nothing need be lost: " + stall.path("explanation").asText());
         }
     }
 
-    private static boolean hasStall(JsonNode report, boolean reopening) {
-        return report.path("stalls")
-                .valueStream()
-                .anyMatch(stall -> stall.path("reopening").asBoolean() == reopening);
+    private static boolean isReopening(JsonNode stall) {
+        return stall.path("reopening").asBoolean();
+    }
+
+    private static boolean needsOnlyAWord(JsonNode stall) {
+        return stall.path("cause").asText().equals("unproven_disks");
     }
 
     private static String names(JsonNode nodes) {

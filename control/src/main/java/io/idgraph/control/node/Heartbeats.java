@@ -82,17 +82,25 @@ public final class Heartbeats {
 
     /** Whether the control leader has heard, or given up on, every node, and the catalog has what they told it. */
     boolean isEveryNodeAccountedFor() {
-        return accountedFor && wasAnsweredWithin(BELIEF_MILLIS);
+        return accountedFor && isAnswered();
     }
 
     public boolean isKnownToBeLed(int group) {
-        return wasAnsweredWithin(BELIEF_MILLIS)
+        return isAnswered()
                 && roster.observations(copy.catalog()).leaders().containsKey(group);
     }
 
     /** Whether this node knows enough of the cluster to take requests. */
     boolean hasJoined() {
         return joined;
+    }
+
+    boolean wasEverAnswered() {
+        return lastHeard != null;
+    }
+
+    boolean isAnswered() {
+        return wasAnsweredWithin(BELIEF_MILLIS);
     }
 
     /** Whether the control leader has answered since a beat was due this long ago. */
