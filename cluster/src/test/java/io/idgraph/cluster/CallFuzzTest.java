@@ -215,6 +215,7 @@ class CallFuzzTest {
                         .writeTo(new LogEnd(1, 0, Policy.DEFAULT)
                                 .writeTo(new TenantRef(905, 7).writeTo(home.request()))));
         add(Method.KEEP_HOME, home.request());
+        add(Method.ASK_FREED, home.request());
         add(Method.ASK_PREDECESSOR, home.request());
         add(Method.STOP_PREDECESSOR, home.request());
         add(Method.SURVEY_SLICE, home.request());

@@ -167,8 +167,39 @@ class LateSuccessorTest extends GrownClusterFixture {
         assertThat(idOf(tenantVia("n0"), "cookie:kept")).isNotNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theSuccessorGoesOnIfOnlyTheControlGroupIsRestored(boolean hadStandIn) {
+        cluster.moveHome(restored, newShard, List.of(newShard));
+        if (hadStandIn) {
+            cluster.wish(new Change.StandInAsked(restored.id(), 0));
+        }
+        cluster.world.runFor(5_000);
+        List<Drive.Image> control = backUp();
+        TenantEntry successor = recoverOnto(List.of(newShard));
+
+        restoreFounders(control);
+        cluster.world.runFor(30_000);
+
+        assertNameLeadsTo(successor, "cookie:recovered0");
+    }
+
+    @Test
+    void aStandInThatWasRestoredUnfinishedDoesNotTakeTheName() {
+        cluster.wish(new Change.ReplicasWanted(restored.home(), List.of("n0", "n1", "n2")));
+        cluster.wish(new Change.StandInAsked(restored.id(), 0));
+        cluster.world.runFor(20_000);
+        List<Drive.Image> unfinished = backUp();
+        recoverOnto(List.of(restored.home()));
+
+        restoreFounders(unfinished);
+        cluster.world.runFor(20_000);
+
+        assertNameLeadsTo(restored, "cookie:kept");
+    }
+
     private TenantEntry recoverOnto(List<Integer> slices) {
-        var request = new Address(restored.home(), restored.id()).request().i64(restored.seed());
+        var request = new Address(tenantVia("n1").home(), restored.id()).request().i64(restored.seed());
         new FaultyPeer(cluster.world).send(view().nodes().stream().map(node -> node.id()), Method.STOP_HOME, request);
         cluster.awaitSetAside(true);
         cluster.recover(restored, false);

@@ -48,7 +48,8 @@ public enum Method {
     READ_REMAINS,
     KEEP_HOME,
     ASK_PREDECESSOR,
-    STOP_PREDECESSOR;
+    STOP_PREDECESSOR,
+    ASK_FREED;
 
     /** Whether a lookup may be waiting for it. */
     boolean isExpress() {

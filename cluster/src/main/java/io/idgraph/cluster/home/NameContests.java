@@ -81,9 +81,9 @@ public final class NameContests {
         return !context.directory().nodesOf(shard).isEmpty();
     }
 
-    private CompletableFuture<ByteReader> ask(Standing home, Method method, TenantEntry tenant) {
+    private CompletableFuture<ByteReader> ask(int shard, Method method, TenantEntry tenant) {
         return context.groups()
-                .toLeader(home.shard(), method, new Address(home.shard(), tenant.id()).request(), context.deadline());
+                .toLeader(shard, method, new Address(shard, tenant.id()).request(), context.deadline());
     }
 
     private static <T> CompletableFuture<List<T>> answers(List<CompletableFuture<T>> calls) {
@@ -139,11 +139,26 @@ public final class NameContests {
             search = new Standings(context, predecessor, EpochHeader.NO_SHARD);
         }
 
+        /** A successor that is listed as a stand-in may be unfinished, unless its shard has seen it take over. */
         CompletableFuture<Void> run() {
+            TenantEntry standIn = context.directory().standInFor(predecessor);
+            if (standIn == null || standIn.id() != successor.id()) {
+                return compare();
+            }
+            return ask(standIn.home(), Method.ASK_FREED, predecessor)
+                    .thenCompose(isFreed -> isFreed.bool() ? compare() : leaveOpen());
+        }
+
+        private CompletableFuture<Void> leaveOpen() {
+            successions.release(succession);
+            return CompletableFuture.completedFuture(null);
+        }
+
+        private CompletableFuture<Void> compare() {
             return search.gather()
                     .thenApply(this::homesInOffice)
                     .thenCompose(homes -> answers(homes.stream()
-                                    .map(home -> ask(home, Method.ASK_PREDECESSOR, predecessor)
+                                    .map(home -> ask(home.shard(), Method.ASK_PREDECESSOR, predecessor)
                                             .thenApply(reply -> reply.constant(State.values())))
                                     .toList())
                             .thenCompose(states -> states.contains(State.GONE_ON)
@@ -178,8 +193,7 @@ public final class NameContests {
 
         private CompletableFuture<Void> decide(List<Standing> homes, List<State> states, Optional<Standing> found) {
             if (found.isEmpty()) {
-                successions.release(succession); // Another node may know better where it is.
-                return CompletableFuture.completedFuture(null);
+                return leaveOpen(); // Another node may know better where it is.
             }
             Standing heir = found.get();
             if (anyIsPast(homes, heir)) {
@@ -192,7 +206,7 @@ public final class NameContests {
 
         /** Fails if that cannot be told yet. */
         private CompletableFuture<Boolean> hasLostSlices(Standing heir) {
-            return ask(heir, Method.ASK_COPYABLE, successor).thenApply(reply -> {
+            return ask(heir.shard(), Method.ASK_COPYABLE, successor).thenApply(reply -> {
                 Remains remains = Remains.read(reply);
                 boolean hasSliceBehind = remains.slices().containsAll(heir.slices())
                         && !remains.current().containsAll(remains.slices());
@@ -206,7 +220,7 @@ public final class NameContests {
         /** Only what the homes say once they have stopped is final. */
         private CompletableFuture<Void> passOn(List<Standing> homes, Standing heir) {
             return answers(homes.stream()
-                            .map(home -> ask(home, Method.STOP_PREDECESSOR, predecessor)
+                            .map(home -> ask(home.shard(), Method.STOP_PREDECESSOR, predecessor)
                                     .thenApply(Standing::read))
                             .toList())
                     .thenCompose(stopped -> anyIsPast(stopped, heir)

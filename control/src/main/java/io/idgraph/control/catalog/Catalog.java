@@ -398,9 +398,11 @@ public final class Catalog {
     private void recall(Change.TenantRecalled recalled) {
         if (hasPlaceFor(recalled)) {
             TenantRecord standIn = recalled.isSuccession() ? standInFor(recalled.inPlaceOf()) : null;
-            if (standIn != null) { // It has the predecessor's data, and would pass for the successor's.
+            if (standIn != null) {
                 standInsByName.remove(standIn.entry().name());
-                end(standIn.entry().id());
+                if (standIn.entry().id() != recalled.tenant().entry().id()) {
+                    end(standIn.entry().id()); // It has the predecessor's data, and would pass for the successor's.
+                }
             }
             tenants.remove(recalled.inPlaceOf());
             put(recalled.tenant().wishingOnlyFor(groups.keySet()));
@@ -410,8 +412,10 @@ public final class Catalog {
     boolean hasPlaceFor(Change.TenantRecalled recalled) {
         TenantEntry tenant = recalled.tenant().entry();
         TenantRecord namesake = tenant(tenant.name());
+        TenantRecord standIn = standInFor(recalled.inPlaceOf());
+        boolean wasStandIn = standIn != null && standIn.entry().id() == tenant.id();
         return recalled.inPlaceOf() == (namesake == null ? 0 : namesake.entry().id())
-                && (tenant.id() == recalled.inPlaceOf() || !isUsed(tenant.id()));
+                && (tenant.id() == recalled.inPlaceOf() || wasStandIn || !isUsed(tenant.id()));
     }
 
     private void end(int tenantId) {

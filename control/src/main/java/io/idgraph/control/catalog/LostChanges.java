@@ -40,6 +40,7 @@ public final class LostChanges {
                 TenantRecord known = catalog.tenant(recalled.tenant().entry().id());
                 yield catalog.hasPlaceFor(recalled)
                         && (known == null
+                                || recalled.isSuccession()
                                 || known.homeMoves() < recalled.tenant().homeMoves());
             }
             default -> false;
