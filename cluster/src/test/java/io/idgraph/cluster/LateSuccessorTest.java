@@ -199,7 +199,8 @@ class LateSuccessorTest extends GrownClusterFixture {
     }
 
     private TenantEntry recoverOnto(List<Integer> slices) {
-        var request = new Address(tenantVia("n1").home(), restored.id()).request().i64(restored.seed());
+        var request =
+                new Address(tenantVia("n1").home(), restored.id()).request().i64(restored.seed());
         new FaultyPeer(cluster.world).send(view().nodes().stream().map(node -> node.id()), Method.STOP_HOME, request);
         cluster.awaitSetAside(true);
         cluster.recover(restored, false);

@@ -82,8 +82,7 @@ public final class NameContests {
     }
 
     private CompletableFuture<ByteReader> ask(int shard, Method method, TenantEntry tenant) {
-        return context.groups()
-                .toLeader(shard, method, new Address(shard, tenant.id()).request(), context.deadline());
+        return context.groups().toLeader(shard, method, new Address(shard, tenant.id()).request(), context.deadline());
     }
 
     private static <T> CompletableFuture<List<T>> answers(List<CompletableFuture<T>> calls) {

@@ -86,8 +86,7 @@ public final class Heartbeats {
     }
 
     public boolean isKnownToBeLed(int group) {
-        return isAnswered()
-                && roster.observations(copy.catalog()).leaders().containsKey(group);
+        return isAnswered() && roster.observations(copy.catalog()).leaders().containsKey(group);
     }
 
     /** Whether this node knows enough of the cluster to take requests. */

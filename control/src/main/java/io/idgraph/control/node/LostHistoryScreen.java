@@ -48,7 +48,10 @@ public record LostHistoryScreen(String self, CatalogCopy copy, Heartbeats heartb
                     : null;
         }
         // Only a history that serves, against one that does not, can be sure that it is the one which is wanted.
-        return control.generation() > 0 && latestGeneration > control.generation() && heartbeats.isAnswered() && !hasServed
+        return control.generation() > 0
+                        && latestGeneration > control.generation()
+                        && heartbeats.isAnswered()
+                        && !hasServed
                 ? "the cluster was restored without " + peer
                         + ", whose data would replace the restored data, since the clocks have dated it later."
                         + " Start it on an empty directory"
