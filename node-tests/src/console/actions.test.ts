@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Route } from "playwright-core";
-import type { Tab } from "./browser.js";
+import { EVENTS_URL, type Tab } from "./browser.js";
 import { ADA, cluster, NEW_YEAR, resolve, send, withLinks } from "./fixture.js";
 
 const MANUAL = { auto_repair: false };
@@ -21,7 +22,7 @@ async function begin(tab: Tab, name: string): Promise<Route> {
   const request = new Promise<Route>((resolve) => {
     hold = resolve;
   });
-  await tab.page.route("**/events", hold, { times: 1 });
+  await tab.page.route(EVENTS_URL, hold, { times: 1 });
   await tab.page.getByRole("button", { name, exact: true }).click();
   await tab.page.getByRole("dialog").getByRole("button").last().click();
   return request;
@@ -68,6 +69,15 @@ test("a block that was lifted before its answer came is not called blocked", asy
   await tab.lookUp("device:tablet");
   const unblock = () => send(tenant, event("unblock", "device:tablet"));
   assert.match(await tab.actTwice("Block device:tablet", unblock), /^Unblocked since/);
+});
+
+test("an action that was given up does nothing when a paused node reads it", async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", ADA, MANUAL);
+  await tab.lookUp("device:tablet");
+  const inSocket = await begin(tab, "Block device:tablet");
+  await sleep(7500);
+  assert.equal((await inSocket.fetch()).status(), 503);
+  assert.deepEqual(await blocked(tenant), []);
 });
 
 test("Rejoin all says so when the identifier has been blocked again", async (context) => {

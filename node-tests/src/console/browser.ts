@@ -4,6 +4,8 @@ import { delimiter, join } from "node:path";
 import type { TestContext } from "node:test";
 import { type Browser, chromium, type Locator, type Page } from "playwright-core";
 
+export const EVENTS_URL = /\/events\b/;
+
 export function launchChromium(): Promise<Browser> {
   const onPath = (process.env.PATH ?? "").split(delimiter).map((directory) => join(directory, "chromium"));
   const executablePath = process.env.CHROMIUM ?? onPath.find(existsSync);
@@ -74,7 +76,7 @@ export class Tab {
 
   /** The same, but the first answer is lost after the event was saved. */
   async actTwice(name: string, meanwhile?: () => Promise<void>): Promise<string> {
-    await this.page.route("**/events", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    await this.page.route(EVENTS_URL, (route) => route.fetch().then(() => route.abort()), { times: 1 });
     assert.match(await this.confirm(name), /did not answer/);
     await meanwhile?.();
     const dialog = this.page.getByRole("dialog").last();

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Tab } from "./browser.js";
+import { EVENTS_URL, Tab } from "./browser.js";
 import { ADA, browser, cluster, HOUR, NEW_YEAR, resolve, send, withLinks } from "./fixture.js";
 
 test("a key must be able to read, and lasts until signing out", async (context) => {
@@ -107,7 +107,7 @@ test("an operator blocks, unblocks, retries and releases", async (context) => {
 
 test("an action whose answer was lost is sent again and counts once", async (context) => {
   const { tab } = await withLinks(context, "admin", ADA);
-  await tab.page.route("**/events", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await tab.page.route(EVENTS_URL, (route) => route.fetch().then(() => route.abort()), { times: 1 });
   await tab.open("Blocked");
   await tab.enter("Identifier to block", "device:tablet");
   const confirm = tab.page.getByRole("dialog").getByRole("button", { name: "Block" });

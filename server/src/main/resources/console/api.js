@@ -47,7 +47,7 @@ export class Api {
     this.#key = key;
   }
 
-  /** @returns {Promise<{tenant: string | null, scope: string, cluster_admin: boolean}>} */
+  /** @returns {Promise<{tenant: string | null, scope: string, cluster_admin: boolean, now?: number}>} */
   ownKey() {
     return this.call("/v1/key");
   }
@@ -197,10 +197,15 @@ export class TenantApi {
     return this.#get("refusals");
   }
 
-  /** @param {Event[]} events */
+  /**
+   * A request that lies in a paused node's socket must not undo what the operator then does at another node.
+   * @param {Event[]} events
+   */
   async send(events) {
+    const { now } = await this.#api.ownKey();
+    const query = now === undefined ? "" : `?sent_at=${now}`;
     /** @type {{results: [Result, ...Result[]]}} */
-    const { results } = await this.#api.call(`${this.#path}/events`, events);
+    const { results } = await this.#api.call(`${this.#path}/events${query}`, events);
     return results;
   }
 

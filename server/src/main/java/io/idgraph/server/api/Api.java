@@ -168,8 +168,8 @@ public final class Api implements Application {
         return switch (route.kind()) {
             case LOOKUP -> withheldIfRevoked(call, readShares.lookup(call, () -> handler.serve(call)));
             case READ -> withheldIfRevoked(call, readShares.read(call, () -> handler.serve(call)));
-            case PROBE, EVENTS -> handler.serve(call);
-            case OTHER -> {
+            case PROBE -> handler.serve(call);
+            case EVENTS, OTHER -> {
                 call.countFromSending(health);
                 yield handler.serve(call);
             }

@@ -40,7 +40,10 @@ class OperatorCallsTest {
         admin.post(tenant + "/keys" + late, "{scope: 'read'}").fails(503, "unavailable");
         admin.post("/v1/nodes/node-0/decommission" + late, "").fails(503, "unavailable");
         admin.post("/v1/cluster/accept-loss" + late, "{gone: []}").fails(503, "unavailable");
+        admin.post(tenant + "/events" + late, "{op: 'block', id: 'b', identifiers: ['device:kiosk']}")
+                .fails(503, "unavailable");
 
+        assertThat(admin.get(tenant + "/blocked").ok().get("blocked")).isEmpty();
         assertThat(admin.get(tenant + "/keys").ok().get("keys")).isEmpty();
         assertThat(admin.send("PUT", tenant + "?sent_at=" + now, "{}")
                         .ok()
