@@ -116,7 +116,11 @@ final class Backlog {
     }
 
     Set<TopicPartition> partitionsToPause() {
-        return bytes > PAUSE_BYTES ? waiting.keySet() : Set.of();
+        return isLong() ? waiting.keySet() : Set.of();
+    }
+
+    boolean isLong() {
+        return bytes > PAUSE_BYTES;
     }
 
     boolean isEmpty() {

@@ -26,12 +26,12 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Passes a consumer's records on, one poll at a time, and commits the offsets of those that are finished. */
+/** Passes a consumer's records on, a run of polls at a time, and commits the offsets of those that are finished. */
 final class Feed implements ConsumerRebalanceListener {
     private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(250);
 
-    /** How long a poll's results are awaited. Later ones hold back their partition's offset, but no other tenant. */
+    /** How long a step's results are awaited. Later ones hold back their partition's offset, but no other tenant. */
     private static final long PATIENCE_MILLIS = 2_000;
 
     private static final long PATIENCE_WITH_BACKLOG_MILLIS = 50;
@@ -59,10 +59,20 @@ final class Feed implements ConsumerRebalanceListener {
 
     /** Says whether any offset moved. */
     boolean step() {
-        asMember(positions::check);
-        positions.takeStarts().forEach(backlog::readTo);
-        pauseThoseThatMustWait();
-        asMember(() -> send(poll()));
+        long patience = backlog.isEmpty() ? PATIENCE_MILLIS : PATIENCE_WITH_BACKLOG_MILLIS;
+        List<CompletableFuture<Result>> results = new ArrayList<>();
+        int before;
+        do {
+            before = results.size();
+            asMember(positions::check);
+            positions.takeStarts().forEach(backlog::readTo);
+            pauseThoseThatMustWait();
+            asMember(() -> send(poll(), results));
+        } while (results.size() - before >= KafkaSettings.RECORDS_PER_POLL && !backlog.isLong());
+        CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, patience, TimeUnit.MILLISECONDS)
+                .join();
         backlog.takeFinished(this::finished);
         deadLetters.confirm();
         return commit();
@@ -111,9 +121,7 @@ final class Feed implements ConsumerRebalanceListener {
         }
     }
 
-    private void send(ConsumerRecords<byte[], byte[]> records) {
-        long patience = backlog.isEmpty() ? PATIENCE_MILLIS : PATIENCE_WITH_BACKLOG_MILLIS;
-        List<CompletableFuture<Result>> results = new ArrayList<>(records.count());
+    private void send(ConsumerRecords<byte[], byte[]> records, List<CompletableFuture<Result>> results) {
         int partitions = consumer.assignment().size();
         // Offsets can advance without records, and an interceptor can pass on records without offsets.
         Map<TopicPartition, OffsetAndMetadata> nextOffsets = records.nextOffsets();
@@ -132,10 +140,6 @@ final class Feed implements ConsumerRebalanceListener {
                 backlog.readTo(partition, positions.offset(partition, next.offset(), next.leaderEpoch()));
             }
         });
-        CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                .handle((_, _) -> true)
-                .completeOnTimeout(false, patience, TimeUnit.MILLISECONDS)
-                .join();
     }
 
     /** Says whether there was room for all. The rest are fetched again. */

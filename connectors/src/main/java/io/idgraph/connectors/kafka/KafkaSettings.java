@@ -26,6 +26,9 @@ public record KafkaSettings(
     /** Kafka would repeat a call about one deleted topic for a minute, in which no other is read. */
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
+    /** Kafka's limits in bytes count compressed ones, so only this bounds what a poll unpacks. */
+    static final int RECORDS_PER_POLL = 500;
+
     private static final String OFFSET_RESET = ConsumerConfig.AUTO_OFFSET_RESET_CONFIG;
 
     public KafkaSettings {
@@ -78,7 +81,7 @@ public record KafkaSettings(
     Map<String, Object> consumer() {
         Map<String, Object> config = new HashMap<>();
         config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
-        config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 50_000);
+        config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, RECORDS_PER_POLL);
         config.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 4 << 20);
         config.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 16 << 20);
         // Only a look at the topics finds one that is new, or back. By Kafka's default it would wait for five minutes.

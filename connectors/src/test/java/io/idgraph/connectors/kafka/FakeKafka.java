@@ -40,6 +40,11 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     final Set<TopicPartition> hadNoOffset = new HashSet<>();
 
     byte[] header = new byte[0];
+    /** How many times smaller the records travel than they are. */
+    int compression = 1;
+
+    int recordsPerPoll = Integer.MAX_VALUE;
+    long bytesOfLargestFetch;
     boolean isFenced;
     boolean describesTopics = true;
 
@@ -194,10 +199,11 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
             reset(partition, new OffsetOutOfRangeException(Map.of(partition, position(partition))));
         }
         List<ConsumerRecord<byte[], byte[]>> fetched = new ArrayList<>();
-        for (int at = (int) position(partition), bytes = 0; at < log.size() && bytes < FETCH_BYTES; at++) {
+        for (int at = (int) position(partition), bytes = 0; at < log.size() && bytes < FETCH_BYTES * compression && fetched.size() < recordsPerPoll; at++) {
             fetched.add(new ConsumerRecord<>(partition.topic(), 0, at, null, log.get(at)));
             fetched.getLast().headers().add("trace", header);
             bytes += log.get(at).length + header.length;
+            bytesOfLargestFetch = Math.max(bytesOfLargestFetch, bytes);
         }
         return fetched;
     }

@@ -40,6 +40,7 @@ class FeedTest {
     private void start(Map<String, String> properties) {
         var settings = new KafkaSettings(List.of(), ".*", "group", "refused", properties);
         kafka.resetsToLatest = "latest".equals(settings.consumer().get("auto.offset.reset"));
+        kafka.recordsPerPoll = (int) settings.consumer().get("max.poll.records");
         var positions = new Positions(kafka, kafka, settings, () -> now);
         feed = new Feed(kafka, positions, this::send, new DeadLetters(new MockProducer<>(), "refused"));
         kafka.subscribe(List.of("well", "down", "other"), feed);
@@ -60,6 +61,26 @@ class FeedTest {
 
         assertThat(waiting).hasSize(100);
         assertThat(List.of(kafka.committed(well), kafka.committed(down))).containsExactly(1L, 0L);
+    }
+
+    @Test
+    void compressedRecordsAreUnpackedAFewAtATime() {
+        kafka.compression = 200;
+        kafka.produce(well, 50_000, "x".repeat(13_000));
+
+        steps(25);
+
+        assertThat(kafka.bytesOfLargestFetch).isLessThan(Backlog.BYTES_MAX / 4);
+        assertThat(kafka.committed(well)).isEqualTo(50_000);
+    }
+
+    @Test
+    void smallRecordsAreStillCommittedInTheirThousands() {
+        kafka.produce(well, 50_000, "small");
+
+        steps(2);
+
+        assertThat(kafka.committed(well)).isEqualTo(50_000);
     }
 
     @Test
