@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,17 @@ public record ColumnChoice(Map<String, String> types, Set<String> only, Set<Stri
                 .map(Column::name)
                 .toList();
         return logins.size() > 1 ? logins : List.of();
+    }
+
+    /** The same for other types, of which a person may have several, but hardly under one name. */
+    List<String> repeatedNames(List<Column> columns) {
+        Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        return columns.stream()
+                .filter(column -> column.type() != null && !column.isTime() && !"login".equals(column.type()))
+                .map(Column::name)
+                .filter(name -> !seen.add(name) && !has(types.keySet(), name))
+                .distinct()
+                .toList();
     }
 
     /** Those that are the person's own in one of the tables that have this header, and not in the other. */

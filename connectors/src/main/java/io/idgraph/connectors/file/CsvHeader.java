@@ -73,6 +73,11 @@ public final class CsvHeader {
             problems.add("each of " + quoted(rivals)
                     + " could be the login; rename the one that is not, or give it a type with --column");
         }
+        List<String> repeated = choice.repeatedNames(columns);
+        if (!repeated.isEmpty()) {
+            problems.add("several columns are named " + quoted(repeated)
+                    + "; rename those that are somebody else's, or read them all with --column 'NAME=TYPE'");
+        }
         for (Column column : choice.undecided(columns)) {
             problems.add(
                     ("\"%1$s\" is the person's own in Segment's table of identifies, but may be a friend's in one of"

@@ -46,10 +46,11 @@ public final class CsvRows implements Rows {
         while (true) {
             long line = linesAbove + parser.getCurrentLineNumber() + 1;
             file.rowStarts(line);
-            List<String> cells = nextCells(line);
-            if (cells == null) {
+            List<String> padded = nextCells(line);
+            if (padded == null) {
                 return null;
             }
+            List<String> cells = padded.stream().map(Cells::text).toList();
             if (shape.isBlankOrHeader(cells)) {
                 continue;
             }
@@ -57,14 +58,14 @@ public final class CsvRows implements Rows {
                 throw new BadFileException(
                         line, "this header differs from the first; import the rest as a file of its own");
             }
-            String problem = shape.problemWith(cells);
+            String problem = shape.problemWith(cells, padded);
             return problem == null ? toRow(line, cells) : new Row.Unusable(line, problem);
         }
     }
 
     private @Nullable List<String> nextCells(long line) throws IOException {
         try {
-            return records.hasNext() ? records.next().stream().map(Cells::text).toList() : null;
+            return records.hasNext() ? records.next().toList() : null;
         } catch (UncheckedIOException e) {
             if (e.getCause() instanceof CSVException) {
                 throw new BadFileException(line, "a quoted cell does not end; write a quote inside one as \"\"");

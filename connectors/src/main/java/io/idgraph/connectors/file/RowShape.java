@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a CSV row's cells are under the names that the header gives them. If not, it would link strangers. */
@@ -13,6 +14,7 @@ final class RowShape {
     private static final Pattern DATA = Pattern.compile("@|(?i)(?<!sha|sha2|sha25)\\d");
     private static final Pattern NAME_WITH_A_DIGIT = Pattern.compile("(?i)[a-z]+\\d[a-z]*([ _][a-z]+){1,4}");
     private static final Pattern NEVER_A_NAME = Pattern.compile("@|^[^\\p{L}]+$");
+    private static final Pattern LINE_BREAK = Pattern.compile("\r\n?|\n");
     private static final Set<String> NEVER_A_WORD = Set.of("email", "phone", Column.TIME);
 
     private final List<Column> columns;
@@ -73,8 +75,9 @@ final class RowShape {
                         && 2 * cells.stream().filter(this::isName).count() > cells.size());
     }
 
+    /** In the first or last column, a line break between stray quotes is part of the cell's padding. */
     @Nullable
-    String problemWith(List<String> cells) {
+    String problemWith(List<String> cells, List<String> padded) {
         if (cells.size() == 1 && columns.size() > 1) {
             return "the line has no delimiter; is it a note or a total?";
         }
@@ -87,9 +90,10 @@ final class RowShape {
                 return "column " + (column + 1)
                         + ": a value under no column name; quote any cell that contains the delimiter";
             }
-            if (holdsRows(cells.get(column), column, cells.size())) {
+            if (holdsRows(padded.get(column), column, cells.size())) {
                 return "column " + (column + 1) + ": the cell runs over "
-                        + cells.get(column).lines().count() + " lines that look like rows; is there a stray quote?";
+                        + LINE_BREAK.split(padded.get(column), -1).length
+                        + " lines that look like rows; is there a stray quote?";
             }
         }
         return null;
@@ -112,7 +116,7 @@ final class RowShape {
         if (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {
             return false;
         }
-        List<Integer> delimiters = cell.lines()
+        List<Integer> delimiters = Stream.of(LINE_BREAK.split(cell, -1))
                 .map(line -> (int) delimiter.matcher(line).results().count())
                 .toList();
         return width > 1

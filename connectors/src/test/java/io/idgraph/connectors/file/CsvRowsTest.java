@@ -134,6 +134,8 @@ class CsvRowsTest {
                 "web,2026-03-01 18:02:12,login/web,2026-03-01 18:03:12,view | line 1: this row holds data",
                 "ts                      | no column of identifiers",
                 "user_id,email,User ID   | could be the login",
+                "email,name,Email        | several columns are named \"Email\"",
+                "login,phone,name,phone  | several columns are named \"phone\"",
                 "login,cookie/a,b/cookie,login/c,d | line 3: this header differs from the first",
                 "login,note,email/a,,b/Email,Plan,user_id | line 3: this header differs from the first",
                 "user_id,email,name/1,a@x.org,Ann/order_id,email,total | line 3: this header differs from the first",
@@ -201,6 +203,20 @@ class CsvRowsTest {
                 .singleElement()
                 .asString()
                 .contains("lines that look like rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"firm,login,email/\",1,a@x.org/\",2,b@x.org", "login,email,firm/1,a@x.org,\"/2,b@x.org,\""})
+    void strayQuotesAreFoundInTheFirstAndLastColumn(String file) throws IOException {
+        assertThat(read(file.replace('/', '\n'))).singleElement().asString().contains("2 lines that look like rows");
+    }
+
+    @Test
+    void columnsOfOneNameAreReadOnTheUsersWord() throws IOException {
+        var named = new ColumnChoice(Map.of("email", "email"), Set.of(), Set.of(), Set.of());
+
+        assertThat(read("email,note,email,note\na@x.org,,b@x.org,", named))
+                .containsExactly("2 0 [email:a@x.org, email:b@x.org]");
     }
 
     @Test

@@ -199,7 +199,9 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
             reset(partition, new OffsetOutOfRangeException(Map.of(partition, position(partition))));
         }
         List<ConsumerRecord<byte[], byte[]>> fetched = new ArrayList<>();
-        for (int at = (int) position(partition), bytes = 0; at < log.size() && bytes < FETCH_BYTES * compression && fetched.size() < recordsPerPoll; at++) {
+        for (int at = (int) position(partition), bytes = 0;
+                at < log.size() && bytes < FETCH_BYTES * compression && fetched.size() < recordsPerPoll;
+                at++) {
             fetched.add(new ConsumerRecord<>(partition.topic(), 0, at, null, log.get(at)));
             fetched.getLast().headers().add("trace", header);
             bytes += log.get(at).length + header.length;
