@@ -15,6 +15,7 @@ import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Losses in a cluster whose newer nodes have shards of their own. */
 class GrownClusterLossTest extends GrownClusterFixture {
     private static final int MANY = 20;
+    private static final long DAY_MILLIS = 86_400_000;
 
     private final TenantEntry tenant = tenantWithHistory(1);
 
@@ -79,6 +81,36 @@ class GrownClusterLossTest extends GrownClusterFixture {
 
         assertThat(idsOfMany("after")).isEqualTo(ids);
         assertThat(writeMany("last")).doesNotContainNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void lateNodesThatKnewTheOthersUnderAFastClockDoNotStallTheirRestore(boolean areStillFast) {
+        List<Drive.Image> backups = backUp();
+        int successor = grow();
+        cluster.moveHome(tenant, successor, List.of(successor));
+        List<String> founders = List.of("n0", "n1", "n2");
+        List<String> all = Stream.concat(founders.stream(), NEWCOMERS.stream()).toList();
+        all.forEach(node -> cluster.world.machine(node).losePower());
+        all.forEach(node -> cluster.world.machine(node).jumpWallClock(DAY_MILLIS));
+        all.forEach(cluster::start);
+        cluster.world.runFor(40_000);
+        write(tenant, "cookie:fast");
+        (areStillFast ? founders : all).forEach(node -> cluster.world.machine(node).jumpWallClock(-DAY_MILLIS));
+        NEWCOMERS.forEach(node -> cluster.world.machine(node).losePower());
+        restoreWithoutNewcomers(backups);
+        if (!areStillFast) {
+            founders.forEach(node -> cluster.world.machine(node).kill());
+            founders.forEach(cluster::start);
+            cluster.world.runFor(10_000);
+        }
+
+        NEWCOMERS.forEach(cluster::start);
+        cluster.world.runFor(60_000);
+
+        assertThat(view().problems().toString()).doesNotContain("stalled_shard");
+        write(tenant, "cookie:last");
+        assertThat(idOf(tenant, "cookie:fast")).isNotNull();
     }
 
     @Test

@@ -7,7 +7,9 @@ import io.idgraph.platform.Disk;
 import io.idgraph.replication.model.Message;
 import io.idgraph.simulated.Drive;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +17,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What shows that a disk went back is kept and used, and what does not is not held against it. */
 class DiskEvidenceTest {
+    private static final long DAY_MILLIS = 86_400_000;
+
     private static final ReplicationSettings TRUSTING =
             ReplicationSettings.tiny().withTrustedDisk();
 
@@ -126,6 +130,26 @@ class DiskEvidenceTest {
         cluster = TestCluster.ofThree(ReplicationSettings.tiny());
 
         assertNoticesThatBWentBackWithItsNote();
+    }
+
+    @Test
+    void rebootedDisksThatAPeerKnewUnderAFastClockAreNotTakenForOld() {
+        sendBAndCBackFromLaterRuns(DAY_MILLIS, false);
+
+        List.of("a", "b", "c").forEach(cluster::start);
+
+        cluster.write(1);
+        cluster.awaitAgreement();
+    }
+
+    @Test
+    void aMachineWhoseClockWentBackWithItIsStillTakenForOld() {
+        sendBAndCBackFromLaterRuns(0, true);
+
+        List.of("a", "b").forEach(cluster::start);
+        cluster.world.runFor(10_000);
+
+        assertThat(cluster.stalls()).extracting(Stall::cause).containsExactly(Stall.Cause.LOST_DISKS);
     }
 
     /** Two worlds from one seed are the same machine up to its snapshot, memory included. */
@@ -257,6 +281,32 @@ class DiskEvidenceTest {
                 .filter(name -> name.startsWith("log-"))
                 .toList()
                 .getLast();
+    }
+
+    /** Their clocks go back a day with their disks. */
+    private void sendBAndCBackFromLaterRuns(long fastMillis, boolean keepsNotes) {
+        cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+        List<String> nodes = List.of("b", "c");
+        Map<String, Drive.Image> snapshots = new HashMap<>();
+        Map<String, byte[]> notes = new HashMap<>();
+        for (String node : nodes) {
+            snapshots.put(node, cluster.drive(node).copy());
+            notes.put(node, cluster.drive(node).note());
+            cluster.machine(node).kill();
+            cluster.machine(node).jumpWallClock(fastMillis);
+        }
+        nodes.forEach(cluster::start);
+        cluster.write(1);
+        cluster.awaitAgreement();
+        cluster.machine("a").kill();
+        for (String node : nodes) {
+            cluster.machine(node).losePower();
+            cluster.machine(node).jumpWallClock(-DAY_MILLIS);
+            cluster.drive(node).restore(snapshots.get(node), true);
+            if (keepsNotes) {
+                setNote(node, notes.get(node));
+            }
+        }
     }
 
     private void assertNoticesThatBWentBackWithItsNote() {

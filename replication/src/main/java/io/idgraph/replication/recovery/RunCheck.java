@@ -8,6 +8,7 @@ import io.idgraph.replication.model.Message.Recall;
 import io.idgraph.replication.model.Message.Recalled;
 import io.idgraph.replication.model.Run;
 import io.idgraph.replication.node.NodeContext;
+import io.idgraph.replication.model.Trust;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,7 +48,7 @@ public final class RunCheck {
     /** Whether the message should go to its replica. */
     public boolean admits(String from, Envelope envelope) {
         if (envelope.message() instanceof Recall recall) {
-            recall(from, recall.run());
+            recall(from, recall);
             context.send(from, envelope.group(), new Recalled(recall.run()));
             return false;
         }
@@ -63,7 +64,7 @@ public final class RunCheck {
                 store.recordRunOf(from, run.point());
             }
         } else if (!wasOvertaken(from, run, known)) {
-            context.send(from, envelope.group(), new Recall(known));
+            context.send(from, envelope.group(), new Recall(known, store.isAheadOfClock(known)));
             return false;
         }
         return !(envelope.message() instanceof Recalled);
@@ -105,11 +106,25 @@ public final class RunCheck {
         return run.number() == known.number() && current != null && context.now() - current < PROGRESS_MILLIS;
     }
 
-    private void recall(String peer, Run.Point run) {
-        if (!store.accountsFor(run)) {
-            LOG.warn("{} has known this node on a newer disk, so this one is out of date", peer);
-            store.wentBackFrom(run.number());
-            onProofLost.run();
+    /**
+     * The number of a run under a fast clock does not show that it came after this one, so that costs only the proof,
+     * as a reboot does. A machine's clock may have gone back with it, so the peer's must agree, except after a restore.
+     */
+    private void recall(String peer, Recall recall) {
+        Run.Point run = recall.run();
+        if (store.accountsFor(run)) {
+            return;
         }
+        boolean mayBeEarlier = (recall.isAheadOfClock() || store.beganAsCopy())
+                && store.isAheadOfClock(run)
+                && run.number() != store.run().number()
+                && !context.settings().trustsDisk();
+        if (mayBeEarlier) {
+            LOG.warn("{} has known this node under a fast clock, so its disk must be checked as after a reboot", peer);
+        } else {
+            LOG.warn("{} has known this node on a newer disk, so this one is out of date", peer);
+        }
+        store.wentBackFrom(run.number(), mayBeEarlier ? Trust.UNPROVEN : Trust.OLD);
+        onProofLost.run();
     }
 }
