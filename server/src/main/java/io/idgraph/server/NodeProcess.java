@@ -45,6 +45,7 @@ public final class NodeProcess implements AutoCloseable {
     private volatile boolean listens;
     private final CountDownLatch closed = new CountDownLatch(1);
     private @Nullable FileDisk disk;
+    private Runnable saveAtStop = () -> {};
     private @Nullable Drain drain;
     private @Nullable HeapWatch heapWatch;
     private volatile @Nullable String stopReason;
@@ -131,7 +132,7 @@ public final class NodeProcess implements AutoCloseable {
         if (drain != null && closed.getCount() > 0) {
             drain.run(delay);
         }
-        close();
+        close(saveAtStop);
     }
 
     /** Stops at once. All that was acknowledged is on disk already, so there is nothing to save. */
@@ -166,6 +167,7 @@ public final class NodeProcess implements AutoCloseable {
         disk = platformDisk;
         var membership = ClusterMembership.open(
                 options.dataDirectory(), options.id(), options.seeds().keySet(), Control.upgradeMark(platformDisk));
+        saveAtStop = membership::saveAtStop;
         TcpNetwork network = TcpNetwork.start(loop, membership, options.peer(), options.advertisedPeer(), credentials);
         Futures.onSuccess(network.turnedAway(), reason -> stopAsTurnedAway(platformDisk, reason));
         Platform platform = new Platform(loop, network, disk);

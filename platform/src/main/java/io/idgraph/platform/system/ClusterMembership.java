@@ -29,6 +29,7 @@ public final class ClusterMembership {
     private final String node;
     private final Set<String> otherSeeds;
     private final Map<String, ClusterId> met = new TreeMap<>();
+    private final Map<String, Hello> unsavedPeers = new TreeMap<>();
     private long firstMetMillis;
     private ClusterId cluster;
     private Lineage lineage = Lineage.NONE;
@@ -96,7 +97,18 @@ public final class ClusterMembership {
 
     /** Both ends have let the other in. */
     void connected(Hello peer) {
-        lineage = lineage.havingMet(peer);
+        if (lineage.origin().source() == 0 && peer.origin().source() == 0) {
+            unsavedPeers.put(peer.node(), peer);
+        } else {
+            unsavedPeers.remove(peer.node());
+            lineage = lineage.havingMet(peer);
+            save();
+        }
+    }
+
+    /** Once the loop has ended. Saves what only a copy of this directory would need, which is worth no wait before. */
+    public void saveAtStop() {
+        unsavedPeers.values().forEach(peer -> lineage = lineage.havingMet(peer));
         save();
     }
 

@@ -41,9 +41,6 @@ class CopiedClusterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "two nodes that are moved at once look like a restore",
-            withExceptions = AssertionError.class)
     void soItMayIfTheyWereMovedAtOnce() throws IOException {
         foundAndCopy();
         ClusterMembership moved = open("copy", "a", OptionalLong.empty());
@@ -61,6 +58,34 @@ class CopiedClusterTest {
         moved.connected(helloOf("copy", "b"));
 
         assertThat(moved.lineage().hasLeftBehind(helloOf("source", "b"))).isTrue();
+    }
+
+    @Test
+    void soDoesItWhenTwoAreMovedAtOnce() throws IOException {
+        foundAndCopy();
+        ClusterMembership restored = open("copy", "a", OptionalLong.empty());
+        restored.connected(helloOf("copy", "b"));
+        restored.connected(helloOf("copy", "c"));
+        move("b", "copy", "moved");
+
+        ClusterMembership moved = move("a", "copy", "moved");
+        moved.connected(helloOf("moved", "b"));
+        moved.connected(helloOf("copy", "c"));
+
+        assertThat(moved.lineage().hasLeftBehind(helloOf("source", "b"))).isTrue();
+        assertThat(moved.lineage().hasLeftBehind(helloOf("copy", "b"))).isFalse();
+    }
+
+    @Test
+    void soDoesOneThatHasAnEmptyNodeAndANewerOneOfItsSource() throws IOException {
+        foundAndCopy();
+
+        ClusterMembership restored = open("copy", "a", OptionalLong.empty());
+        restored.connected(helloOf("copy", "b"));
+        restored.connected(helloOf("empty", "c"));
+        restored.connected(helloOf("source", "d"));
+
+        assertThat(restored.lineage().hasLeftBehind(helloOf("source", "b"))).isTrue();
     }
 
     @Test
@@ -87,6 +112,15 @@ class CopiedClusterTest {
             ClusterMembership.format(data("source", node));
         }
         start("source", OptionalLong.empty());
+        for (String node : NODES) {
+            ClusterMembership member = open("source", node, OptionalLong.empty());
+            for (String peer : NODES) {
+                if (!peer.equals(node)) {
+                    member.connected(helloOf("source", peer));
+                }
+            }
+            member.saveAtStop();
+        }
         for (String node : NODES) {
             move(node, "source", "copy");
         }
