@@ -12,7 +12,9 @@ It is what remained of [the directory's save](bug-directory-saved-on-the-loop.md
   Reads now go to a disk thread, one at a time. While 8 MiB wait to be written, tenants' commands wait, and the loop goes on.
 - **Its cost:** each block on disk takes a turn of the loop. A node reads 32 pages at once, and 4 of one tenant; the gateway asks again for others.
 - **Its test:** `StalledDiskTest`, and `HistoryTest.blocksAreSiftedWithoutAReadOnTheLoop`.
-- **Still open:** the loop reads a checkpoint's header when it begins to load or send one, which a stalled device blocks though a freeze does not.
+- **Third fix:** the loop read a checkpoint's header when it began to load or send one, which a stalled device blocks though a freeze does not. A disk thread does so now.
+  `FailingDiskTest.norWouldAStalledOneWhileACheckpointIsSentAndLoaded` shows it.
+- **Still open:** the loop opens that file, since a late open could bring a deleted one back as empty. That waits only if the kernel has forgotten the name.
   It also writes the scratch file itself once 32 MiB are waiting, since nothing else bounds their memory. That takes work that cannot wait: loading a
   checkpoint, or a backlog of 48 MiB of commands. Keeping every connection off the loop would cost small requests [18 to 43%](http-cost.md) more CPU.
   `LateAnswersTest.aConnectionOnTheLoopKeepsToItsLimitsWhileTheLoopWaitsForADisk` is expected to fail.

@@ -30,6 +30,22 @@ class FailingDiskTest {
     }
 
     @Test
+    void norWouldAStalledOneWhileACheckpointIsSentAndLoaded() {
+        TestCluster tiny = TestCluster.ofThree(ReplicationSettings.tiny());
+        tiny.world.network().isolate(List.of("c"));
+        tiny.write(0, 1000, 1000);
+        long ofLeader = tiny.drive("a").bytesReadOnLoop();
+        long ofLaggard = tiny.drive("c").bytesReadOnLoop();
+
+        tiny.world.network().heal();
+        tiny.awaitAgreement();
+
+        assertThat(tiny.ledger("c", 0).restored()).isPositive();
+        assertThat(tiny.drive("a").bytesReadOnLoop()).isEqualTo(ofLeader);
+        assertThat(tiny.drive("c").bytesReadOnLoop()).isEqualTo(ofLaggard);
+    }
+
+    @Test
     void aLeaderShortOfSpaceHandsOverAndCatchesUpLater() {
         cluster.drive("a").fill(1 << 20);
         cluster.world.runFor(2000);

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Feeds a group's checkpoint to a new state machine. Each frame is read off the loop while the last is restored. */
 public final class CheckpointLoad {
     private final BackgroundIo io;
-    private final CheckpointReader reader;
     private final Runnable onReady;
+    private @Nullable CheckpointReader reader;
+    private boolean isClosed;
     private byte @Nullable [] frame;
     private @Nullable IOException failure;
     private long offset;
@@ -20,14 +21,13 @@ public final class CheckpointLoad {
     /** The callback says that {@link #isReady} has come true. */
     public CheckpointLoad(BackgroundIo io, int group, Runnable onReady) throws IOException {
         this.io = io;
-        this.reader = CheckpointReader.open(io.disk(), group);
         this.onReady = onReady;
-        this.offset = reader.firstOffset();
-        readAhead();
+        io.run(CheckpointReader.opening(io.disk(), group), this::opened, this::failed);
     }
 
+    /** Known once a frame has been restored. */
     public CommitPoint position() {
-        return reader.position();
+        return Objects.requireNonNull(reader).position();
     }
 
     public boolean isReady() {
@@ -52,20 +52,36 @@ public final class CheckpointLoad {
     }
 
     public void close() {
-        reader.close();
+        isClosed = true;
+        if (reader != null) {
+            reader.close();
+        }
+    }
+
+    private void opened(CheckpointReader opened) {
+        if (isClosed) {
+            opened.close();
+        } else {
+            reader = opened;
+            offset = opened.firstOffset();
+            readAhead();
+        }
+    }
+
+    private void failed(IOException thrown) {
+        failure = thrown;
+        onReady.run();
     }
 
     private void readAhead() {
         long at = offset;
+        CheckpointReader source = Objects.requireNonNull(reader);
         io.run(
-                () -> reader.readFrame(at),
+                () -> source.readFrame(at),
                 read -> {
                     frame = read;
                     onReady.run();
                 },
-                thrown -> {
-                    failure = thrown;
-                    onReady.run();
-                });
+                this::failed);
     }
 }

@@ -1,6 +1,7 @@
 package io.idgraph.replication.checkpoint;
 
 import io.idgraph.platform.Disk;
+import io.idgraph.platform.DiskFile;
 import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.FrameFile;
 import io.idgraph.replication.model.CommitPoint;
@@ -24,7 +25,17 @@ public final class CheckpointReader implements AutoCloseable {
     }
 
     public static CheckpointReader open(Disk disk, int group) throws IOException {
-        FrameFile file = FrameFile.open(disk, CheckpointFiles.name(group));
+        return opening(disk, group).call();
+    }
+
+    /** Takes hold of the present file, which may be deleted or replaced next. The result reads its head, off the loop. */
+    static Disk.Blocking<CheckpointReader> opening(Disk disk, int group) throws IOException {
+        String name = CheckpointFiles.name(group);
+        DiskFile file = disk.open(name);
+        return () -> readHead(FrameFile.of(file, name), group);
+    }
+
+    private static CheckpointReader readHead(FrameFile file, int group) throws IOException {
         try {
             byte[] frame = file.readFrame(FrameFile.HEADER_BYTES);
             ByteReader in = new ByteReader(frame);

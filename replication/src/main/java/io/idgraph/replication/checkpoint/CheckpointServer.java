@@ -1,5 +1,6 @@
 package io.idgraph.replication.checkpoint;
 
+import io.idgraph.platform.Disk;
 import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
@@ -8,7 +9,9 @@ import io.idgraph.replication.model.Message.FetchCheckpoint;
 import io.idgraph.replication.node.NodeContext;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,7 @@ final class CheckpointServer {
     private final NodeContext context;
     private final GroupStore store;
     private final Map<String, Download> downloads = new TreeMap<>();
+    private final Set<String> opening = new HashSet<>();
     private long wantedIndex;
 
     CheckpointServer(NodeContext context, GroupStore store) {
@@ -107,14 +111,25 @@ final class CheckpointServer {
             wantedIndex = needed;
             return;
         }
+        if (opening.contains(node)) {
+            return;
+        }
         end(node);
-        CheckpointReader reader = CheckpointReader.open(context.platform().disk(), store.id());
-        send(
-                node,
-                reader,
-                0,
-                reader.firstOffset(),
-                reader.position().write(new ByteWriter()).toBytes());
+        Disk.Blocking<CheckpointReader> head = CheckpointReader.opening(context.platform().disk(), store.id());
+        opening.add(node);
+        context.store()
+                .io()
+                .run(
+                        head,
+                        reader -> {
+                            opening.remove(node);
+                            byte[] position = reader.position().write(new ByteWriter()).toBytes();
+                            send(node, reader, 0, reader.firstOffset(), position);
+                        },
+                        failure -> {
+                            opening.remove(node);
+                            failed(node, failure);
+                        });
     }
 
     private void send(String node, CheckpointReader reader, long offset, long nextOffset, byte[] frame) {

@@ -52,7 +52,7 @@ public final class FrameFile {
         return of(disk.open(name), name);
     }
 
-    static FrameFile of(DiskFile file, String name) throws IOException {
+    public static FrameFile of(DiskFile file, String name) throws IOException {
         try {
             byte[] header = read(file, 0, HEADER_BYTES);
             if (LittleEndian.getInt(header, 0) != MAGIC

@@ -193,24 +193,27 @@ final class Applier implements AppliedState {
     }
 
     private void beginLoading() throws IOException {
-        CommitPoint start = CommitPoint.NONE;
-        if (store.checkpointIndex() > 0) {
+        index = store.checkpointIndex();
+        if (index > 0) {
             loading = new CheckpointLoad(context.store().io(), store.id(), this::wake);
-            start = loading.position();
         }
+        machine = context.machines().create(store.id());
+        if (loading == null) {
+            startAt(CommitPoint.NONE, machine);
+        }
+    }
+
+    private void startAt(CommitPoint start, StateMachine target) {
         index = start.index();
         term = start.entry().term();
         members = start.members();
-        machine = context.machines().create(store.id());
-        if (loading == null) {
-            machine.start(replica.group());
-        }
+        target.start(replica.group());
     }
 
     private void loadFrame(StateMachine target, CheckpointLoad load) throws IOException {
         if (load.restoreFrame(target)) {
             stopLoading();
-            target.start(replica.group());
+            startAt(load.position(), target);
             replica.afterApplying();
         }
     }
