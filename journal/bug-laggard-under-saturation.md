@@ -5,5 +5,10 @@
 - **Cause, shown with seeds:** a replica that has stored entries and not applied them does not stand. If it has the longest log, it does not vote for the other survivor either, though that one could serve. Whether this is what the real nodes met is not known: four more restarts showed nothing.
 - **Fix:** a replica that has to refuse a rival for its shorter log stands after all. A leader whose term is not open hands over to a voter that has applied the whole log.
 - **Cost:** a second election, in that case only.
-- **Still open:** every replica does the same work, and no leader slows down for a follower. So a laggard gains only what its CPU has to spare, and if all survivors lag, the shard waits for the first to catch up. Pacing writes by a laggard was not tried: one slow machine would then slow every shard that it has.
-- **Tests:** `LaggingReplicaTest`, whose last is expected to fail.
+- **Second cause:** every replica does the same work, and no leader slowed down for a follower, so a laggard gained only what its CPU had to spare.
+- **Second fix:** `Pacer` watches a voter that is 8 seconds behind for 10 seconds. If it applies from 2/3 to 3/2 as many bytes as are written, the leader halves that rate until the voter is
+  within 2 seconds, or for 30. If that gained nothing, it does not try again for 10 minutes. Pacing by the laggard's own rate was rejected: one slow machine would then slow every shard that it has.
+- **Its cost:** half the shard's writes meanwhile, and up to half a second for each proposal. On three real nodes at 40,000 events a second, one node was given a slowly rising share of a core. The others kept
+  their rate while it was slow, ran at 20,000 for 15 seconds once it nearly kept pace, and it was then `up`. Every write got 200, within 0.42 seconds while paced.
+- **Limit:** a slower voter is not waited for. Nor is one that has yet to reach the entries of this leader's term, or of the last 8 minutes.
+- **Tests:** `LaggingReplicaTest`.

@@ -96,7 +96,8 @@ class GrownClusterLossTest extends GrownClusterFixture {
         all.forEach(cluster::start);
         cluster.world.runFor(40_000);
         write(tenant, "cookie:fast");
-        (areStillFast ? founders : all).forEach(node -> cluster.world.machine(node).jumpWallClock(-DAY_MILLIS));
+        (areStillFast ? founders : all)
+                .forEach(node -> cluster.world.machine(node).jumpWallClock(-DAY_MILLIS));
         NEWCOMERS.forEach(node -> cluster.world.machine(node).losePower());
         restoreWithoutNewcomers(backups);
         if (!areStillFast) {

@@ -2,11 +2,12 @@ package io.idgraph.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restarted replica that stores entries as they come, and is far from having applied them. */
 class LaggingReplicaTest {
@@ -50,7 +51,6 @@ class LaggingReplicaTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no leader slows down for a follower", withExceptions = AssertionError.class)
     void aLaggardCatchesUpWhileWritesComeAsFastAsItAppliesThem() {
         TestCluster cluster = withLaggingB(1);
         writeTwiceASecond(cluster, 20);
@@ -62,11 +62,41 @@ class LaggingReplicaTest {
         assertThat(cluster.group("b", 0).isCaughtUp()).isTrue();
     }
 
-    private static void writeTwiceASecond(TestCluster cluster, int seconds) {
+    @ParameterizedTest
+    @ValueSource(longs = {1_500, 1_000_000})
+    void aVoterThatIsMuchSlowerThanTheWritesDelaysNone(long millisPerValue) {
+        TestCluster cluster = withLaggingB(1);
+        cluster.ledger("b", 0).setMillisPerValue(millisPerValue);
+        cluster.ledger("b", 0).setBacklog(false);
+
+        assertThat(writeTwiceASecond(cluster, 90).getMax()).isLessThan(100);
+    }
+
+    @Test
+    void aLaggardDelaysWritesOnlyALittleAndNotOnceItIsDead() {
+        TestCluster cluster = withLaggingB(1);
+        writeTwiceASecond(cluster, 20);
+        cluster.ledger("b", 0).setMillisPerValue(500);
+        cluster.ledger("b", 0).setBacklog(false);
+        assertThat(writeTwiceASecond(cluster, 35).getMax()).isLessThan(600);
+        assertThat(writeTwiceASecond(cluster, 1).getMin()).isGreaterThan(400);
+
+        cluster.machine("b").kill();
+        cluster.world.runFor(1500);
+
+        assertThat(writeTwiceASecond(cluster, 30).getMax()).isLessThan(100);
+    }
+
+    /** Gives the writes' waits. */
+    private static LongSummaryStatistics writeTwiceASecond(TestCluster cluster, int seconds) {
+        var waits = new LongSummaryStatistics();
         for (int i = 0; i < 2 * seconds; i++) {
+            long began = cluster.world.millis();
             cluster.write(0, 1, 128 << 10);
+            waits.accept(cluster.world.millis() - began);
             cluster.world.runFor(490);
         }
+        return waits;
     }
 
     private static TestCluster withLaggingB(long seed) {

@@ -83,7 +83,8 @@ record Lineage(
 
     private boolean hasStayed() {
         long unmoved = sourcesOfPeers.keySet().stream()
-                .filter(peer -> metBySource.containsKey(peer) && directoryOf(peer, met) == directoryOf(peer, metBySource))
+                .filter(peer ->
+                        metBySource.containsKey(peer) && directoryOf(peer, met) == directoryOf(peer, metBySource))
                 .count();
         return unmoved > 0 && 2 * unmoved >= metBySource.size();
     }

@@ -115,7 +115,8 @@ final class CheckpointServer {
             return;
         }
         end(node);
-        Disk.Blocking<CheckpointReader> head = CheckpointReader.opening(context.platform().disk(), store.id());
+        Disk.Blocking<CheckpointReader> head =
+                CheckpointReader.opening(context.platform().disk(), store.id());
         opening.add(node);
         context.store()
                 .io()
@@ -123,7 +124,8 @@ final class CheckpointServer {
                         head,
                         reader -> {
                             opening.remove(node);
-                            byte[] position = reader.position().write(new ByteWriter()).toBytes();
+                            byte[] position =
+                                    reader.position().write(new ByteWriter()).toBytes();
                             send(node, reader, 0, reader.firstOffset(), position);
                         },
                         failure -> {

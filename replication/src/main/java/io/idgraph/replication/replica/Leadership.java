@@ -12,6 +12,7 @@ import io.idgraph.replication.raft.RaftCore;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class Leadership {
     private final int term;
     private final ProbeRounds rounds;
     private final Proposals proposals = new Proposals();
+    private final Pacer pacer;
     private final long[] recentCommits = new long[CAUGHT_UP_HEARTBEATS];
 
     private List<String> wanted = List.of();
@@ -50,6 +52,7 @@ final class Leadership {
     private int stalledHeartbeats;
     private int slowHeartbeats;
     private boolean appendScheduled;
+    private boolean awaitsPacer;
     private boolean open;
     private boolean closed;
 
@@ -59,6 +62,7 @@ final class Leadership {
         this.raft = raft;
         this.term = store.term();
         this.rounds = rounds;
+        this.pacer = new Pacer(store.id());
         Arrays.fill(recentCommits, store.log().lastIndex());
     }
 
@@ -89,7 +93,7 @@ final class Leadership {
         if (proposals.isOverfull() || !takesProposals()) {
             return CompletableFuture.failedFuture(new NotLeaderException());
         }
-        CompletableFuture<@Nullable Object> result = proposals.add(entry);
+        CompletableFuture<@Nullable Object> result = proposals.add(entry, context.now());
         wake();
         return result;
     }
@@ -203,6 +207,7 @@ final class Leadership {
                 successor = null;
             }
             reconcile();
+            pacer.heartbeat(slowestAppliedIndex(), context.now());
             slowHeartbeats = successors().anyMatch(this::isMuchFaster) ? slowHeartbeats + 1 : 0;
             handOverIfUnfit();
             wake();
@@ -235,7 +240,10 @@ final class Leadership {
     }
 
     private boolean mayAppend() {
-        return proposals.canTake() && successor == null && context.store().log().unsyncedBytes() < UNSYNCED_BYTES_MAX;
+        return proposals.canTake()
+                && successor == null
+                && !awaitsPacer
+                && context.store().log().unsyncedBytes() < UNSYNCED_BYTES_MAX;
     }
 
     /** Two voters can survive no failure, so this does not wait for a heartbeat. */
@@ -260,10 +268,38 @@ final class Leadership {
         }
         long lastIndex = store.log().lastIndex();
         if (mayAppend()) {
-            raft.append(proposals.take(term, lastIndex));
+            appendWhenDue(lastIndex);
         } else if (successor != null && store.commitIndex() == lastIndex && raft.matchIndex(successor) == lastIndex) {
             context.send(successor, store.id(), new TakeOver(term, store.log().last()));
         }
+    }
+
+    private void appendWhenDue(long lastIndex) {
+        long waitMillis = pacer.dueMillis(proposals.oldestMillis()) - context.now();
+        if (waitMillis > 0) {
+            awaitsPacer = true;
+            context.loop().schedule(waitMillis, () -> {
+                awaitsPacer = false;
+                wake();
+            });
+        } else {
+            List<Entry> entries = proposals.take(term, lastIndex);
+            long bytes = 0;
+            for (Entry entry : entries) {
+                bytes += entry.payload().length;
+            }
+            pacer.appended(lastIndex + entries.size(), bytes, context.now());
+            raft.append(entries);
+        }
+    }
+
+    /** Of the voters that answer and have their state loaded. */
+    private OptionalLong slowestAppliedIndex() {
+        return store.members().voters().stream()
+                .filter(voter -> isOtherVoter(voter) && rounds.isAnswering(voter))
+                .mapToLong(voter -> rounds.follower(voter).appliedIndex)
+                .filter(applied -> applied > 0)
+                .min();
     }
 
     private void reconcile() {

@@ -15,7 +15,7 @@ final class Proposals {
     private static final long QUEUED_BYTES_MAX = 256 << 20;
     private static final int OVERHEAD_BYTES = 128;
 
-    private record Queued(byte[] payload, CompletableFuture<@Nullable Object> result) {}
+    private record Queued(byte[] payload, long millis, CompletableFuture<@Nullable Object> result) {}
 
     private record InLog(long index, int bytes, CompletableFuture<@Nullable Object> result) {}
 
@@ -24,8 +24,8 @@ final class Proposals {
     private long queuedBytes;
     private long inLogBytes;
 
-    CompletableFuture<@Nullable Object> add(byte[] payload) {
-        Queued proposal = new Queued(payload, new CompletableFuture<>());
+    CompletableFuture<@Nullable Object> add(byte[] payload, long nowMillis) {
+        Queued proposal = new Queued(payload, nowMillis, new CompletableFuture<>());
         queued.add(proposal);
         queuedBytes += payload.length + OVERHEAD_BYTES;
         return proposal.result();
@@ -41,6 +41,11 @@ final class Proposals {
 
     boolean canTake() {
         return !queued.isEmpty() && inLog.size() < IN_LOG_ENTRIES_MAX && inLogBytes < IN_LOG_BYTES_MAX;
+    }
+
+    /** When the oldest of those that can be taken came. */
+    long oldestMillis() {
+        return queued.getFirst().millis();
     }
 
     /** The entries to append after this index. */
