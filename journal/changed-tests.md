@@ -43,6 +43,9 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `CopiedClusterTest` | A copy must keep its cluster's ID, so the test no longer asks for another. It asks that the source is kept out, and is still expected to fail |
 | `ShatteredStarTest` | It estimated a write set's size, and was expected to fail. It now demands that the writes leave the heap |
 | `UpgradedTenantTest` | An event up to a day after the upgrade may have come from a fast clock before it. Both sides of that line are tested |
+| `SimulationTest` | Its 60 seeds missed a rare ambush after an unrelated change. They must all still pass, and so must up to 120 more, which run until every fault has come up |
+| `CopiedClusterTest`, the source's nodes | They now connect and stop before they are copied, as real ones do |
+| `OverwrittenWriteTest` | One test that was expected to fail became two: the ID, which passes, and the position, which does not |
 | Two planted bugs | They patch the same logic where it has moved to |
 | `LeftoverReplicaTest`, the late nodes | It demanded that the snapshots serve and one history then give way, which would lose acknowledged writes. It now demands that they never serve. It tells them which nodes are unheard, so `LateMemberTest` covers the real directory, and `LostHistoryTest` nodes that it does not list |
 | Both `TestCluster`s | Paused nodes report no stall and take no order, as real ones do not. The tests of reopening also pass without that. "Three nodes report it" is "all do" in the older tests, which have three |
