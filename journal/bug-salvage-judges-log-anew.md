@@ -11,5 +11,6 @@
 - **Measured:** `RandomSalvageTest` follows 4,800 identifiers. Before, 12 came back with a stranger and 286 with less than they had. Now it is 0 and 23.
 - **Cost:** a byte for each event in the log's history and so in checkpoints, about eight for each record, and the ends of held pairs. Repairs that were due when the tenant stopped are dropped. A lost hold that may have been in doubt, or whose block was lifted, comes back as retracted.
 - **Outcomes are not kept** for entries from before 0.4.0, for a batch with over 1 MiB of them, or for the part of a batch that a replica had run before the checkpoint that it started from. The changes decide there, as after the first fix.
-- **Open:** a hold that has left the log, or was lost with the home's own last entries, if its shard has lost it too. The link that is sent again is then just like one that was never sent, and holding those would keep out everything that must be sent again.
-- **Tests:** `SalvagedOutcomesTest`, `RandomSalvageTest`, and in `SalvageTest`, `theEndOfTheLogJoinsNobodyWhomItHadLeftApart`, `theEndOfTheLogCutsNothingThatWasLinkedAgain`, `theEndOfTheLogKeepsConfirmations`, `aGiftStaysApartFromABuyerWhoseProfileIsLost` and `aLinkWhoseHoldIsLostStaysHeldWhenItIsSentAgain`. `soDoesOneThatTheLogHasLostToo` is expected to fail.
+- **A hold that the log lacks too** is retracted if the profile of either end lists it, as of when that end was last seen. That costs one more pass over the profiles, and a lost confirmation of such a pair needs a `release`. Giants' lists are not read, and a member with over about 450 holds has none, so only the other end's counts there.
+- **No fix is possible** where the pair's record, its log entry and both lists are lost. The disks are then just as if the link had never been sent, and holding such links would keep out everything that must be sent again.
+- **Tests:** `SalvagedOutcomesTest`, `RandomSalvageTest`, and in `SalvageTest`, `theEndOfTheLogJoinsNobodyWhomItHadLeftApart`, `theEndOfTheLogCutsNothingThatWasLinkedAgain`, `theEndOfTheLogKeepsConfirmations`, `aGiftStaysApartFromABuyerWhoseProfileIsLost`, `aLinkWhoseHoldIsLostStaysHeldWhenItIsSentAgain` and `soDoesOneThatOnlyAProfileRemembers`. `soDoesOneThatIsLostWithBothItsEnds` is expected to fail.

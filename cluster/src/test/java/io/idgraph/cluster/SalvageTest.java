@@ -284,17 +284,34 @@ class SalvageTest extends SalvageFixture {
     }
 
     @Test
+    void soDoesOneThatOnlyAProfileRemembers() {
+        assertThat(joinedWhenSentAgain(true)).isEmpty();
+    }
+
+    @Test
     @ExpectedToFail(value = "the hold is on no disk", withExceptions = AssertionError.class)
-    void soDoesOneThatTheLogHasLostToo() {
-        each(i -> operator(Op.BLOCK, "b", 1, "device:kiosk" + i));
-        IntFunction<Event> held = i -> link(2, "login:" + i, "device:kiosk" + i);
-        goBackOver(true, () -> each(held));
+    void soDoesOneThatIsLostWithBothItsEnds() {
+        assertThat(joinedWhenSentAgain(false)).isEmpty();
+    }
+
+    /** Of links that were held in entries which the home has lost, those of which an end outlives the salvage, or none. */
+    private List<Integer> joinedWhenSentAgain(boolean anEndIsKept) {
+        int people = 300;
+        write(tenant, people, i -> operator(Op.BLOCK, "b", 1, "device:" + i));
+        IntFunction<Event> held = i -> link(2, "login:" + i, "device:" + i);
+        goBackOver(true, () -> write(tenant, people, held));
         TenantEntry salvaged = salvage();
-        write(salvaged, PEOPLE, i -> operator(Op.UNBLOCK, "u", Long.MAX_VALUE / 2, "device:kiosk" + i));
+        List<Integer> chosen = IntStream.range(0, people)
+                .filter(i -> anEndIsKept == (idOf(salvaged, "login:" + i) != null || idOf(salvaged, "device:" + i) != null))
+                .boxed()
+                .toList();
+        write(salvaged, people, i -> operator(Op.UNBLOCK, "u", Long.MAX_VALUE / 2, "device:" + i));
 
-        write(salvaged, PEOPLE, held);
+        write(salvaged, people, held);
 
-        assertThat(together(salvaged, "login:%d", "device:kiosk%d")).isZero();
+        return chosen.stream()
+                .filter(i -> idOf(salvaged, "login:" + i).equals(idOf(salvaged, "device:" + i)))
+                .toList();
     }
 
     @Test

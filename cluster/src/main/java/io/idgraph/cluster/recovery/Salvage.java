@@ -135,6 +135,7 @@ final class Salvage {
                     end.position());
             stages.add(tail::replayMore);
         }
+        addSources(sources(Part.HELD_PARTNERS));
         addPolicy(policies.own());
     }
 
@@ -210,6 +211,11 @@ final class Salvage {
                 page.stream()
                         .filter(event -> !made.isLinked(event.identifiers()))
                         .map(made::holdOrRetract)
+                        .toList();
+            case HELD_PARTNERS ->
+                page.stream()
+                        .filter(event -> !made.isLinked(event.identifiers())
+                                && !made.recordOf(event.identifiers()).isStored())
                         .toList();
         };
     }

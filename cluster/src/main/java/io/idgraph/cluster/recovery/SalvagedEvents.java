@@ -7,6 +7,7 @@ import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.UnlinkedPairs;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
@@ -18,7 +19,9 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** One page of the events that would make a tenant's records again. */
 final class SalvagedEvents {
@@ -38,7 +41,9 @@ final class SalvagedEvents {
         /** Those that keep somebody waiting for a block that cut them. */
         PERSONAL_CUTS,
         /** The others that a block has held. */
-        BLOCKED_PAIRS
+        BLOCKED_PAIRS,
+        /** The held pairs as their ends' profiles list them, for those whose own records are lost. */
+        HELD_PARTNERS
     }
 
     /** A page may end within a profile, and even among the pairs of one member. */
@@ -106,6 +111,14 @@ final class SalvagedEvents {
     }
 
     void addProfiles(Slice slice) {
+        walkProfiles(slice, this::addRestOf);
+    }
+
+    void addHeldPartners(Slice slice) {
+        walkProfiles(slice, this::addRestOfHeldPartners);
+    }
+
+    private void walkProfiles(Slice slice, Predicate<Profile> addRest) {
         var reader = new ProfileReader();
         var spare = new Profile(slice.keys());
         for (int step = 0; step < STEPS_PER_PAGE && !isFull() && !cursor.isEnd(); step++) {
@@ -114,7 +127,7 @@ final class SalvagedEvents {
             for (long key : keys) {
                 cursor = key == cursor.key() ? cursor : Cursor.at(key);
                 reader.peek(slice, key);
-                if (!addRestOf(reader.unpack(spare))) {
+                if (!addRest.test(reader.unpack(spare))) {
                     return;
                 }
             }
@@ -140,6 +153,23 @@ final class SalvagedEvents {
                             profile.edges().mark(neighbours.edge(member, pair)),
                             List.of(members.get(member), members.get(neighbours.neighbour(member, pair))));
                 }
+            }
+        }
+        return true;
+    }
+
+    /** A list has no marks or reasons. No link that named the member is newer than the time at which it was last seen. */
+    private boolean addRestOfHeldPartners(Profile profile) {
+        IdentifierList members = profile.members();
+        for (int member = cursor.member(); profile.hasSeen() && member < members.slots(); member++) {
+            if (isFull()) {
+                cursor = new Cursor(cursor.key(), member, 0);
+                return false;
+            }
+            UnlinkedPairs unlinked = members.isHole(member) ? null : profile.holds().of(member);
+            List<Identifier> partners = unlinked == null ? null : unlinked.heldPartners();
+            for (Identifier partner : Objects.requireNonNullElse(partners, List.<Identifier>of())) {
+                events.add(inPlaceOfHold(profile.seen(member), List.of(members.get(member), partner)));
             }
         }
         return true;
