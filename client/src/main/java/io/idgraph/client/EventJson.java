@@ -1,5 +1,7 @@
 package io.idgraph.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
@@ -31,6 +33,11 @@ public final class EventJson {
 
     /** A writer refuses anything else, as {@link #MALFORMED}. */
     public static boolean isOneObject(byte[] json) {
-        return Json.isOneObject(json, PARSERS);
+        return Json.isOneObject(json, PARSERS) || Json.isOneObject(structureOf(json), PARSERS);
+    }
+
+    /** A node skips an unread field whatever its bytes are. As Latin-1, and without surrogates, all are valid. */
+    private static String structureOf(byte[] json) {
+        return new String(json, ISO_8859_1).replaceAll("(?<=\\\\u)[dD]", "0");
     }
 }

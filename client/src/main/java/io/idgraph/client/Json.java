@@ -73,10 +73,21 @@ final class Json {
             return false;
         }
         try (JsonParser parser = parsers.createParser(json)) {
-            return parser.nextToken() == JsonToken.START_OBJECT
-                    && parser.skipChildren().nextToken() == null;
+            return hasOneObject(parser);
         } catch (IOException e) {
             return false;
         }
+    }
+
+    static boolean isOneObject(String json, JsonFactory parsers) {
+        try (JsonParser parser = parsers.createParser(json)) {
+            return hasOneObject(parser);
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static boolean hasOneObject(JsonParser parser) throws IOException {
+        return parser.nextToken() == JsonToken.START_OBJECT && parser.skipChildren().nextToken() == null;
     }
 }

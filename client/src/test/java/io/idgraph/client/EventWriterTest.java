@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -105,6 +106,14 @@ class EventWriterTest {
 
         assertThat(results).extracting(Result::position).containsExactly(1L, 2L, 3L, 4L, 0L, 6L, 7L, 8L);
         assertThat(results.get(4).reason()).isEqualTo("too_large");
+    }
+
+    @Test
+    void leavesItToTheNodeWhetherAFieldsBytesMatter() {
+        for (String event : List.of("{\"name\": \"M\u00fcller\"}", "{\"tag \\ud83d\": 1}")) {
+            assertThat(EventJson.isOneObject(event.getBytes(ISO_8859_1))).isTrue();
+            assertThat(EventJson.isOneObject((event + "x").getBytes(ISO_8859_1))).isFalse();
+        }
     }
 
     @Test
