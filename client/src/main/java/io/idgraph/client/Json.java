@@ -88,6 +88,7 @@ final class Json {
     }
 
     private static boolean hasOneObject(JsonParser parser) throws IOException {
-        return parser.nextToken() == JsonToken.START_OBJECT && parser.skipChildren().nextToken() == null;
+        return parser.nextToken() == JsonToken.START_OBJECT
+                && parser.skipChildren().nextToken() == null;
     }
 }

@@ -112,7 +112,8 @@ class EventWriterTest {
     void leavesItToTheNodeWhetherAFieldsBytesMatter() {
         for (String event : List.of("{\"name\": \"M\u00fcller\"}", "{\"tag \\ud83d\": 1}")) {
             assertThat(EventJson.isOneObject(event.getBytes(ISO_8859_1))).isTrue();
-            assertThat(EventJson.isOneObject((event + "x").getBytes(ISO_8859_1))).isFalse();
+            assertThat(EventJson.isOneObject((event + "x").getBytes(ISO_8859_1)))
+                    .isFalse();
         }
     }
 

@@ -302,7 +302,8 @@ class SalvageTest extends SalvageFixture {
         goBackOver(true, () -> write(tenant, people, held));
         TenantEntry salvaged = salvage();
         List<Integer> chosen = IntStream.range(0, people)
-                .filter(i -> anEndIsKept == (idOf(salvaged, "login:" + i) != null || idOf(salvaged, "device:" + i) != null))
+                .filter(i ->
+                        anEndIsKept == (idOf(salvaged, "login:" + i) != null || idOf(salvaged, "device:" + i) != null))
                 .boxed()
                 .toList();
         write(salvaged, people, i -> operator(Op.UNBLOCK, "u", Long.MAX_VALUE / 2, "device:" + i));

@@ -116,6 +116,16 @@ class ImportTest {
     }
 
     @Test
+    void sendsNothingOfAFileWhoseDevicesAreModels() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("models", Map.of());
+
+        Run run = importing("models", "anonymous_id,device\na,mobile\nb,mobile\nc,mobile\nd,mobile\ne,mobile\n");
+
+        assertThat(run.exitCode()).isEqualTo(Exit.FAILED);
+        assertThat(tenant.info().identifiers()).isZero();
+    }
+
+    @Test
     void aDryRunJudgesByTheTenantsRegionAndSendsNothing() throws IOException {
         Tenant tenant = SharedCluster.newTenant("dry", Map.of("phone_region", "AU"));
 

@@ -30,6 +30,7 @@ import java.nio.charset.Charset;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -112,25 +113,28 @@ public final class ImportCommand extends TenantScoped {
                 return take(json(text), format);
             }
             CsvOptions options = new CsvOptions(delimiter, columns, new Times(timeFormat, timeZone));
-            TextFile beginning = text.beginning();
+            // Each check of a pipe needs a reader of its own, made before the rows are read.
+            Iterator<TextFile> beginnings =
+                    List.of(text.beginning(), text.beginning()).iterator();
             CsvRows rows = new CsvRows(text, options);
             rows.header().describe().forEach(terminal::remark);
             SharedValues sharedValues = new SharedValues(rows.header());
             if (sharedValues.hasColumnsToCheck()) {
-                refuseIfAny(sharedValues.findIn(rows));
-                rows = new CsvRows(new TextFile(source.open(), encoding), options);
+                refuseIfAny(
+                        sharedValues.findIn(source.canBeReadAgain() ? rows : new CsvRows(beginnings.next(), options)));
+                rows = fromStart(source, rows, options);
             }
             LoginSample logins = new LoginSample(rows.header());
             if (!newEmails && logins.hasColumnsToCheck()) {
-                if (source.canBeReadAgain()) {
-                    compare(logins, rows);
-                    rows = new CsvRows(new TextFile(source.open(), encoding), options);
-                } else {
-                    compare(logins, new CsvRows(beginning, options));
-                }
+                compare(logins, source.canBeReadAgain() ? rows : new CsvRows(beginnings.next(), options));
+                rows = fromStart(source, rows, options);
             }
             return take(rows, EventFormat.NATIVE);
         }
+    }
+
+    private CsvRows fromStart(ImportSource source, CsvRows rows, CsvOptions options) throws IOException {
+        return source.canBeReadAgain() ? new CsvRows(new TextFile(source.open(), encoding), options) : rows;
     }
 
     private void compare(LoginSample logins, Rows rows) throws IOException {

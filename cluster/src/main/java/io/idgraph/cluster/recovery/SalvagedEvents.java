@@ -166,7 +166,8 @@ final class SalvagedEvents {
                 cursor = new Cursor(cursor.key(), member, 0);
                 return false;
             }
-            UnlinkedPairs unlinked = members.isHole(member) ? null : profile.holds().of(member);
+            UnlinkedPairs unlinked =
+                    members.isHole(member) ? null : profile.holds().of(member);
             List<Identifier> partners = unlinked == null ? null : unlinked.heldPartners();
             for (Identifier partner : Objects.requireNonNullElse(partners, List.<Identifier>of())) {
                 events.add(inPlaceOfHold(profile.seen(member), List.of(members.get(member), partner)));

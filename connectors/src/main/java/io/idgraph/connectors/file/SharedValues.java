@@ -17,9 +17,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the custom columns, such as a country or a plan, whose values are shared by the rows of different people. */
+/** Finds the columns, such as a country, a plan or a device's model, whose values are shared by the rows of different people. */
 public final class SharedValues {
     /** A value that many rows share keeps coming back, so it is never the one that is forgotten. */
     private static final int SIGHTINGS_MAX = 200_000;
@@ -28,6 +29,12 @@ public final class SharedValues {
 
     /** The digits that every spelling of one number ends in. */
     private static final int PHONE_DIGITS = 7;
+
+    /** Unlike a kind or a model: long, with a digit, and without spaces. */
+    private static final Pattern DEVICE_ID = Pattern.compile("device:(?=.*\\d)\\S{14,}");
+
+    /** A household's tablet may have a short name too. */
+    private static final int PEOPLE_PER_MODEL_MIN = 5;
 
     private record Cell(String type, String identifier, Evidence evidence) {}
 
@@ -46,10 +53,14 @@ public final class SharedValues {
                 .filter(column -> column.type() != null && !column.isTime())
                 .toList();
         unjudged = columns.stream()
-                .filter(column -> !column.isVerbatim())
+                .filter(SharedValues::isQuestioned)
                 .map(Column::type)
-                .filter(KnownColumns::isCustomType)
                 .collect(toCollection(HashSet::new));
+    }
+
+    private static boolean isQuestioned(Column column) {
+        boolean mayBeModels = "device".equals(column.type()) && column.name().equalsIgnoreCase("device");
+        return !column.isVerbatim() && (mayBeModels || KnownColumns.isCustomType(column.type()));
     }
 
     public boolean hasColumnsToCheck() {
@@ -70,7 +81,8 @@ public final class SharedValues {
                 .sorted(Comparator.comparing(Cell::evidence).thenComparing(Cell::identifier))
                 .toList();
         for (Cell value : cells) {
-            if (unjudged.contains(value.type())) {
+            if (unjudged.contains(value.type())
+                    && !DEVICE_ID.matcher(value.identifier()).matches()) {
                 cells.stream()
                         .filter(other -> !other.type().equals(value.type()))
                         .findFirst()
@@ -93,7 +105,10 @@ public final class SharedValues {
         List<Sighting> rivals = seen.stream()
                 .filter(other -> other.type().equals(person.type()))
                 .toList();
-        if (rivals.size() >= person.evidence().neededAgainst(value.evidence())) {
+        int needed = value.type().equals("device")
+                ? PEOPLE_PER_MODEL_MIN
+                : person.evidence().neededAgainst(value.evidence());
+        if (rivals.size() >= needed) {
             unjudged.remove(value.type());
             objections.add(objection(value, rivals));
         }
@@ -116,7 +131,7 @@ public final class SharedValues {
 
     private String nameOf(String type) {
         return columns.stream()
-                .filter(column -> type.equals(column.type()) && !column.isVerbatim())
+                .filter(column -> type.equals(column.type()) && isQuestioned(column))
                 .findFirst()
                 .orElseThrow()
                 .name();

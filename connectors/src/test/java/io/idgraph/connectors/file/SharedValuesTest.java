@@ -69,6 +69,22 @@ class SharedValuesTest {
                 .contains("lines 2, 3, 4, 5, 6, 7 and more");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"desktop", "iPhone 15 Pro Max", "SM-G991B", "iPhone14.2", "Chromebook-Pixel"})
+    void aColumnNamedJustDeviceMayHoldModels(String model) throws IOException {
+        String file = "anonymous_id,device_id,Device/" + rows(5, i -> "c%1$d,d%1$d,%2$s".formatted(i, model));
+
+        assertThat(objections(file)).singleElement().asString().contains("--ignore \"Device\"", model);
+        assertThat(objections(file, "device")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"device, 9774d56d682e549c", "device, 6D92078A-8246-4BA4-AE5B-76104861E7DC", "device_id, kiosk"})
+    void aSharedDeviceIsLeftToTheRules(String column, String id) throws IOException {
+        assertThat(objections("login," + column + "/" + rows(30, i -> "u" + i + "," + id)))
+                .isEmpty();
+    }
+
     @Test
     void findsAFillerThatRecursAmongMoreValuesThanItRemembers() throws IOException {
         assertThat(objections("login,crm_id/"
