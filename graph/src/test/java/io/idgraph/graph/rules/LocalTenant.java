@@ -5,6 +5,7 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.ScatterGather;
@@ -20,6 +21,7 @@ import io.idgraph.graph.repair.RepairSearch;
 import io.idgraph.graph.repair.Repairs;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.HeldPair;
+import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Scan;
@@ -30,6 +32,7 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
@@ -168,6 +171,21 @@ public final class LocalTenant {
         return appended;
     }
 
+    /** Sends what {@code unblock --rejoin} sends after its unblock, in the same order. */
+    public void retryWhatTheLastBlockHeld(String... identifiers) {
+        String id = "rejoin-" + home.position();
+        apply(Stream.of(identifiers)
+                .map(identifier -> read(reads -> reads.held(identifier(identifier), null, ReadPlanner.PAGE_MAX)))
+                .flatMap(page -> page.held().stream().filter(hold -> hold.isDueToBlock(page.lastBlock())))
+                .distinct()
+                .sorted(Comparator.comparing((Hold hold) -> !hold.wasLinked())
+                        .thenComparing(hold -> weakness(hold.pair().a()))
+                        .thenComparing(hold -> weakness(hold.pair().b()))
+                        .thenComparing(Hold::ts))
+                .map(hold -> new Event(Op.RETRY, id, hold.ts(), List.of(hold.pair().a(), hold.pair().b())))
+                .toArray(Event[]::new));
+    }
+
     /** What a replica would restore from a checkpoint taken now. */
     public LocalTenant restoredCopy() {
         LocalTenant copy = new LocalTenant(keys, memory);
@@ -204,6 +222,10 @@ public final class LocalTenant {
                 taker.accept(chunk);
             }
         }
+    }
+
+    private static int weakness(Identifier end) {
+        return end.countsAs() == Kind.LOGIN ? 0 : end.countsAs() == Kind.EMAIL ? 1 : 2;
     }
 
     private static Placement threeShards() {

@@ -1,0 +1,28 @@
+package io.idgraph.graph.rules;
+
+import static io.idgraph.graph.rules.LocalTenant.event;
+
+import io.idgraph.graph.event.Op;
+
+/** The cast and the operator's commands of the tests of blocks. */
+abstract class BlockStory {
+    static final String LOGIN = "login:ida";
+    static final String EMAIL = "email:ida@example.com";
+    static final String WORK = "email:ida@work.example.com";
+    static final String FRIEND = "email:friend@example.com";
+    static final String PHONE = "phone:+14155550123";
+    static final String CARD = "loyalty:48211";
+    static final String TABLET = "device:tablet";
+
+    LocalTenant tenant = new LocalTenant();
+    private int events;
+
+    void rejoin(String... identifiers) {
+        send(Op.UNBLOCK, identifiers);
+        tenant.retryWhatTheLastBlockHeld(identifiers);
+    }
+
+    void send(Op op, String... identifiers) {
+        tenant.apply(event(op, "e" + ++events, events, identifiers));
+    }
+}

@@ -1,0 +1,230 @@
+package io.idgraph.graph.rules;
+
+import static io.idgraph.graph.rules.LocalTenant.event;
+import static io.idgraph.graph.rules.LocalTenant.flagged;
+import static io.idgraph.graph.rules.LocalTenant.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.answer.HeldPage;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.PolicyChange;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A block hands a customer to nobody, and yet frees a placeholder's visitors. */
+class WaitingPiecesTest extends BlockStory {
+    @ParameterizedTest
+    @CsvSource({LOGIN + ", login:bob", EMAIL + ", email:bob@example.com"})
+    void aBlockHandsNobodyToWhoeverSharesTheirTablet(String blocked, String bob) {
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(1, bob, "device:bob"), link(2, bob, TABLET));
+        send(Op.BLOCK, blocked);
+
+        tenant.repair();
+        tenant = tenant.restoredCopy();
+        tenant.apply(link(3, bob, TABLET));
+        rejoin(blocked);
+
+        assertThat(tenant.resolve(bob).size()).isEqualTo(2);
+        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {EMAIL, PHONE, CARD})
+    void norSomebodyWhoIsKnownThroughTheTablet(String hers) {
+        tenant.apply(link(1, hers, TABLET), link(1, LOGIN, TABLET), link(2, "login:bob", TABLET));
+        send(Op.BLOCK, LOGIN);
+
+        tenant.repair();
+        tenant = tenant.restoredCopy();
+        tenant.apply(link(3, "login:bob", TABLET));
+        rejoin(LOGIN);
+
+        assertThat(tenant.together("login:bob", hers)).isFalse();
+        assertThat(tenant.together(LOGIN, hers)).isTrue();
+    }
+
+    @Test
+    void aBareBrowserOfABlockedPlaceholderGoesToWhoeverSignsInThere() {
+        tenant.apply(link(1, "login:guest", TABLET), link(2, LOGIN, TABLET));
+        send(Op.BLOCK, "login:guest");
+
+        tenant.repair();
+
+        assertThat(tenant.together(LOGIN, TABLET)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"anonymous_id:, anonymous_id:7", "cookie:, " + EMAIL, "cookie:, " + PHONE})
+    void theManyVisitorsOfABlockedPlaceholderJoinTheirOwnLogins(String type, String hers) {
+        IntStream.range(0, 64).forEach(visitor -> tenant.apply(link(1, "login:guest", type + visitor)));
+        send(Op.BLOCK, "login:guest");
+
+        tenant.apply(link(2, hers, type + 7), link(3, LOGIN, type + 7));
+
+        assertThat(tenant.together(LOGIN, hers)).isTrue();
+    }
+
+    @Test
+    void aKioskThatWasBlockedKeepsNobodyFromTheirLogin() {
+        tenant.apply(link(1, "login:bob", TABLET));
+        send(Op.BLOCK, TABLET);
+        send(Op.UNBLOCK, TABLET);
+
+        tenant.apply(link(2, PHONE, TABLET), link(3, LOGIN, PHONE));
+
+        assertThat(tenant.together(LOGIN, PHONE)).isTrue();
+    }
+
+    @Test
+    void aBlockHandsNoPhoneToAGuestOnTheTablet() {
+        tenant.apply(link(1, LOGIN, EMAIL), link(1, LOGIN, TABLET, PHONE), link(2, FRIEND, TABLET));
+        send(Op.BLOCK, LOGIN);
+
+        tenant.repair();
+
+        assertThat(tenant.together(FRIEND, PHONE)).isFalse();
+    }
+
+    @Test
+    void aCustomerWithManyBrowsersKeepsHerEmail() {
+        tenant.apply(link(1, EMAIL, TABLET), link(1, LOGIN, TABLET));
+        IntStream.range(0, 64).forEach(browser -> tenant.apply(link(1, LOGIN, "cookie:" + browser)));
+        send(Op.BLOCK, LOGIN);
+
+        assertBobDoesNotGet(EMAIL);
+    }
+
+    @Test
+    @ExpectedToFail(value = "earlier editions counted no cuts", withExceptions = AssertionError.class)
+    void aBlockFromBeforeTheUpgradeKeepsHerPlace() {
+        tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET));
+        send(Op.BLOCK, LOGIN);
+        tenant.home.changePolicy(PolicyChange.upgrade(40));
+
+        assertBobDoesNotGet(EMAIL);
+    }
+
+    @Test
+    void aBlockOfHerEmailHandsNobodyHerPhone() {
+        tenant.apply(link(1, LOGIN, EMAIL), link(1, EMAIL, PHONE, TABLET));
+        send(Op.BLOCK, EMAIL);
+
+        assertBobDoesNotGet(PHONE);
+    }
+
+    @Test
+    void theFewVisitorsOfABlockedPlaceholderJoinTheirOwnLoginsToo() {
+        tenant.apply(link(1, "login:guest", TABLET), link(1, "login:guest", "cookie:other"));
+        send(Op.BLOCK, "login:guest");
+
+        tenant.apply(link(2, PHONE, TABLET), link(3, LOGIN, TABLET));
+
+        assertThat(tenant.together(LOGIN, PHONE)).isTrue();
+    }
+
+    @Test
+    void soDoThoseWhoAllHadItsPlaceholderEmail() {
+        IntStream.range(0, 9).forEach(i -> tenant.apply(link(1, "login:guest", FRIEND, "cookie:" + i)));
+        send(Op.BLOCK, "login:guest", FRIEND);
+
+        tenant.apply(link(2, PHONE, "cookie:7"), link(3, LOGIN, "cookie:7"));
+
+        assertThat(tenant.together(LOGIN, PHONE)).isTrue();
+    }
+
+    @Test
+    void andThoseAtAKioskWhereAnotherGaveAPhone() {
+        IntStream.range(0, 9).forEach(i -> tenant.apply(link(1, "login:guest", TABLET, "cookie:" + i)));
+        tenant.apply(link(2, PHONE, "cookie:0"));
+        send(Op.BLOCK, "login:guest", TABLET);
+
+        tenant.apply(link(3, EMAIL, "cookie:7"), link(4, LOGIN, "cookie:7"), link(4, "login:bob", "cookie:0"));
+
+        assertThat(tenant.together(LOGIN, EMAIL)).isTrue();
+        assertThat(tenant.together("login:bob", PHONE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing remembers that her claim came first", withExceptions = AssertionError.class)
+    void herSignInDuringTheBlockOfHerEmailKeepsHerPlaceAfterTheRejoin() {
+        signInWhileHerEmailIsBlocked(LOGIN);
+
+        assertBobDoesNotGet(EMAIL);
+    }
+
+    @Test
+    void andAStrangersDoesNotTakeIt() {
+        signInWhileHerEmailIsBlocked("login:bob");
+
+        assertThat(tenant.together("login:bob", EMAIL)).isFalse();
+    }
+
+    @Test
+    void twoBlockedCustomersDoNotJoinAtTheirTablet() {
+        tenant.apply(link(1, LOGIN, CARD, TABLET), link(1, "login:bob", PHONE), link(2, "login:bob", PHONE, TABLET));
+        send(Op.BLOCK, LOGIN, "login:bob");
+
+        tenant.repair();
+
+        assertThat(tenant.together(CARD, PHONE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a placeholder's visitor looks the same", withExceptions = AssertionError.class)
+    void aPhoneThatSheGivesOnABareTabletWhileSheIsBlockedStaysHers() {
+        tenant.apply(link(1, LOGIN, TABLET));
+        send(Op.BLOCK, LOGIN);
+        tenant.apply(link(2, LOGIN, PHONE, TABLET));
+
+        assertBobDoesNotGet(PHONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a customer's phone and tablet look the same", withExceptions = AssertionError.class)
+    void aVisitorWhoGaveAPlaceholderHerPhoneJoinsHerOwnLogin() {
+        tenant.apply(link(1, "login:guest", PHONE, TABLET));
+        send(Op.BLOCK, "login:guest");
+
+        tenant.apply(link(2, LOGIN, TABLET));
+
+        assertThat(tenant.together(LOGIN, PHONE)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a bare tablet waits for nobody", withExceptions = AssertionError.class)
+    void aBlockOfBothHerLoginAndEmailGivesHerNobodyElsesEmail() {
+        tenant.apply(link(1, LOGIN, TABLET), flagged(Flags.CONFIRMED, 2, EMAIL, TABLET), link(3, FRIEND, TABLET));
+        send(Op.BLOCK, LOGIN, EMAIL);
+        tenant.repair();
+
+        send(Op.UNBLOCK, LOGIN, EMAIL);
+        send(Op.RETRY, LOGIN, TABLET);
+        send(Op.RETRY, EMAIL, TABLET);
+
+        assertThat(tenant.resolve(LOGIN).members())
+                .map(Identifier::toString)
+                .containsExactlyInAnyOrder(LOGIN, EMAIL, TABLET);
+    }
+
+    private void signInWhileHerEmailIsBlocked(String login) {
+        tenant.apply(link(1, EMAIL, PHONE, TABLET));
+        send(Op.BLOCK, EMAIL);
+        tenant.repair();
+        tenant.apply(link(2, login, TABLET));
+        rejoin(EMAIL);
+        tenant.repair();
+    }
+
+    private void assertBobDoesNotGet(String hers) {
+        tenant.apply(link(50, "login:bob", TABLET));
+        assertThat(tenant.together("login:bob", hers)).isFalse();
+    }
+}
