@@ -21,11 +21,13 @@
 
 - **Cost:** a visitor who gave a placeholder one of the at most five emails, phones or cards in its profile joins her own login only by a link that is not weak, a `release`, or a new try after the cut pair is retracted. That is more splits than in 0.3.0. Blocking a login or an email searches its profile, unless that is a giant. `RightPeopleTest`'s figures are unchanged.
 - **It caused two bugs,** which a model testing it found:
-  - One visitor's phone made all 199 others at a kiosk wait, since the search went on through the kiosk's device to every cookie. It now stops at the first member that is linked with the blocked identifier, whose pair is enough to keep the piece. The table is from before that. See `RejoinTest.andThoseAtAKioskWhereAnotherGaveAPhone`.
+  - One visitor's phone made all 199 others at a kiosk wait, since the search went on through the kiosk's device to every cookie. It now stops at the first member that is linked with the blocked identifier, whose pair is enough to keep the piece. The table is from before that. See `WaitingPiecesTest.andThoseAtAKioskWhereAnotherGaveAPhone`.
   - [Her own claim is held too, and forgotten](bug-rejoin-leaves-room-for-stranger.md).
+- **Her new phone:** what an event gives under the blocked login or email now [reserves its profile](bug-rejoin-leaves-room-for-stranger.md) until the rejoin. That took the second column from 158 to 18, and left the others as they were. It holds for three identifiers, and only if the block cut 1 to 64 links. So it keeps up to three more visitors of a small placeholder from their own logins, and none of one that is large or was blocked in advance.
 - **Still open.** In each, a placeholder gives the same events and needs the other answer:
-  - A phone that she first gives on a bare tablet while she is blocked goes to whoever signs in there. The third fix prevented some of these, and split visitors for it.
+  - A phone or email that she first gives on a bare tablet goes to whoever signs in there, if the event does not name what is blocked, or the block cut no links or over 64. So can a login that she first gives under her blocked email.
+  - Her bare tablet can gain a stranger's email during the block. If her own was never linked with her login, the rejoin may bring his first.
   - If the block is of her phone or browser, what was tied to her only through it goes to whoever claims it, as a kiosk's guests must.
   - In a giant, only the cut between a login and an email counts.
 - **No fix** for blocks from before 0.4.0: nothing stored says what a piece had when it was cut, and counting all their cuts is the second fix again. `unblock --rejoin` and a new `block` mend one.
-- **Tests:** `BlockedTownTest`, and `RejoinTest` from `aBlockHandsNobodyToWhoeverSharesTheirTablet` on. The cost, the new phone and the earlier block have tests that are expected to fail.
+- **Tests:** `BlockedTownTest`, `HouseholdsTest` and `WaitingPiecesTest`. The cost, the phone without her login, the blocked browser and the earlier block have tests that are expected to fail.

@@ -6,6 +6,7 @@
 - **Rejected:** retrying browsers first, or sparing every cut pair. A guest who took the browser meanwhile would be merged.
 - **Fix:** `shared` does not hold the retry of a login's cut pair if the other piece still has the version that this login's block gave it.
 - **It caused a wrong merge,** which a model found by reading it. One block of two logins gives the pieces of both that version, so a pair that an earlier block had cut took the other's piece. The pair must now be one for which the piece [waits](bug-block-hands-person-to-stranger.md), which no stranger can have joined by a browser. Another cut pair with that piece can stay held, though the piece is back. See `RejoinTest.norDoesAPieceOfSomebodyWhoWasBlockedWithHer`.
-- **What remains:** a piece that has changed since, and the pieces of a blocked identifier that is no login, are held as before, since they may be somebody else's. The command counts them as `not_rejoined`, and a `release` joins them.
-- **Tests:** `RejoinTest.anEmailThatWasTiedThroughABrowserComesBackAfterTheOther` and `aGuestWhoTookThatBrowserMeanwhileDoesNot`. `soDoesThatEmailAfterABlockOfItsOwn` is expected to fail.
-- **Left to try:** the same for a blocked email, while its own profile too is as the block left it. Unlike a login, it can have gone to another person since.
+- **A blocked email** is spared in the same way. Unlike a login it can have gone to another person since, so it must still be alone in its profile.
+- **What remains:** a piece that has changed since, and the pieces of a blocked identifier that is no login or email, are held as before, since they may be somebody else's. The command counts them as `not_rejoined`, and a `release` joins them.
+- **Tests:** `RejoinTest.anEmailThatWasTiedThroughABrowserComesBackAfterTheOther` and `aGuestWhoTookThatBrowserMeanwhileDoesNot`. `soDoesThatEmailAfterABlockOfItsOwn` and `butNotIfItHasGoneToSomebodyElseSince` are for the email. `andAfterItsPieceHasGainedACookie` is expected to fail.
+- **Left to try:** asking whether the piece has gained an email since, where its version only says that it has changed.

@@ -8,4 +8,4 @@
   - A login counts the emails that blocks have cut from it. While it has such a one and no other, a new email is a second email.
 - **Rejected:** doubting all of the event's pairs, or any email that follows a blocked one. Either splits everybody who passes through a blocked placeholder. What a block cut is limited to the few who came before it.
 - **Cost:** those few, and a customer who gives a new address of her own during her block, need a confirmation. A browser that she first used for a gift meanwhile does not come back with the rejoin. `RightPeopleTest`'s figures did not change. Cuts by earlier releases are not counted.
-- **Test:** `RejoinTest`, from `aGiftFromABlockedLoginStaysApartThoughTheLoginIsRejoinedBeforeItsEmail` on.
+- **Test:** `BlockedBuyersTest`, from `aGiftFromABlockedLoginStaysApartThoughTheLoginIsRejoinedBeforeItsEmail` on.

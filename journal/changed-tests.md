@@ -25,7 +25,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `ArchitectureTest` | `cli` may use `graph` | A dry run of `import` spells identifiers with the node's own code. It makes no cycle |
 | The promise check's `rebalancing` | It went back to seven nodes, and then to 0.3.0's eight again | A rebuild waits for room, and its data needs seven live nodes. Its ballast is no longer slowed down, but the nodes are added a step earlier |
 | `LostHistoryTest`, the power loss | It no longer shows that three founders go on by themselves while a fourth node is away | They no longer do. The old test was not wrong: this is the price of [never running a shard twice](bug-leftover-replicas.md), and the changelog has it. `LateMemberTest` demands that the wait is explained, and ends with the node or a `vouch` |
-| The promise check's `repair` | It excuses a retry at any end whose cut pair could link again | It had demanded the retry that [gives a phone away](bug-repair-after-plain-unblock.md). The excuse follows the rules, but is wider than what the product does so far |
+| The promise check's `repair` | It excuses a retry at any end whose cut pair could link again | It had demanded the retry that [gives a phone away](bug-repair-after-plain-unblock.md). It now forbids that retry too, and the product leaves alone all that it excuses |
 | `SalvageTest`, repeated unlinks | Two cases became tests of their own, which are expected to fail | Passing them [let a salvage undo a retraction](bug-salvage-skips-older-unlink.md) |
 
 ## As strict, for a changed behaviour

@@ -23,7 +23,7 @@ export function judge(history: History, pauses: Pauses, setbacks: number[], verd
 function replay({ exchanges, log, changes, held }: History, verdict: Verdict): void {
   const model = new Model();
   const reads = new ReadJudge(model, verdict);
-  const repair = new RepairJudge(model, verdict);
+  const repair = new RepairJudge(model, verdict, log);
   const resultsAt = byPosition(
     exchanges.flatMap((exchange) =>
       resultsOf(exchange).map((result) => ({ ...result, scope: exchange.question.scope })),
@@ -41,6 +41,9 @@ function replay({ exchanges, log, changes, held }: History, verdict: Verdict): v
   for (const position of [...positions].sort((a, b) => a - b)) {
     const [entry] = entriesAt.get(position) ?? [];
     let effect: Outcome["changes"] = [];
+    if (entry) {
+      repair.before(entry);
+    }
     if (entry?.op === "policy") {
       model.policy = entry;
       repair.dropWhatIsNoLongerDue();

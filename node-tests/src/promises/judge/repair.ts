@@ -1,18 +1,25 @@
-import type { EventEntry } from "../api.js";
+import type { EventEntry, LogEntry } from "../api.js";
 import type { Edge } from "../model/graph.js";
 import { keyOf, kindOf } from "../model/identifiers.js";
 import type { Model, Outcome } from "../model/model.js";
 import type { Verdict } from "./verdict.js";
 
 const HUB_PARTNERS = 20;
+/** With more, an identifier's held partners may outgrow the list by which repair finds its cut pairs. */
+const PARTNERS_LISTED_MIN = 100;
+const RETRY_ID_PREFIX = "auto-retry-";
+
+/** The position at which the search for an automatic retry read the tenant. */
+const searchedAt = ({ id }: EventEntry) => Number(id.slice(RETRY_ID_PREFIX.length));
 
 export function isAutomatic(entry: EventEntry): boolean {
   return entry.id.startsWith("auto-");
 }
 
 /**
- * Automatic repair must block every hub and nothing else, and retry what a split has freed. Whether a person's many
- * partners came fast is left to the statements. Identifiers are kept by {@link keyOf}.
+ * Automatic repair must block every hub and nothing else, and retry what a split has freed, but nothing that a rejoin
+ * could claim. Whether a person's many partners came fast is left to the statements. Identifiers are kept by
+ * {@link keyOf}.
  */
 export class RepairJudge {
   private readonly partners = new Map<string, Set<string>>();
@@ -20,11 +27,31 @@ export class RepairJudge {
   private readonly awaitingBlock = new Set<string>();
   private readonly awaitingRetry = new Set<Edge>();
   private readonly pardoned = new Set<string>();
+  /** The last is the next whose search begins. */
+  private readonly comingRetries: EventEntry[];
 
   constructor(
     private readonly model: Model,
     private readonly verdict: Verdict,
-  ) {}
+    log: LogEntry[],
+  ) {
+    this.comingRetries = log
+      .filter((entry): entry is EventEntry => entry.op === "retry" && entry.id.startsWith(RETRY_ID_PREFIX))
+      .sort((a, b) => searchedAt(b) - searchedAt(a));
+  }
+
+  /** A tenant is still during a search, so its retries are judged by the state at that position. */
+  before({ position }: LogEntry): void {
+    const searchIsAhead = (retry: EventEntry) => searchedAt(retry) >= position;
+    for (let retry = this.comingRetries.at(-1); retry && !searchIsAhead(retry); retry = this.comingRetries.at(-1)) {
+      this.comingRetries.pop();
+      const listed = retry.identifiers.filter(
+        (end) => (this.partners.get(keyOf(end))?.size ?? 0) <= PARTNERS_LISTED_MIN,
+      );
+      const kept = listed.filter((end) => this.isKeptForRejoin(this.model.shown(end)));
+      this.verdict.same("repair", `ends that the retry at ${retry.position} took from a rejoin`, kept, []);
+    }
+  }
 
   after(entry: EventEntry, outcome: Outcome): void {
     if (isAutomatic(entry)) {
@@ -75,13 +102,13 @@ export class RepairJudge {
     return reason === "unconfirmed" || (isDoubted === true && this.model.policy.confirm_emails);
   }
 
-  /** Whether a pair that a lifted block had cut from it could link again, unless it is that pair's person. */
+  /** Whether a pair that a lifted block had cut from it is within the limits, unless it is that pair's person. */
   private isKeptForRejoin(end: string): boolean {
     const isPerson = kindOf(end) === "login" || kindOf(end) === "email";
     return this.model.graph
       .edgesAt([end], "held")
-      .filter((cut) => cut.wasLinked && cut.reason === "blocked" && !this.model.obstacle(cut))
-      .some((cut) => !isPerson || cut.ends[0] !== end);
+      .filter((cut) => cut.wasLinked && cut.reason === "blocked" && !this.model.limit(cut))
+      .some(({ ends: [, weaker] }) => !isPerson || kindOf(weaker) === kindOf(end));
   }
 
   private judgeAutomatic({ op, identifiers, position }: EventEntry): void {

@@ -14,6 +14,8 @@ export interface Edge {
   wasLinked?: boolean;
   /** Whether that cut took a person's login or email from her. */
   partedAPerson?: boolean;
+  /** Whether only a block has kept it from linking, so that its ends are reserved for each other. */
+  reserves?: boolean;
   /** What a release must outrank, until the pair is linked or held unconfirmed. */
   retractionDate?: number;
   /** While it is held, and after a retraction. */

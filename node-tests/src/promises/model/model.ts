@@ -2,15 +2,11 @@ import type { Change, EventEntry, HeldPair, Policy } from "../api.js";
 import { type Component, type Edge, Graph } from "./graph.js";
 import { keyOf, kindOf, pairsOf, strongestFirst } from "./identifiers.js";
 import { DEFAULT_POLICY } from "./policy.js";
+import { Waits } from "./waits.js";
 
 const DAY = 86_400_000;
 const FIRST_DATE = 1e11;
 const EMAILS_PER_CROWD = 20;
-const GIANT_ABOVE = 1024;
-const MOST_OF_A_TYPE = 5;
-
-const isLoginOrEmail = (identifier: string) => ["login", "email"].includes(kindOf(identifier));
-const isBrowser = (identifier: string) => ["cookie", "device"].includes(kindOf(identifier));
 
 export interface Outcome {
   status: string;
@@ -27,8 +23,7 @@ export class Model {
   /** By {@link keyOf}, each with the highest time of its blocks, or 0. */
   readonly blocked = new Map<string, number>();
   readonly held = new Set<Edge>();
-  /** The position at which each identifier's last block began. */
-  private readonly lastBlocks = new Map<string, number>();
+  private readonly waits = new Waits(this.graph, (identifier) => this.isWeak(identifier));
   private readonly addresses = new Map<string, string>();
   private readonly remembered = new Set<string>();
   private readonly linkCounts = new WeakMap<Component, number>();
@@ -74,11 +69,10 @@ export class Model {
     return this.addresses.get(keyOf(identifier)) ?? keyOf(identifier);
   }
 
-  /** Why the pair would be held if it were tried now. */
-  obstacle(edge: Edge, op = "retry", logins: string[] = []): string | undefined {
-    const { ends } = edge;
+  /** The block or the limit that stands between a pair's profiles, whatever the pair's past. */
+  limit({ ends }: Edge, op = "retry"): string | undefined {
     const [a, b] = [this.graph.profileOf(ends[0]), this.graph.profileOf(ends[1])];
-    const { max_profile_size, limits, confirm_emails } = this.policy;
+    const { max_profile_size, limits } = this.policy;
     const count = (profile: Component, type: string) => profile.types.get(type) ?? 0;
     const bothHave = (type: string) => a !== b && count(a, type) > 0 && count(b, type) > 0;
     if (ends.some((end) => this.blocked.has(keyOf(end)))) {
@@ -96,47 +90,26 @@ export class Model {
     if (Object.entries(limits).some(([type, most]) => bothHave(type) && count(a, type) + count(b, type) > most)) {
       return "type_limit";
     }
-    const isLost = () => a !== b && !edge.wasLinked && (this.takesAParted(a, b) || this.takesAParted(b, a));
-    if (ends.some((end) => this.isWeak(end)) && (bothHave("login") || bothHave("email") || isLost())) {
+    return ends.some((end) => this.isWeak(end)) && (bothHave("login") || bothHave("email")) ? "shared" : undefined;
+  }
+
+  /** Why the pair would be held if it were tried now. */
+  obstacle(edge: Edge, op = "retry", logins: string[] = []): string | undefined {
+    const { ends } = edge;
+    const [a, b] = [this.graph.profileOf(ends[0]), this.graph.profileOf(ends[1])];
+    const limit = this.limit(edge, op);
+    if (limit || op === "release") {
+      return limit;
+    }
+    if (a !== b && ends.some((end) => this.isWeak(end)) && this.waits.hold(edge, op)) {
       return "shared";
     }
     const isRetry = op === "retry";
     const joinsABuyer = logins.some((login) => this.joinsBlockedBuyer(edge, login));
     const isGift = kindOf(ends[0]) !== "login" && (this.isSecondEmailOfAny(edge, logins) || joinsABuyer);
-    const doubtStands = isGift || (isRetry && edge.isDoubted && confirm_emails);
+    const doubtStands = isGift || (isRetry && edge.isDoubted && this.policy.confirm_emails);
     const isInDoubt = this.isSecondEmail(ends[0], ends[1]) || this.isSecondEmail(ends[1], ends[0]) || doubtStands;
     return a !== b && isInDoubt && !edge.isConfirmed && !(isRetry && edge.wasLinked) ? "unconfirmed" : undefined;
-  }
-
-  private takesAParted(taker: Component, piece: Component): boolean {
-    return this.isParted(piece) && (taker.members.some(isLoginOrEmail) || this.isParted(taker));
-  }
-
-  /** Whether a block has parted it from a person, and it has more than browsers. */
-  private isParted({ members }: Component): boolean {
-    const isCut = ({ partedAPerson, ends: [, b] }: Edge) => partedAPerson && (members.includes(b) || isLoginOrEmail(b));
-    return !members.every(isBrowser) && this.graph.edgesAt(members, "held").some(isCut);
-  }
-
-  /** What leads from a login or an email to the personal identifiers of its profile. */
-  private personalTies(blocked: string): Set<string> {
-    const profile = this.graph.find(blocked);
-    if (!profile || !isLoginOrEmail(blocked)) {
-      return new Set();
-    }
-    const isPersonal = (member: string) =>
-      (isLoginOrEmail(member) || kindOf(member) === "phone" || !(isBrowser(member) || this.isWeak(member))) &&
-      (profile.types.get(kindOf(member)) ?? 0) <= MOST_OF_A_TYPE;
-    const personal = profile.members.length > GIANT_ABOVE ? [] : profile.members.filter(isPersonal);
-    const partners = this.graph.neighbours(blocked);
-    const reached = new Set(personal);
-    for (const member of reached) {
-      for (const next of member === blocked || partners.includes(member) ? [] : this.graph.neighbours(member)) {
-        reached.add(next);
-      }
-    }
-    const isCounterpart = (partner: string) => isLoginOrEmail(partner) && kindOf(partner) !== kindOf(blocked);
-    return new Set(partners.filter((end) => reached.has(end) || isCounterpart(end)));
   }
 
   private isWeak(identifier: string): boolean {
@@ -226,10 +199,10 @@ export class Model {
         this.blocked.delete(keyOf(identifier));
       } else if (op === "block") {
         if (!this.blocked.has(keyOf(identifier))) {
-          this.lastBlocks.set(identifier, position);
+          this.waits.beginBlock(identifier, position);
         }
         this.blocked.set(keyOf(identifier), Math.max(ts, this.blocked.get(keyOf(identifier)) ?? 0));
-        const ties = this.personalTies(identifier);
+        const ties = this.waits.personalTies(identifier);
         for (const edge of this.graph.edgesAt([identifier], "linked")) {
           this.set(edge, "held", "blocked");
           edge.wasLinked = true;
@@ -269,13 +242,13 @@ export class Model {
     const logins = named.filter((identifier) => kindOf(identifier) === "login");
     const obstacle = this.obstacle(edge, op, logins);
     const [a, b] = [this.graph.profileOf(edge.ends[0]), this.graph.profileOf(edge.ends[1])];
-    const isHerPiece = kindOf(edge.ends[0]) === "login" && b.version === this.lastBlocks.get(edge.ends[0]);
-    const reason = obstacle === "shared" && op === "retry" && edge.partedAPerson && isHerPiece ? undefined : obstacle;
+    const reason = obstacle === "shared" && op === "retry" && this.waits.bringsBackAPiece(edge) ? undefined : obstacle;
     const strong = named.filter((identifier) => !this.isWeak(identifier));
     const mayBeAGift =
       this.isSecondEmailOfAny(edge, strong) || this.followsAHeldEmail(edge) || this.comesWithAGift(edge, named);
     const wasDoubted = edge.state === "held" && edge.isDoubted === true;
     edge.isDoubted = !edge.isConfirmed && (wasDoubted || mayBeAGift || reason === "unconfirmed");
+    edge.reserves = this.reserves(edge, reason);
     this.tried.push(edge);
     this.set(edge, reason ? "held" : "linked", reason);
     if (!edge.isConfirmed) {
@@ -284,6 +257,20 @@ export class Model {
     if (!reason && a !== b) {
       this.graph.merge(a, b, position);
     }
+  }
+
+  /** Only a first try can reserve, and the reservation lasts while nothing but a block or a wait holds the pair. */
+  private reserves(edge: Edge, reason: string | undefined): boolean {
+    if (reason !== "blocked" && (reason !== "shared" || this.limit(edge))) {
+      return false;
+    }
+    if (edge.state === "held" || edge.isDoubted) {
+      return edge.reserves === true;
+    }
+    const [a, b] = edge.ends;
+    const isGiven = (by: string, given: string) =>
+      !this.blocked.has(keyOf(given)) && this.waits.isGivenByACustomer(by, given);
+    return reason === "blocked" ? isGiven(a, b) || isGiven(b, a) : this.waits.isFirstClaim(edge);
   }
 
   private set(edge: Edge, state: Edge["state"], reason = ""): void {
@@ -298,6 +285,7 @@ export class Model {
     } else {
       const isRetracted = state === "retracted";
       edge.partedAPerson = false;
+      edge.reserves = false;
       Object.assign(edge, { isConfirmed: false, wasLinked: false, isDoubted: isRetracted && edge.isDoubted });
       edge.retractedAt = isRetracted ? edge.mark : -Infinity;
       this.held.delete(edge);

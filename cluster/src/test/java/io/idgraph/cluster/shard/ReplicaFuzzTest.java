@@ -179,7 +179,7 @@ class ReplicaFuzzTest {
                         Identifier.of("login:held").packed(),
                         0,
                         Kind.COOKIE,
-                        new Holds.Change(PairState.NONE, PairState.HELD, 1, 1, 1, 1767225600000L));
+                        new Holds.Change(PairState.NONE, PairState.HELD, 1, 1, 1, 1, 1767225600000L));
         profile.splitOffTwin(BitSet.valueOf(new long[] {0b1100}));
 
         fuzz(List.of(List.of(new ByteWriter().add(profile::writeTo).toBytes())), damaged -> {

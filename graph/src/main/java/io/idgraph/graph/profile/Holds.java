@@ -6,6 +6,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link UnlinkedPairs} of a profile's members. Most profiles have none. */
@@ -24,11 +25,18 @@ public final class Holds {
      *
      * @param moreDoubted 1 if it has come into doubt, and -1 if it has left it
      * @param moreCut the same for a pair whose cut by a block parted a person
+     * @param moreReserved the same for a pair that reserves its ends
      * @param earliestMark its mark, if that counts towards {@link UnlinkedPairs#earliestMark}; else {@link Marks#NONE}
      * @param arrivalMark its mark, if that counts towards {@link UnlinkedPairs#arrivals}; else {@link Marks#NONE}
      */
     public record Change(
-            PairState from, PairState to, int moreDoubted, int moreCut, long earliestMark, long arrivalMark) {
+            PairState from,
+            PairState to,
+            int moreDoubted,
+            int moreCut,
+            int moreReserved,
+            long earliestMark,
+            long arrivalMark) {
 
         int morePartners() {
             return (to == PairState.NONE ? 0 : 1) - (from == PairState.NONE ? 0 : 1);
@@ -39,7 +47,7 @@ public final class Holds {
         }
 
         Change withoutMarks() {
-            return new Change(from, to, moreDoubted, moreCut, Marks.NONE, Marks.NONE);
+            return new Change(from, to, moreDoubted, moreCut, moreReserved, Marks.NONE, Marks.NONE);
         }
     }
 
@@ -53,6 +61,7 @@ public final class Holds {
     private int members;
     private long heldEnds;
     private long cutEnds;
+    private long reservedEnds;
     private long contentBytes;
     private long listBytes;
 
@@ -73,11 +82,19 @@ public final class Holds {
         return ends;
     }
 
-    /** Whether a block has parted one of these members from a person's login or email. */
-    boolean hasCut(IntPredicate ofMember) {
-        for (int member = 0; cutEnds > 0 && member < byMember.length; member++) {
+    /** Whether a block has parted one of these members from a person's login, or from her email. */
+    boolean hasCut(Kind kind, IntPredicate ofMember) {
+        return cutEnds > 0 && any(pairs -> pairs.cut(kind) > 0, ofMember);
+    }
+
+    boolean hasReservation(IntPredicate ofMember) {
+        return reservedEnds > 0 && any(pairs -> pairs.reservations() > 0, ofMember);
+    }
+
+    private boolean any(Predicate<UnlinkedPairs> such, IntPredicate ofMember) {
+        for (int member = 0; member < byMember.length; member++) {
             UnlinkedPairs pairs = byMember[member];
-            if (pairs != null && pairs.cutLogins() + pairs.cutEmails() > 0 && ofMember.test(member)) {
+            if (pairs != null && such.test(pairs) && ofMember.test(member)) {
                 return true;
             }
         }
@@ -87,9 +104,8 @@ public final class Holds {
     /** Notes a change in the member's pair with the partner at {@code offset}, which counts as {@code kind}. */
     public void change(int member, byte[] array, int offset, Kind kind, Change change) {
         UnlinkedPairs pairs = take(member);
-        if (pairs == null && change.to == PairState.HELD && change.moreDoubted == 0) {
-            if (!lastFirstHold.holdsOnly(array, offset, kind)
-                    || lastFirstHold.cutEmails() + lastFirstHold.cutLogins() != change.moreCut) {
+        if (pairs == null && change.to == PairState.HELD && change.moreDoubted == 0 && change.moreReserved == 0) {
+            if (!lastFirstHold.holdsOnly(array, offset, kind) || lastFirstHold.cuts() != change.moreCut) {
                 lastFirstHold = UnlinkedPairs.NONE.with(array, offset, kind, change.withoutMarks());
             }
             put(member, lastFirstHold);
@@ -131,6 +147,7 @@ public final class Holds {
         members = 0;
         heldEnds = 0;
         cutEnds = 0;
+        reservedEnds = 0;
         contentBytes = 0;
         listBytes = 0;
     }
@@ -168,7 +185,8 @@ public final class Holds {
     private void tally(UnlinkedPairs pairs, int sign) {
         members += sign;
         heldEnds += sign * pairs.held();
-        cutEnds += sign * (pairs.cutEmails() + pairs.cutLogins());
+        cutEnds += sign * pairs.cuts();
+        reservedEnds += sign * pairs.reservations();
         listBytes += (long) sign * pairs.listBytes();
         contentBytes += (long) sign * pairs.heapBytes();
     }

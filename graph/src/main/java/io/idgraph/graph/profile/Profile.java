@@ -185,9 +185,13 @@ public final class Profile implements LargeRecord, Tally {
         return twins == null || holds.heldEnds() == 0 ? holds.heldEnds() : holds.heldEnds(this::has);
     }
 
-    /** Whether a block has cut its personal identifiers from a login or an email, and it is not down to browsers. */
-    public boolean isPartedFromAPerson() {
-        return size() > count(Kind.COOKIE) + count(Kind.DEVICE) && holds.hasCut(this::has);
+    /** Whether a block has parted it from a person's login, or from her email. */
+    public boolean isCutFrom(Kind kind) {
+        return holds.hasCut(kind, this::has);
+    }
+
+    public boolean hasReservation() {
+        return holds.hasReservation(this::has);
     }
 
     /** Links two members that are not linked yet. */

@@ -25,10 +25,12 @@ public final class UnlinkedPairs {
 
     /** Comes first, where the earlier forms have the number of partners, which is never 0. */
     private static final int WITH_ARRIVALS = 0;
+    /** Follows that, in the same way. */
+    private static final int WITH_RESERVATIONS = 0;
     /** An earliest mark may be a wrong clock's, so it stands for no more partners than a hub soon outweighs. */
     private static final int PARTNERS_AT_EARLIEST_MARK_MAX = 200;
 
-    static final UnlinkedPairs NONE = new UnlinkedPairs(0, 0, 0, 0, NO_LIST, NO_TIME, 0, 0, 0, Arrivals.NONE);
+    static final UnlinkedPairs NONE = new UnlinkedPairs(0, 0, 0, 0, NO_LIST, NO_TIME, 0, 0, 0, 0, Arrivals.NONE);
 
     private final long partners;
     private final long logins;
@@ -42,6 +44,7 @@ public final class UnlinkedPairs {
     private final long doubtedEmails;
     private final long cutEmails;
     private final long cutLogins;
+    private final long reservations;
     private final Arrivals arrivals;
 
     private UnlinkedPairs(
@@ -54,6 +57,7 @@ public final class UnlinkedPairs {
             long doubtedEmails,
             long cutEmails,
             long cutLogins,
+            long reservations,
             Arrivals arrivals) {
         this.partners = partners;
         this.logins = logins;
@@ -64,6 +68,7 @@ public final class UnlinkedPairs {
         this.doubtedEmails = doubtedEmails;
         this.cutEmails = cutEmails;
         this.cutLogins = cutLogins;
+        this.reservations = reservations;
         this.arrivals = arrivals;
     }
 
@@ -85,14 +90,19 @@ public final class UnlinkedPairs {
         return doubtedEmails;
     }
 
-    /** How many of the emails a block has cut in a way that parted a person, and are still held. A login counts all. */
-    public long cutEmails() {
-        return cutEmails;
+    /** How many of the logins, or emails, a block has cut in a way that parted a person, and are still held. */
+    public long cut(Kind kind) {
+        return kind == Kind.LOGIN ? cutLogins : cutEmails;
     }
 
-    /** The same for logins. */
-    public long cutLogins() {
-        return cutLogins;
+    /** The same for both together. */
+    long cuts() {
+        return cutLogins + cutEmails;
+    }
+
+    /** How many of the held pairs reserve their ends for each other. */
+    public long reservations() {
+        return reservations;
     }
 
     /** About when these partners came. */
@@ -138,6 +148,7 @@ public final class UnlinkedPairs {
                 // Nor was a cut.
                 Math.max(0, cutEmails + (kind == Kind.EMAIL ? change.moreCut() : 0)),
                 Math.max(0, cutLogins + (kind == Kind.LOGIN ? change.moreCut() : 0)),
+                reservations + change.moreReserved(),
                 notesArrival ? arrivals().with(change.arrivalMark(), more) : arrivals);
     }
 
@@ -158,6 +169,7 @@ public final class UnlinkedPairs {
 
     static UnlinkedPairs read(ByteReader in, boolean withTime) {
         boolean withArrivals = in.skipIf(WITH_ARRIVALS);
+        boolean withReservations = withArrivals && in.skipIf(WITH_RESERVATIONS);
         return new UnlinkedPairs(
                 in.varint(),
                 in.varint(),
@@ -168,20 +180,25 @@ public final class UnlinkedPairs {
                 withArrivals ? in.varint() : 0,
                 withArrivals ? in.varint() : 0,
                 withArrivals ? in.varint() : 0,
+                withReservations ? in.varint() : 0,
                 withArrivals ? Arrivals.read(in) : Arrivals.NONE);
     }
 
     void writeTo(ByteWriter out, boolean withTime) {
-        boolean withArrivals = doubtedEmails > 0 || cutEmails > 0 || cutLogins > 0 || !arrivals.isEmpty();
+        boolean withArrivals = doubtedEmails > 0 || cuts() > 0 || reservations > 0 || !arrivals.isEmpty();
         if (withArrivals) {
             out.u8(WITH_ARRIVALS);
+        }
+        if (reservations > 0) {
+            out.u8(WITH_RESERVATIONS);
         }
         out.varint(partners).varint(logins).varint(emails).varint(held).blob(heldList);
         if (withTime) {
             out.varint(earliestMark);
         }
         if (withArrivals) {
-            arrivals.writeTo(out.varint(doubtedEmails).varint(cutEmails).varint(cutLogins));
+            out.varint(doubtedEmails).varint(cutEmails).varint(cutLogins);
+            arrivals.writeTo(reservations > 0 ? out.varint(reservations) : out);
         }
     }
 

@@ -75,7 +75,8 @@ final class ProfileResponder {
             int member = ownOnly(profile, Target.findIn(profile, targets));
             isMember.bool(member != IdentifierList.ABSENT);
             found = Math.max(found, member);
-            if (detail == Detail.SPELLINGS && member != IdentifierList.ABSENT) {
+            if ((detail == Detail.SPELLINGS || detail == Detail.HELD_PARTNERS_OF_EACH)
+                    && member != IdentifierList.ABSENT) {
                 allFound.add(member);
             }
         }
@@ -125,6 +126,11 @@ final class ProfileResponder {
                 out.list(links, Link::writeTo).bool(links.size() < profile.linkedPairs());
             }
             case HELD_PARTNERS -> writeIfListed(heldPartners(profile, member), out);
+            case HELD_PARTNERS_OF_EACH ->
+                out.list(allFound, (each, to) -> {
+                    profile.members().get(each).writeTo(to);
+                    writeIfListed(heldPartners(profile, each), to);
+                });
             case HELD_PAIRS -> writeIfListed(endsOfHeldPairs(profile), out);
             case SPELLINGS ->
                 out.list(allFound.intStream().mapToObj(profile.members()::get).toList(), Identifier::writeTo);

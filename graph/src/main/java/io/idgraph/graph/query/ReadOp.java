@@ -26,6 +26,7 @@ public enum ReadOp {
         HELD_PARTNERS,
         HELD_PAIRS,
         SPELLINGS,
-        TALLY
+        TALLY,
+        HELD_PARTNERS_OF_EACH
     }
 }

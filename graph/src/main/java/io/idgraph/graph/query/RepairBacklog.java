@@ -15,6 +15,7 @@ import java.util.List;
  * The head of what a home has waiting for automatic repair.
  *
  * @param blockedHubs the busiest blocked identifiers. Their pairs may be most of all held pairs, and cannot link
+ * @param hasEverUnblocked if not, no pair that a block cut can link
  */
 public record RepairBacklog(
         Policy policy,
@@ -22,7 +23,8 @@ public record RepairBacklog(
         long piecesDone,
         List<Piece> pieces,
         Sweep sweep,
-        List<Identifier> blockedHubs) {
+        List<Identifier> blockedHubs,
+        boolean hasEverUnblocked) {
 
     private static final int SUSPECTS_PER_STEP = 64;
     static final int PIECES_PER_STEP = 256;
@@ -38,7 +40,8 @@ public record RepairBacklog(
                 home.busiestHubs().highest().stream()
                         .map(TopList.Entry::identifier)
                         .filter(home.blocklist()::isBlocked)
-                        .toList());
+                        .toList(),
+                home.blocklist().hasEverUnblocked());
     }
 
     public static RepairBacklog read(ByteReader in) {
@@ -48,13 +51,14 @@ public record RepairBacklog(
                 in.varint(),
                 in.list(Piece::read),
                 Sweep.read(in),
-                in.list(Identifier::read));
+                in.list(Identifier::read),
+                in.bool());
     }
 
     void writeTo(ByteWriter out) {
         policy.writeTo(out);
         out.list(suspects, Identifier::writeTo).varint(piecesDone).list(pieces, Piece::writeTo);
         sweep.writeTo(out);
-        out.list(blockedHubs, Identifier::writeTo);
+        out.list(blockedHubs, Identifier::writeTo).bool(hasEverUnblocked);
     }
 }

@@ -36,7 +36,6 @@ public final class RepairSearch {
 
     private static final String RETRY_ID_PREFIX = "auto-retry-";
     private static final int PAIRS_PER_STEP = 2048;
-    private static final long ANY_SPLIT = 0;
 
     private final Rounds rounds;
     private final List<Finding<Optional<List<Pair>>>> pieces = new ArrayList<>();
@@ -75,13 +74,13 @@ public final class RepairSearch {
     }
 
     private void judge(RepairBacklog backlog) {
-        RetryCandidates candidates = new RetryCandidates(rounds, backlog.policy());
+        RetryCandidates candidates = new RetryCandidates(rounds, backlog);
         int done = 0;
         long needsSweepFrom = 0;
         for (; done < pieces.size() && pieces.get(done).isProven() && candidates.size() < PAIRS_PER_STEP; done++) {
             Optional<List<Pair>> pairs = pieces.get(done).detail();
             if (pairs != null && pairs.isPresent()) {
-                pairs.get().forEach(pair -> candidates.add(pair, ANY_SPLIT));
+                pairs.get().forEach(pair -> candidates.add(pair, RetryCandidates.ANY_SPLIT));
             } else if (pairs != null && needsSweepFrom == 0) {
                 needsSweepFrom = backlog.pieces().get(done).position();
             }

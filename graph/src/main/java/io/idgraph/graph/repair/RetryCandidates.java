@@ -4,7 +4,6 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.Limits;
-import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.query.Addresses;
 import io.idgraph.graph.query.Finder;
 import io.idgraph.graph.query.Finding;
@@ -12,6 +11,7 @@ import io.idgraph.graph.query.Pair;
 import io.idgraph.graph.query.ProfileTally;
 import io.idgraph.graph.query.ReadOp;
 import io.idgraph.graph.query.ReadOp.Detail;
+import io.idgraph.graph.query.RepairBacklog;
 import io.idgraph.graph.query.Rounds;
 import io.idgraph.graph.query.Target;
 import io.idgraph.graph.result.Hold;
@@ -34,8 +34,10 @@ import java.util.stream.Stream;
  * retry again, so in doubt a pair is picked.
  */
 final class RetryCandidates {
+    static final long ANY_SPLIT = 0;
+
     private final Rounds rounds;
-    private final Policy policy;
+    private final RepairBacklog backlog;
     private final Limits limits;
     /** Each pair, and the position from which one of its profiles must have been split for it to count. */
     private final TreeMap<Pair, Long> candidates = new TreeMap<>();
@@ -43,10 +45,10 @@ final class RetryCandidates {
     private final Map<Identifier, Finding<ProfileTally>> profiles = new HashMap<>();
     private final Set<Identifier> blocked = new HashSet<>();
 
-    RetryCandidates(Rounds rounds, Policy policy) {
+    RetryCandidates(Rounds rounds, RepairBacklog backlog) {
         this.rounds = rounds;
-        this.policy = policy;
-        limits = new Limits(policy);
+        this.backlog = backlog;
+        limits = new Limits(backlog.policy());
     }
 
     void add(Pair pair, long splitFrom) {
@@ -59,12 +61,16 @@ final class RetryCandidates {
 
     /** Hands over the pairs, strongest first and each with its mark, once the slices have answered. */
     void findLinkable(Consumer<SortedMap<Pair, Long>> taker) {
+        findWithinLimits(holds -> leaveWhatWaitsForARejoin(holds, retries -> handOver(retries, taker)));
+    }
+
+    private void findWithinLimits(Consumer<List<Hold>> taker) {
         List<Hold> holds = new ArrayList<>();
-        rounds.whenAnswered(() -> handOver(holds, taker));
+        rounds.whenAnswered(() -> taker.accept(holds));
         rounds.whenAnswered(() ->
                 candidates.keySet().stream().filter(this::couldLink).forEach(pair -> pair.ifHeld(rounds, holds::add)));
         List<String> types = new ArrayList<>(List.of(Kind.LOGIN.type(), Kind.EMAIL.type()));
-        types.addAll(policy.limits().keySet());
+        types.addAll(backlog.policy().limits().keySet());
         byte[] arguments = ProfileTally.question(types, limits.matchesHashes());
         Finder<ProfileTally> finder = new Finder<>(rounds, Detail.TALLY, arguments, in -> ProfileTally.read(in, types));
         for (Pair pair : candidates.keySet()) {
@@ -77,15 +83,27 @@ final class RetryCandidates {
      * What a block cut or held waits for a rejoin, so that it does not matter how soon an unblock follows. Nor may a
      * rival take its place: an end whose cut pair could link again is left alone.
      */
+    private void leaveWhatWaitsForARejoin(List<Hold> holds, Consumer<List<Hold>> taker) {
+        List<Hold> retries = new ArrayList<>(holds);
+        retries.removeIf(hold -> hold.pair().reason() == HoldReason.BLOCKED || awaitsConfirmation(hold));
+        List<Hold> searched = backlog.hasEverUnblocked() ? retries : List.of();
+        CutPairs.findAtEndsOf(searched, rounds, cutPairs -> {
+            RetryCandidates rejoin = new RetryCandidates(rounds, backlog);
+            cutPairs.forEach(pair -> rejoin.add(pair, ANY_SPLIT));
+            rejoin.findWithinLimits(cuts -> {
+                // The step's own pairs count too, since an end may have too many to list.
+                Set<Identifier> spokenFor = Stream.concat(cuts.stream(), holds.stream())
+                        .filter(CutPairs::isCut)
+                        .flatMap(RetryCandidates::endsThatCouldBeGivenAway)
+                        .collect(Collectors.toSet());
+                retries.removeIf(hold -> spokenFor.contains(hold.pair().a())
+                        || spokenFor.contains(hold.pair().b()));
+                taker.accept(retries);
+            });
+        });
+    }
+
     private void handOver(List<Hold> holds, Consumer<SortedMap<Pair, Long>> taker) {
-        Set<Identifier> spokenFor = holds.stream()
-                .filter(hold -> hold.wasLinked() && hold.pair().reason() == HoldReason.BLOCKED)
-                .flatMap(RetryCandidates::endsThatCouldBeGivenAway)
-                .collect(Collectors.toSet());
-        holds.removeIf(hold -> hold.pair().reason() == HoldReason.BLOCKED
-                || spokenFor.contains(hold.pair().a())
-                || spokenFor.contains(hold.pair().b())
-                || awaitsConfirmation(hold));
         Addresses.find(rounds, holds, addresses -> {
             SortedMap<Pair, Long> marks = new TreeMap<>();
             for (Hold hold : addresses.respelt()) {
@@ -95,10 +113,11 @@ final class RetryCandidates {
         });
     }
 
-    /** A login or an email at the stronger end is the person, whose other pairs are no rivals. */
+    /** A login or an email at the stronger end is the person, whose other pairs are no rivals. Of two emails neither is. */
     private static Stream<Identifier> endsThatCouldBeGivenAway(Hold cut) {
         Kind stronger = cut.pair().a().countsAs();
-        return stronger == Kind.LOGIN || stronger == Kind.EMAIL
+        return (stronger == Kind.LOGIN || stronger == Kind.EMAIL)
+                        && stronger != cut.pair().b().countsAs()
                 ? Stream.of(cut.pair().b())
                 : Stream.of(cut.pair().a(), cut.pair().b());
     }

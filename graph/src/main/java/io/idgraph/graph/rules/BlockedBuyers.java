@@ -30,7 +30,7 @@ final class BlockedBuyers {
         }
         UnlinkedPairs unlinked = login.profile().holds().of(login.member);
         return unlinked != null
-                && unlinked.cutEmails() > 0
+                && unlinked.cut(Kind.EMAIL) > 0
                 && !login.isBlockedIn(home)
                 && !pairs.read(login, email).wasLinked();
     }

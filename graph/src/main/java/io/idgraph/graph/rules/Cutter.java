@@ -121,6 +121,9 @@ final class Cutter {
         LooseEnds loose = looseEndsOf(blocked);
         loose.add(blocked.member);
         PersonalTies ties = home.edition() == Edition.CURRENT ? new PersonalTies(blocked, home.limits(), work) : null;
+        if (ties != null && ties.mayBeOnePersons()) {
+            home.blocklist().takeForACustomers(blocked.identifier());
+        }
         End other = new End();
         steps.repeat(neighbours.degree(blocked.member), i -> {
             int member = neighbours.neighbour(blocked.member, i);

@@ -56,7 +56,7 @@ final class PairStore {
     }
 
     private void changeState(End a, End b, PairRecord from, PairRecord to) {
-        if (from.state() == to.state() && from.isDoubted() == to.isDoubted()) {
+        if (from.state() == to.state() && from.isDoubted() == to.isDoubted() && from.reserves() == to.reserves()) {
             return;
         }
         home.counters().heldPairs += (to.isHeld() ? 1 : 0) - (from.isHeld() ? 1 : 0);
@@ -65,6 +65,7 @@ final class PairStore {
                 to.state(),
                 (to.isDoubted() ? 1 : 0) - (from.isDoubted() ? 1 : 0),
                 (to.partedAPerson() ? 1 : 0) - (from.partedAPerson() ? 1 : 0),
+                (to.reserves() ? 1 : 0) - (from.reserves() ? 1 : 0),
                 home.edition() == Edition.SECOND ? to.mark() : Marks.NONE,
                 home.edition() == Edition.CURRENT ? Math.max(from.mark(), to.mark()) : Marks.NONE);
         tell(a, b, change);

@@ -6,6 +6,7 @@ import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.UnlinkedPairs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 
@@ -20,15 +21,19 @@ final class PersonalTies {
     /** More than this are a crowd's. The default limits allow as many emails and phones. */
     private static final int MOST_OF_A_TYPE = 5;
 
+    private static final int LINKS_OF_A_CUSTOMER_MAX = 64;
+
     private final End blocked;
     private final Profile profile;
     private final Limits limits;
+    private final int links;
     private final BitSet reached = new BitSet();
 
     PersonalTies(End blocked, Limits limits, Work work) {
         this.blocked = blocked;
         this.limits = limits;
         profile = blocked.profile();
+        links = profile.edges().neighbours().degree(blocked.member);
         // A giant is no person, and a search of one would hold up the loop.
         if (isLoginOrEmail(blocked.kind) && !profile.isGiant()) {
             work.addEdgesSeen(profile.linkedPairs());
@@ -43,6 +48,11 @@ final class PersonalTies {
         return areLoginAndEmail || reached.get(neighbour.member);
     }
 
+    /** One that is blocked in advance, or with a crowd's browsers, is a placeholder. */
+    boolean mayBeOnePersons() {
+        return isLoginOrEmail(blocked.kind) && links > 0 && links <= LINKS_OF_A_CUSTOMER_MAX;
+    }
+
     /**
      * A path ends at the first member that is linked with the blocked identifier, since that pair keeps its piece. So a
      * placeholder login's browsers stay free, though all of them have its placeholder email or its kiosk too.
@@ -50,7 +60,7 @@ final class PersonalTies {
     private void search() {
         IntArrayList open = new IntArrayList();
         for (int member = 0; member < profile.members().slots(); member++) {
-            if (member != blocked.member && profile.has(member) && isPersonal(member)) {
+            if (member != blocked.member && profile.has(member) && (isPersonal(member) || standsForHer(member))) {
                 reach(member, open);
             }
         }
@@ -73,16 +83,29 @@ final class PersonalTies {
         }
     }
 
+    /** Her login and email may meet only on a browser, which then is all that is left of the one blocked first. */
+    private boolean standsForHer(int member) {
+        UnlinkedPairs unlinked = profile.holds().of(member);
+        Kind counterpart = blocked.kind == Kind.LOGIN ? Kind.EMAIL : Kind.LOGIN;
+        return unlinked != null && unlinked.cut(counterpart) > 0 && links <= MOST_OF_A_TYPE;
+    }
+
     private boolean isPersonal(int member) {
         byte[] array = profile.members().array();
         int offset = profile.members().offset(member);
         Kind kind = profile.members().countsAs(member);
+        return isPersonalType(kind, array, offset, limits)
+                && (kind == Kind.OTHER
+                                ? profile.countOwnType(PackedIdentifier.type(array, offset))
+                                : profile.count(kind))
+                        <= MOST_OF_A_TYPE;
+    }
+
+    static boolean isPersonalType(Kind kind, byte[] array, int offset, Limits limits) {
         return switch (kind) {
             case DEVICE, COOKIE -> false;
-            case LOGIN, EMAIL, PHONE -> profile.count(kind) <= MOST_OF_A_TYPE;
-            case OTHER ->
-                !limits.isWeak(array, offset)
-                        && profile.countOwnType(PackedIdentifier.type(array, offset)) <= MOST_OF_A_TYPE;
+            case LOGIN, EMAIL, PHONE -> true;
+            case OTHER -> !limits.isWeak(array, offset);
         };
     }
 

@@ -7,7 +7,6 @@ import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.profile.Marks;
-import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.UnlinkedPairs;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Trust;
@@ -22,12 +21,14 @@ final class Trial {
     private final Workspace workspace;
     private final Work work;
     private final BlockedBuyers blockedBuyers;
+    private final Waits waits;
 
     Trial(Decision decision) {
         home = decision.home();
         workspace = decision.workspace();
         work = decision.work();
         blockedBuyers = new BlockedBuyers(decision);
+        waits = new Waits(home);
     }
 
     /**
@@ -68,12 +69,9 @@ final class Trial {
                 && b.profile().count(Kind.EMAIL) > 0) {
             work.addEdgesSeen(a.profile().size() + b.profile().size());
         }
-        boolean weakEnd = (isWeak(a) || isWeak(b)) && !bringsBackAPiece(event, a, b, before);
+        boolean weakEnd = (isWeak(a) || isWeak(b)) && !waits.bringsBackAPiece(event, a, b, before);
         HoldReason reason = limits.reasonBetween(a.profile(), b.profile(), weakEnd);
-        if (reason == null
-                && weakEnd
-                && !before.wasLinked()
-                && (takesAPartedPiece(a.profile(), b.profile()) || takesAPartedPiece(b.profile(), a.profile()))) {
+        if (reason == null && weakEnd && waits.hold(event, a, b, before)) {
             return HoldReason.SHARED;
         }
         return reason == null && lacksConfirmation(event, a, b, before) ? HoldReason.UNCONFIRMED : reason;
@@ -86,21 +84,21 @@ final class Trial {
         }
         long block =
                 reason == HoldReason.BLOCKED ? blockInTheWay(a, b, before) : before.wasLinked() ? before.block() : 0;
-        return before.heldAgain(reason, mark, trustAfter(event, a, b, before, reason), block);
+        Trust trust = trustAfter(event, a, b, before, reason);
+        return before.heldAgain(reason, mark, trust, block, reserves(a, b, before, reason, trust));
     }
 
-    /** Whether the piece has waited for this login, and is just as her block left it. One block may name others too. */
-    private boolean bringsBackAPiece(EventCursor event, End login, End other, PairRecord before) {
-        return event.op() == Op.RETRY
-                && before.partedAPerson()
-                && login.kind == Kind.LOGIN
-                && other.profile().version() == home.blocklist().lastBlockOf(login.identifier());
-    }
-
-    /** A block must not hand a person to whoever shares her tablet, so what it has parted from her is still hers. */
-    private static boolean takesAPartedPiece(Profile taker, Profile piece) {
-        return piece.isPartedFromAPerson()
-                && (taker.count(Kind.LOGIN) > 0 || taker.count(Kind.EMAIL) > 0 || taker.isPartedFromAPerson());
+    /** A pair reserves its ends from its first try, for as long as nothing but a block or a wait holds it. */
+    private boolean reserves(End a, End b, PairRecord before, HoldReason reason, Trust trust) {
+        if (before.isHeld() && !before.reserves()) {
+            return false;
+        }
+        if (reason == HoldReason.BLOCKED) {
+            return before.reserves() || waits.isGivenByACustomer(a, b, trust) || waits.isGivenByACustomer(b, a, trust);
+        }
+        return reason == HoldReason.SHARED
+                && (before.reserves() || (trust != Trust.DOUBTED && waits.isFirstClaim(a, b)))
+                && home.limits().reasonBetween(a.profile(), b.profile(), true) == null;
     }
 
     /** A confirmed link counts even if a plain one with the same time, or a later one, has come before it. */

@@ -22,6 +22,7 @@ public final class Blocklist {
     // An entry's last stored byte.
     private static final int SUSPECTED = 1;
     private static final int DATED = 2;
+    private static final int MAY_BE_A_CUSTOMERS = 4;
 
     private final IdentifierList identifiers;
     /** Of entries that are spelt as hashes. Respelling one in place would move all the later ones. */
@@ -34,6 +35,7 @@ public final class Blocklist {
     private final BitSet blocked = new BitSet(0);
     private final BitSet everUnblocked = new BitSet(0);
     private final BitSet suspected = new BitSet(0);
+    private final BitSet mayBeACustomers = new BitSet(0);
 
     Blocklist(Keys keys) {
         identifiers = new IdentifierList(keys, 0, 0);
@@ -71,6 +73,10 @@ public final class Blocklist {
         return number != IdentifierList.ABSENT && blocked.get(number);
     }
 
+    public boolean hasEverUnblocked() {
+        return !everUnblocked.isEmpty();
+    }
+
     boolean hasSuspects() {
         return !suspected.isEmpty();
     }
@@ -102,9 +108,20 @@ public final class Blocklist {
         if (!blocked.get(number)) {
             blockPositions.set(number, position);
             blockTimes.set(number, 0);
+            mayBeACustomers.clear(number);
         }
         blockTimes.set(number, Math.max(blockTimes.getLong(number), ts));
         block(identifier);
+    }
+
+    /** Notes that what the identifier's block has cut could be one person's. */
+    public void takeForACustomers(Identifier identifier) {
+        mayBeACustomers.set(numberToEdit(identifier));
+    }
+
+    public boolean mayBeACustomers(Identifier identifier) {
+        int number = identifiers.indexOf(identifier);
+        return number != IdentifierList.ABSENT && mayBeACustomers.get(number);
     }
 
     /**
@@ -154,7 +171,9 @@ public final class Blocklist {
             }
             boolean dated = blockPositions.getLong(number) != 0 || blockTimes.getLong(number) != 0;
             out.bool(blocked.get(number)).bool(everUnblocked.get(number));
-            out.u8((suspected.get(number) ? SUSPECTED : 0) | (dated ? DATED : 0));
+            out.u8((suspected.get(number) ? SUSPECTED : 0)
+                    | (dated ? DATED : 0)
+                    | (mayBeACustomers.get(number) ? MAY_BE_A_CUSTOMERS : 0));
             if (dated) {
                 out.varint(blockPositions.getLong(number)).zigzag(blockTimes.getLong(number));
             }
@@ -168,6 +187,7 @@ public final class Blocklist {
             everUnblocked.set(number, in.bool());
             int flags = in.u8();
             suspected.set(number, (flags & SUSPECTED) != 0);
+            mayBeACustomers.set(number, (flags & MAY_BE_A_CUSTOMERS) != 0);
             if ((flags & DATED) != 0) {
                 blockPositions.set(number, in.varint());
                 blockTimes.set(number, in.zigzag());

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param retractionIsAssumed whether an earlier edition held it, so that it may never have been retracted
  * @param block the position at which the block began that cut or holds it, or 0
  * @param partedAPerson whether that cut parted something personal from a login or an email, so that its ends have counted it
+ * @param reserves whether only a block has kept it from linking, so that its ends are reserved for each other
  */
 public record PairRecord(
         PairState state,
@@ -35,7 +36,8 @@ public record PairRecord(
         long retractedAt,
         boolean retractionIsAssumed,
         long block,
-        boolean partedAPerson) {
+        boolean partedAPerson,
+        boolean reserves) {
     public static final PairRecord NEVER_SEEN = retracted(PairState.NONE, Marks.NONE, false);
 
     private static final PairState[] STATES = PairState.values();
@@ -48,24 +50,36 @@ public record PairRecord(
     private static final int HAS_BLOCK = 4;
     private static final int RETRACTION_IS_ASSUMED = 8;
     private static final int PARTED_A_PERSON = 16;
+    private static final int RESERVES = 32;
     private static final int TRUST_SHIFT = 6;
 
     /** As the editions before the current one hold a pair. */
     public static PairRecord held(HoldReason reason, long mark, boolean wasLinked) {
-        return new PairRecord(PairState.HELD, reason, mark, wasLinked, Trust.UNKNOWN, mark, true, 0, false);
+        return new PairRecord(PairState.HELD, reason, mark, wasLinked, Trust.UNKNOWN, mark, true, 0, false, false);
     }
 
     public static PairRecord cut(long mark, long block, boolean partedAPerson) {
         return new PairRecord(
-                PairState.HELD, HoldReason.BLOCKED, mark, true, Trust.PLAIN, Marks.NONE, false, block, partedAPerson);
+                PairState.HELD,
+                HoldReason.BLOCKED,
+                mark,
+                true,
+                Trust.PLAIN,
+                Marks.NONE,
+                false,
+                block,
+                partedAPerson,
+                false);
     }
 
     public static PairRecord retracted(PairState state, long mark, boolean doubted) {
-        return new PairRecord(state, null, mark, false, doubted ? Trust.DOUBTED : Trust.UNKNOWN, mark, false, 0, false);
+        return new PairRecord(
+                state, null, mark, false, doubted ? Trust.DOUBTED : Trust.UNKNOWN, mark, false, 0, false, false);
     }
 
     /** This pair after a try that held it. */
-    public PairRecord heldAgain(HoldReason newReason, long newMark, Trust newTrust, long newBlock) {
+    public PairRecord heldAgain(
+            HoldReason newReason, long newMark, Trust newTrust, long newBlock, boolean nowReserves) {
         long retraction = isHeld() || newTrust == Trust.CONFIRMED ? retractedAt : mark;
         return new PairRecord(
                 PairState.HELD,
@@ -76,7 +90,8 @@ public record PairRecord(
                 retraction,
                 retractionIsAssumed,
                 newBlock,
-                partedAPerson);
+                partedAPerson,
+                nowReserves);
     }
 
     /** This pair, retracted, with a mark of at least this time. */
@@ -86,12 +101,12 @@ public record PairRecord(
 
     /** This retracted pair with the retraction's own time, which a mark from a fast clock may be far ahead of. */
     public PairRecord withRetractionAt(long ts) {
-        return new PairRecord(state, null, mark, false, trust, ts, false, 0, false);
+        return new PairRecord(state, null, mark, false, trust, ts, false, 0, false, false);
     }
 
     /** This retracted pair with a higher mark. The retraction keeps its time, so that a release need not wait. */
     public PairRecord afterUnsureLink(long ts) {
-        return new PairRecord(state, null, ts, false, trust, retractedAt, false, 0, false);
+        return new PairRecord(state, null, ts, false, trust, retractedAt, false, 0, false, false);
     }
 
     /** The lowest time of a release that is no older than a retraction. One that is assumed came before the upgrade. */
@@ -156,7 +171,8 @@ public record PairRecord(
                 retractedAt,
                 isAssumed,
                 block,
-                (flags & PARTED_A_PERSON) != 0);
+                (flags & PARTED_A_PERSON) != 0,
+                (flags & RESERVES) != 0);
     }
 
     public boolean isStored() {
@@ -173,6 +189,7 @@ public record PairRecord(
         int flags = trust.ordinal() << TRUST_SHIFT
                 | (wasLinked ? WAS_LINKED : 0)
                 | (partedAPerson ? PARTED_A_PERSON : 0)
+                | (reserves ? RESERVES : 0)
                 | (hasRetraction ? HAS_RETRACTION : 0)
                 | (hasRetraction && retractionIsAssumed ? RETRACTION_IS_ASSUMED : 0)
                 | (block != 0 ? HAS_BLOCK : 0);

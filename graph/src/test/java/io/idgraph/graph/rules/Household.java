@@ -4,7 +4,6 @@ import static io.idgraph.graph.rules.LocalTenant.event;
 import static java.util.stream.Collectors.toSet;
 
 import io.idgraph.graph.event.Op;
-import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileView;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,7 +22,7 @@ record Household(List<Step> steps) {
     /** Whether a profile has something personal of both, and whether what is personal of one lies in several. */
     record Fate(boolean merged, boolean split) {}
 
-    static final Map<String, String> ANN = person("ann", "+14155550123");
+    private static final Map<String, String> ANN = person("ann", "+14155550123");
     private static final Map<String, String> BOB = person("bob", "+14155550124");
     private static final long NOW = 1_767_268_800_000L;
 
@@ -33,9 +32,12 @@ record Household(List<Step> steps) {
         List<Step> steps = new ArrayList<>();
         visit(2 + random.nextInt(5), random, steps);
         for (Op op : List.of(Op.BLOCK, Op.UNBLOCK)) {
-            List<String> blocked = new ArrayList<>(blockedTypes.stream().map(ANN::get).toList());
+            List<String> blocked =
+                    new ArrayList<>(blockedTypes.stream().map(ANN::get).toList());
             Collections.shuffle(blocked, random);
-            for (List<String> named : random.nextBoolean() ? List.of(blocked) : blocked.stream().map(List::of).toList()) {
+            for (List<String> named : random.nextBoolean()
+                    ? List.of(blocked)
+                    : blocked.stream().map(List::of).toList()) {
                 steps.add(new Step(op, named));
                 visit(random.nextInt(4), random, steps);
             }
@@ -47,9 +49,8 @@ record Household(List<Step> steps) {
         return new Household(steps.stream().filter(step -> step.op == Op.LINK).toList());
     }
 
-    Fate fate(PolicyChange policy) {
+    Fate fate() {
         LocalTenant tenant = new LocalTenant();
-        tenant.home.changePolicy(policy);
         long ts = NOW;
         for (Step step : steps) {
             String[] named = step.identifiers.toArray(String[]::new);

@@ -179,10 +179,14 @@ public final class LocalTenant {
                 .flatMap(page -> page.held().stream().filter(hold -> hold.isDueToBlock(page.lastBlock())))
                 .distinct()
                 .sorted(Comparator.comparing((Hold hold) -> !hold.wasLinked())
-                        .thenComparing(hold -> weakness(hold.pair().a()))
-                        .thenComparing(hold -> weakness(hold.pair().b()))
+                        .thenComparingInt(hold -> weakness(hold.pair().a()))
+                        .thenComparingInt(hold -> weakness(hold.pair().b()))
                         .thenComparing(Hold::ts))
-                .map(hold -> new Event(Op.RETRY, id, hold.ts(), List.of(hold.pair().a(), hold.pair().b())))
+                .map(hold -> new Event(
+                        Op.RETRY,
+                        id,
+                        hold.ts(),
+                        List.of(hold.pair().a(), hold.pair().b())))
                 .toArray(Event[]::new));
     }
 

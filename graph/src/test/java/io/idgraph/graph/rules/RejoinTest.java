@@ -1,17 +1,13 @@
 package io.idgraph.graph.rules;
 
-import static io.idgraph.graph.rules.LocalTenant.event;
 import static io.idgraph.graph.rules.LocalTenant.flagged;
 import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
-import java.util.Comparator;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,7 +37,6 @@ class RejoinTest extends BlockStory {
     }
 
     @Test
-    @ExpectedToFail(value = "only a login's rejoin is spared the hold as shared", withExceptions = AssertionError.class)
     void soDoesThatEmailAfterABlockOfItsOwn() {
         tenant.apply(link(1, LOGIN, TABLET), link(2, EMAIL, TABLET), flagged(Flags.CONFIRMED, 3, LOGIN, WORK));
         send(Op.BLOCK, EMAIL);
@@ -49,6 +44,44 @@ class RejoinTest extends BlockStory {
         rejoin(EMAIL);
 
         assertThat(tenant.resolve(LOGIN).size()).isEqualTo(4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a piece that has changed may be somebody else's", withExceptions = AssertionError.class)
+    void andAfterItsPieceHasGainedACookie() {
+        tenant.apply(link(1, LOGIN, TABLET), link(2, EMAIL, TABLET), flagged(Flags.CONFIRMED, 3, LOGIN, WORK));
+        send(Op.BLOCK, EMAIL);
+        tenant.apply(link(4, LOGIN, "cookie:new"));
+
+        rejoin(EMAIL);
+
+        assertThat(tenant.together(LOGIN, EMAIL)).isTrue();
+    }
+
+    @Test
+    void butNotIfItHasGoneToSomebodyElseSince() {
+        tenant.apply(link(1, LOGIN, TABLET), link(2, EMAIL, TABLET), flagged(Flags.CONFIRMED, 3, LOGIN, WORK));
+        send(Op.BLOCK, EMAIL);
+        send(Op.UNBLOCK, EMAIL);
+        tenant.apply(link(4, EMAIL, CARD));
+
+        rejoin(EMAIL);
+
+        assertThat(tenant.together(LOGIN, CARD)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({LOGIN + "," + EMAIL + "," + FRIEND, EMAIL + "," + LOGIN + ", login:bob"})
+    void aLoginAndEmailThatComeBackOneByOneBringNobodyElse(String first, String second, String stranger) {
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, stranger, TABLET));
+        send(Op.BLOCK, LOGIN, EMAIL);
+        tenant.repair();
+
+        rejoin(first);
+        rejoin(second);
+
+        assertThat(tenant.together(LOGIN, EMAIL)).isTrue();
+        assertThat(tenant.together(first, stranger)).isFalse();
     }
 
     @Test

@@ -1,27 +1,17 @@
 package io.idgraph.graph.rules;
 
-import static io.idgraph.graph.rules.LocalTenant.event;
-import static io.idgraph.graph.rules.LocalTenant.flagged;
 import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.graph.answer.HeldPage;
-import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
-import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.policy.PolicyChange;
-import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Automatic repair gives nobody what a rejoin could still bring back. */
 class RepairAfterUnblockTest extends BlockStory {
     @Test
-    @ExpectedToFail(value = "repair sees only the cut pairs of what was split", withExceptions = AssertionError.class)
     void repairGivesAwayNoUnblockedPhoneWhenTheStrangersProfileSplits() {
         tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
         send(Op.BLOCK, PHONE);
@@ -61,5 +51,42 @@ class RepairAfterUnblockTest extends BlockStory {
         tenant.repair();
 
         assertThat(tenant.together(LOGIN, PHONE)).isFalse();
+    }
+
+    @Test
+    void norWhenASweepFindsTheTwoPairsInDifferentSteps() {
+        List<String> phones = IntStream.range(0, 40)
+                .mapToObj(i -> "phone:+141555501" + (10 + i))
+                .toList();
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET));
+        phones.forEach(phone -> tenant.apply(link(2, "login:" + phone, phone), link(3, phone, TABLET)));
+        phones.forEach(phone -> send(Op.BLOCK, phone));
+        tenant.repair();
+        phones.forEach(phone -> send(Op.UNBLOCK, phone));
+        send(Op.UNBLOCK, TABLET);
+        IntStream.range(0, 9000).forEach(i -> tenant.apply(link(4, "login:" + i, TABLET)));
+        for (String end : Stream.concat(phones.stream(), Stream.of(TABLET)).toList()) {
+            tenant.apply(link(5, end, "cookie:" + end));
+            send(Op.UNLINK, end, "cookie:" + end);
+        }
+
+        tenant.repair();
+
+        assertThat(tenant.home.repairs().sweep().number()).isPositive();
+        assertThat(phones).noneMatch(phone -> tenant.together(LOGIN, phone));
+    }
+
+    @Test
+    void onceItsCutPairIsRetractedThePhoneIsFree() {
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
+        send(Op.BLOCK, PHONE);
+        send(Op.UNBLOCK, PHONE);
+        send(Op.UNLINK, FRIEND, PHONE);
+        tenant.apply(link(4, LOGIN, "cookie:wrong"));
+        send(Op.UNLINK, LOGIN, "cookie:wrong");
+
+        tenant.repair();
+
+        assertThat(tenant.together(LOGIN, PHONE)).isTrue();
     }
 }

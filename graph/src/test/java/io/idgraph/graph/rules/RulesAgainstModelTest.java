@@ -13,6 +13,7 @@ import io.idgraph.testkit.model.Op;
 import io.idgraph.testkit.model.Policy;
 import io.idgraph.testkit.traffic.TinyWorld;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -26,6 +27,11 @@ import org.junit.jupiter.api.Test;
 class RulesAgainstModelTest {
     private static final int SEEDS = Integer.getInteger("idgraph.seeds", 60);
     private static final long[] ODD_TIMES = {0, -1, Long.MIN_VALUE + 1, -(1L << 47), (1L << 47) - 1, Long.MAX_VALUE};
+    private static final List<String> AT_HOME = Stream.of(
+                    "login:", "email:x@", "phone:+1415555012", "crm:", "device:", "cookie:")
+            .flatMap(type -> Stream.of(type + "1", type + "2", type + "3"))
+            .map(name -> name.startsWith("email:") ? name + ".example.com" : name)
+            .toList();
 
     private Memory memory;
     private Random random;
@@ -62,6 +68,27 @@ class RulesAgainstModelTest {
                 .contains("BLOCKED", "PROFILE_SIZE", "TYPE_LIMIT", "SHARED", "UNCONFIRMED")
                 .contains("CREATED", "GROWN", "MERGED", "SPLIT")
                 .contains("TWINS", "RESPELT");
+    }
+
+    /** Few of each type, and a block of a login or an email now and then, so that pieces wait and pairs reserve. */
+    @Test
+    void householdsAroundBlocks() {
+        for (int seed = 0; seed < SEEDS * 10; seed++) {
+            ModelComparison comparison = start(seed, 4);
+            comparison.setPolicy(Policy.DEFAULT.withEmails(seed % 5 > 0, seed % 7 > 0));
+            List<Event> links = new ArrayList<>();
+            for (int step = 1; step < 40; step++) {
+                Event event = anyEventAtHome(links, step);
+                comparison.apply(List.of(event));
+                if (event.op() == Op.LINK) {
+                    links.add(event);
+                }
+                if (random.nextInt(20) == 0) {
+                    comparison.restart();
+                }
+            }
+            finish(comparison);
+        }
     }
 
     @Test
@@ -156,6 +183,23 @@ class RulesAgainstModelTest {
                 .flatMap(List::stream)
                 .toList();
         return new Event(op, "e" + ts, ts - random.nextInt(40), identifiers);
+    }
+
+    private Event anyEventAtHome(List<Event> links, int step) {
+        List<Op> ops = List.of(Op.BLOCK, Op.BLOCK, Op.UNBLOCK, Op.RETRY, Op.RETRY, Op.RETRY, Op.UNLINK, Op.RELEASE);
+        Op op = step < 5 || random.nextBoolean() ? Op.LINK : ops.get(random.nextInt(ops.size()));
+        List<String> named = op == Op.LINK
+                ? random.ints(0, AT_HOME.size())
+                        .distinct()
+                        .limit(2 + random.nextInt(4) / 3)
+                        .mapToObj(AT_HOME::get)
+                        .map(name ->
+                                name.startsWith("email:") && random.nextInt(4) == 0 ? Identifiers.hashed(name) : name)
+                        .toList()
+                : links.get(random.nextInt(links.size())).identifiers();
+        boolean namesOne = (op == Op.BLOCK || op == Op.UNBLOCK) && random.nextInt(4) > 0;
+        return new Event(
+                op, "e" + step, step, namesOne ? List.of(Collections.min(named, Identifiers.STRONGEST_FIRST)) : named);
     }
 
     private ModelComparison start(int seed, int collidingBits) {

@@ -1,16 +1,14 @@
 package io.idgraph.graph.rules;
 
-import static io.idgraph.graph.rules.LocalTenant.event;
 import static io.idgraph.graph.rules.LocalTenant.flagged;
 import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
-import java.util.Comparator;
+import io.idgraph.graph.result.Status;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,7 +151,6 @@ class WaitingPiecesTest extends BlockStory {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing remembers that her claim came first", withExceptions = AssertionError.class)
     void herSignInDuringTheBlockOfHerEmailKeepsHerPlaceAfterTheRejoin() {
         signInWhileHerEmailIsBlocked(LOGIN);
 
@@ -168,6 +165,95 @@ class WaitingPiecesTest extends BlockStory {
     }
 
     @Test
+    void sheJoinsWhenSheComesAgainThoughAStrangerCameInBetween() {
+        tenant.apply(link(1, EMAIL, PHONE, TABLET));
+        send(Op.BLOCK, EMAIL);
+        tenant.apply(link(2, LOGIN, TABLET), link(3, "login:bob", TABLET));
+        tenant = tenant.restoredCopy();
+        rejoin(EMAIL);
+
+        assertBobDoesNotGet(EMAIL);
+        tenant.apply(link(51, LOGIN, TABLET));
+        assertThat(tenant.together(LOGIN, EMAIL)).isTrue();
+    }
+
+    @Test
+    void herFirstEmailDuringTheBlockOfHerLoginKeepsItsPlaceUntilItIsRetracted() {
+        tenant.apply(link(1, LOGIN, PHONE, TABLET));
+        send(Op.BLOCK, LOGIN);
+        tenant.apply(link(2, EMAIL, TABLET));
+        rejoin(LOGIN);
+
+        assertThat(tenant.status(link(3, FRIEND, TABLET))).isEqualTo(Status.HELD);
+        send(Op.UNLINK, EMAIL, TABLET);
+        assertThat(tenant.status(link(9, WORK, TABLET))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void aStrangersLoginDuringTheBlockOfHersReservesNothing() {
+        tenant.apply(link(1, LOGIN, PHONE, TABLET));
+        send(Op.BLOCK, LOGIN);
+        tenant.apply(link(2, "login:bob", TABLET));
+        rejoin(LOGIN);
+
+        assertThat(tenant.status(link(3, EMAIL, TABLET))).isEqualTo(Status.APPLIED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({LOGIN + "," + PHONE, LOGIN + "," + EMAIL, LOGIN + "," + CARD, EMAIL + "," + PHONE})
+    void whatSheGivesOnAStrangersBrowserWhileSheIsBlockedComesBackWithHer(String blocked, String given) {
+        tenant.apply(link(1, blocked, "cookie:own"), link(1, "login:bob", TABLET));
+        send(Op.BLOCK, blocked);
+        tenant = tenant.restoredCopy();
+
+        tenant.apply(link(2, blocked, given, TABLET));
+        assertThat(tenant.together("login:bob", given)).isFalse();
+        rejoin(blocked);
+        assertThat(tenant.together(blocked, given)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "10, 3", "65, 0"})
+    void fewVisitorsWhoStillComeUnderABlockedPlaceholderAreKeptApart(int earlierVisitors, int keptApart) {
+        IntStream.range(0, earlierVisitors).forEach(i -> tenant.apply(link(1, "login:guest", "cookie:early" + i)));
+        send(Op.BLOCK, "login:guest");
+
+        IntStream.range(0, 20).forEach(i -> tenant.apply(link(2, "login:guest", "loyalty:" + i, "cookie:" + i)));
+
+        assertThat(IntStream.range(0, 20).mapToObj(i -> tenant.status(link(3, "login:" + i, "cookie:" + i))))
+                .filteredOn(status -> status == Status.HELD)
+                .hasSize(keptApart);
+    }
+
+    @Test
+    void theBrowsersOnWhichTwoPlaceholdersMetStayFree() {
+        IntStream.range(0, 6).forEach(i -> tenant.apply(link(1, "login:guest", "cookie:" + i)));
+        IntStream.range(0, 6).forEach(i -> tenant.apply(link(2, FRIEND, "cookie:" + i)));
+        send(Op.BLOCK, "login:guest", FRIEND);
+
+        assertThat(tenant.status(link(3, LOGIN, "cookie:3"))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a placeholder's visitor looks the same", withExceptions = AssertionError.class)
+    void aPhoneThatSheGivesOnABareTabletWithoutHerLoginStaysHers() {
+        tenant.apply(link(1, LOGIN, TABLET));
+        send(Op.BLOCK, LOGIN);
+        tenant.apply(link(2, PHONE, TABLET));
+
+        assertBobDoesNotGet(PHONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a kiosk's guest looks the same", withExceptions = AssertionError.class)
+    void aBlockOfHerBrowserHandsNobodyHerEmail() {
+        tenant.apply(link(1, LOGIN, "cookie:own"), link(2, EMAIL, "cookie:own"), link(3, EMAIL, TABLET));
+        send(Op.BLOCK, "cookie:own");
+
+        assertBobDoesNotGet(EMAIL);
+    }
+
+    @Test
     void twoBlockedCustomersDoNotJoinAtTheirTablet() {
         tenant.apply(link(1, LOGIN, CARD, TABLET), link(1, "login:bob", PHONE), link(2, "login:bob", PHONE, TABLET));
         send(Op.BLOCK, LOGIN, "login:bob");
@@ -178,7 +264,6 @@ class WaitingPiecesTest extends BlockStory {
     }
 
     @Test
-    @ExpectedToFail(value = "a placeholder's visitor looks the same", withExceptions = AssertionError.class)
     void aPhoneThatSheGivesOnABareTabletWhileSheIsBlockedStaysHers() {
         tenant.apply(link(1, LOGIN, TABLET));
         send(Op.BLOCK, LOGIN);
@@ -199,7 +284,6 @@ class WaitingPiecesTest extends BlockStory {
     }
 
     @Test
-    @ExpectedToFail(value = "a bare tablet waits for nobody", withExceptions = AssertionError.class)
     void aBlockOfBothHerLoginAndEmailGivesHerNobodyElsesEmail() {
         tenant.apply(link(1, LOGIN, TABLET), flagged(Flags.CONFIRMED, 2, EMAIL, TABLET), link(3, FRIEND, TABLET));
         send(Op.BLOCK, LOGIN, EMAIL);

@@ -25,6 +25,7 @@ public final class Model {
 
     private final Profiles profiles = new Profiles();
     private final Spellings spellings = new Spellings();
+    private final Waits waits = new Waits(key -> profiles.of(shown(key)));
 
     // Profiles have identifiers as they are shown, and all of these have their keys.
     private final Map<Pair, Long> marks = new HashMap<>();
@@ -41,13 +42,9 @@ public final class Model {
     private final Set<Pair> doubted = new HashSet<>();
     private final Set<Pair> confirmed = new HashSet<>();
     private final Set<Pair> cutByBlock = new HashSet<>();
-    private final Set<Pair> cutFromAPerson = new HashSet<>();
     private final Set<Pair> heldBeforeUpgrade = new HashSet<>();
     /** Each with the highest time of its blocks, or 0. */
     private final Map<String, Long> blocked = new HashMap<>();
-
-    /** The position at which each one's last block began. */
-    private final Map<String, Long> lastBlocks = new HashMap<>();
 
     private final Map<String, String> listedAs = new HashMap<>();
     private final Set<Event> remembered = new HashSet<>();
@@ -196,6 +193,7 @@ public final class Model {
                                 || namesSecondEmail(link, pair, not(new Obstacles(policy)::isWeak)))) {
                     doubted.add(pair);
                 }
+                reserveIfDue(pair, isHeld);
             }
         }
         return outcomeOf(pairs);
@@ -313,7 +311,9 @@ public final class Model {
                 raiseMark(pair, ts);
             }
             if (!linked.contains(pair)) {
+                boolean wasHeld = held.containsKey(pair);
                 tryPair(pair, Op.RELEASE, true, false);
+                reserveIfDue(pair, wasHeld);
             }
         }
         return outcomeOf(pairs);
@@ -327,6 +327,7 @@ public final class Model {
         for (Pair pair : pairs) {
             if (held.containsKey(pair)) {
                 tryPair(pair, Op.RETRY, false, doubted.contains(pair) && policy.confirmEmails());
+                reserveIfDue(pair, true);
             }
         }
         return outcomeOf(pairs);
@@ -335,21 +336,28 @@ public final class Model {
     private Outcome block(List<String> identifiers, long ts, long position) {
         var cut = new ArrayList<Pair>();
         for (String identifier : identifiers) {
-            if (!blocked.containsKey(identifier) && !policy.firstRules()) {
-                lastBlocks.put(identifier, position);
+            if (!blocked.containsKey(spellings.key(identifier)) && !policy.firstRules()) {
+                waits.beginBlock(
+                        spellings.key(identifier),
+                        position,
+                        linkedWith(shown(identifier)).size());
             }
             blocked.merge(list(identifier), policy.firstRules() ? 0 : Math.max(ts, 0), Math::max);
             Profile profile = resolve(identifier);
             Set<String> tied = profile == null
                     ? Set.of()
-                    : new PersonalTies(policy, this::linkedWith).of(shown(identifier), profile);
+                    : new PersonalTies(
+                                    policy,
+                                    this::linkedWith,
+                                    (member, kind) -> waits.isCutFrom(spellings.key(member), kind))
+                            .of(shown(identifier), profile);
             for (String neighbour : linkedWith(shown(identifier))) {
                 Pair pair = spellings.key(Pair.of(identifier, neighbour));
                 held.put(pair, HoldReason.BLOCKED);
                 if (!policy.firstRules()) {
                     cutByBlock.add(pair);
                     if (tied.contains(neighbour)) {
-                        cutFromAPerson.add(pair);
+                        waits.partAPerson(pair);
                     }
                 }
                 linked.remove(pair);
@@ -427,15 +435,16 @@ public final class Model {
         boolean trusted = confirmed.contains(pair) || (op == Op.RETRY && cutByBlock.contains(pair));
         HoldReason reason =
                 new Obstacles(policy).between(a, profiles.of(a), b, profiles.of(b), op == Op.RELEASE, trusted);
-        boolean isHerPiece = isLogin(a) && profiles.of(b).version == lastBlocks.getOrDefault(a, -1L);
-        if (reason == HoldReason.SHARED && op == Op.RETRY && cutFromAPerson.contains(pair) && isHerPiece) {
+        boolean isSpared = op == Op.RETRY && waits.bringsBackAPiece(pair);
+        if (reason == HoldReason.SHARED && isSpared) {
             return null;
         }
         boolean weakEnd = Stream.of(a, b).anyMatch(new Obstacles(policy)::isWeak);
-        boolean mayBeShared = op != Op.RELEASE && weakEnd && !inOneProfile(pair) && !cutByBlock.contains(pair);
+        boolean mayBeShared = op != Op.RELEASE && weakEnd && !inOneProfile(pair) && !isSpared;
+        boolean isRejoin = op == Op.RETRY && held.get(pair) == HoldReason.BLOCKED;
         if ((reason == null || reason == HoldReason.UNCONFIRMED)
                 && mayBeShared
-                && (takesAPartedPiece(a, b) || takesAPartedPiece(b, a))) {
+                && waits.hold(pair, cutByBlock.contains(pair), isRejoin)) {
             return HoldReason.SHARED;
         }
         return reason == null && (inDoubt || followsACutEmail(b, a)) && !trusted && !inOneProfile(pair)
@@ -443,19 +452,8 @@ public final class Model {
                 : reason;
     }
 
-    private boolean takesAPartedPiece(String taker, String piece) {
-        return isParted(piece)
-                && (isParted(taker) || profiles.of(taker).members.stream().anyMatch(PersonalTies::isLoginOrEmail));
-    }
-
-    /** Whether a block has parted the identifier's profile from a person, and it has more than browsers. */
-    private boolean isParted(String identifier) {
-        Set<String> members = Set.copyOf(profiles.of(identifier).members);
-        return members.stream().anyMatch(member -> !member.matches("(?s)(cookie|device):.*"))
-                && cutFromAPerson.stream()
-                        .anyMatch(cut -> members.contains(shown(cut.weaker()))
-                                || (members.contains(shown(cut.stronger()))
-                                        && PersonalTies.isLoginOrEmail(cut.weaker())));
+    private void reserveIfDue(Pair pair, boolean wasHeld) {
+        waits.afterTry(pair, held.get(pair), !wasHeld && !isInDoubt(pair), policy, blocked.keySet());
     }
 
     private void endHold(Pair pair) {
@@ -463,7 +461,7 @@ public final class Model {
         doubted.remove(pair);
         confirmed.remove(pair);
         cutByBlock.remove(pair);
-        cutFromAPerson.remove(pair);
+        waits.endHold(pair);
         heldBeforeUpgrade.remove(pair);
     }
 

@@ -4,10 +4,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 
 /** Which of a blocked identifier's pairs part a person when they are cut. */
-record PersonalTies(Policy policy, Function<String, List<String>> linkedWith) {
+record PersonalTies(Policy policy, Function<String, List<String>> linkedWith, BiPredicate<String, String> isCutFrom) {
+    static final List<String> LOGIN_AND_EMAIL = List.of("login", "email");
+
     private static final int GIANT_ABOVE = 1024;
     private static final int MOST_OF_A_TYPE = 5;
 
@@ -17,10 +20,13 @@ record PersonalTies(Policy policy, Function<String, List<String>> linkedWith) {
             return Set.of();
         }
         List<String> partners = linkedWith.apply(blocked);
+        String counterpart = kindOf(blocked).equals("login") ? "email" : "login";
         Set<String> tied = new HashSet<>();
         if (profile.members.size() <= GIANT_ABOVE) {
             profile.members.stream()
-                    .filter(member -> member.equals(blocked) || isPersonal(member, profile))
+                    .filter(member -> member.equals(blocked)
+                            || isPersonal(member, profile)
+                            || (partners.size() <= MOST_OF_A_TYPE && isCutFrom.test(member, counterpart)))
                     .forEach(tied::add);
             List<String> open = new ArrayList<>(tied);
             while (!open.isEmpty()) {
@@ -30,26 +36,28 @@ record PersonalTies(Policy policy, Function<String, List<String>> linkedWith) {
                 }
             }
         }
-        partners.stream()
-                .filter(partner -> isLoginOrEmail(partner) && !kindOf(partner).equals(kindOf(blocked)))
-                .forEach(tied::add);
+        partners.stream().filter(partner -> kindOf(partner).equals(counterpart)).forEach(tied::add);
         tied.retainAll(partners);
         return tied;
     }
 
     static boolean isLoginOrEmail(String identifier) {
-        return List.of("login", "email").contains(kindOf(identifier));
+        return LOGIN_AND_EMAIL.contains(kindOf(identifier));
+    }
+
+    static boolean isOfPersonalType(String identifier, Policy policy) {
+        String kind = kindOf(identifier);
+        boolean isOwnStrongType =
+                !List.of("cookie", "device").contains(kind) && !new Obstacles(policy).isWeak(identifier);
+        return isLoginOrEmail(identifier) || kind.equals("phone") || isOwnStrongType;
     }
 
     private boolean isPersonal(String member, Profile profile) {
-        var obstacles = new Obstacles(policy);
-        String kind = kindOf(member);
-        boolean isOwnStrongType = !List.of("cookie", "device").contains(kind) && !obstacles.isWeak(member);
-        return (isLoginOrEmail(member) || kind.equals("phone") || isOwnStrongType)
-                && obstacles.count(profile, kind) <= MOST_OF_A_TYPE;
+        return isOfPersonalType(member, policy)
+                && new Obstacles(policy).count(profile, kindOf(member)) <= MOST_OF_A_TYPE;
     }
 
-    private static String kindOf(String identifier) {
+    static String kindOf(String identifier) {
         return Identifiers.kindOf(identifier, false);
     }
 }

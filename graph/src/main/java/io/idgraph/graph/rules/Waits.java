@@ -1,0 +1,117 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.UnlinkedPairs;
+import io.idgraph.graph.result.HoldReason;
+import io.idgraph.graph.result.Trust;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.PairRecord;
+
+/**
+ * Keeps a block from handing a person to whoever shares her tablet. What the block has parted from her <i>waits</i>.
+ * A pair that would have linked but for the block <i>reserves</i> its ends, so that no later claim takes its place.
+ */
+final class Waits {
+    /** Room for an email, a phone and a card. If it is a placeholder after all, this many visitors are kept apart. */
+    private static final int RESERVATIONS_OF_A_BLOCKED_MAX = 3;
+
+    private final Home home;
+
+    Waits(Home home) {
+        this.home = home;
+    }
+
+    /** Whether they hold a pair that has a weak end and is within the limits. */
+    boolean hold(EventCursor event, End a, End b, PairRecord before) {
+        if (before.wasLinked()) {
+            return bringsARival(Kind.LOGIN, a, b) || bringsARival(Kind.EMAIL, a, b);
+        }
+        boolean isRejoin = event.op() == Op.RETRY && before.reason() == HoldReason.BLOCKED;
+        return takesAWaitingPiece(a.profile(), b.profile())
+                || takesAWaitingPiece(b.profile(), a.profile())
+                || (!before.reserves() && !isRejoin && meetsAReservation(a.profile(), b.profile()));
+    }
+
+    /** Whether the piece has waited for this end, and is just as her block left it. One block may name others too. */
+    boolean bringsBackAPiece(EventCursor event, End person, End other, PairRecord before) {
+        if (event.op() != Op.RETRY || !before.partedAPerson()) {
+            return false;
+        }
+        // An email can have gone to somebody else since.
+        boolean isStillHers = person.kind == Kind.LOGIN
+                || (person.kind == Kind.EMAIL && person.profile().size() == 1);
+        return isStillHers && other.profile().version() == home.blocklist().lastBlockOf(person.identifier());
+    }
+
+    /** Whether a pair that {@link #hold} has held is the first to offer a waiting piece what its person lacks. */
+    boolean isFirstClaim(End a, End b) {
+        return !meetsAReservation(a.profile(), b.profile())
+                && (bringsWhatSheLacks(a.profile(), b.profile()) || bringsWhatSheLacks(b.profile(), a.profile()));
+    }
+
+    /** Whether a new pair with a blocked end gives a customer something personal, which no login has yet. */
+    boolean isGivenByACustomer(End blocked, End given, Trust trust) {
+        if (trust == Trust.DOUBTED
+                || !PersonalTies.isPersonalType(given.kind, given.array, given.offset, home.limits())
+                || given.profile().count(Kind.LOGIN) > 0
+                || given.isBlockedIn(home)) {
+            return false;
+        }
+        UnlinkedPairs unlinked = blocked.profile().holds().of(blocked.member);
+        return (unlinked == null || unlinked.reservations() < RESERVATIONS_OF_A_BLOCKED_MAX)
+                && home.blocklist().mayBeACustomers(blocked.identifier());
+    }
+
+    /** While her login and email come back one by one, the first must not bring somebody else's for the second. */
+    private static boolean bringsARival(Kind kind, End a, End b) {
+        return a.kind != kind
+                && b.kind != kind
+                && ((b.profile().count(kind) > 0 && waitsFor(kind, a.profile()))
+                        || (a.profile().count(kind) > 0 && waitsFor(kind, b.profile())));
+    }
+
+    private static boolean takesAWaitingPiece(Profile taker, Profile piece) {
+        return waits(piece) && (hasLoginOrEmail(taker) || waits(taker));
+    }
+
+    private static boolean meetsAReservation(Profile a, Profile b) {
+        return (isReserved(a) && isSomebodys(b)) || (isReserved(b) && isSomebodys(a));
+    }
+
+    private static boolean bringsWhatSheLacks(Profile taker, Profile piece) {
+        return waits(piece)
+                && hasLoginOrEmail(taker)
+                && !(taker.count(Kind.LOGIN) > 0 && piece.isCutFrom(Kind.LOGIN))
+                && !(taker.count(Kind.EMAIL) > 0 && piece.isCutFrom(Kind.EMAIL));
+    }
+
+    private static boolean isSomebodys(Profile profile) {
+        return hasLoginOrEmail(profile) || waits(profile) || isReserved(profile);
+    }
+
+    private static boolean waitsFor(Kind kind, Profile piece) {
+        return piece.isCutFrom(kind) && waits(piece);
+    }
+
+    /** Bare browsers have nothing to hand over, unless they are where her login and her email meet. */
+    private static boolean waits(Profile piece) {
+        return isBare(piece)
+                ? piece.isCutFrom(Kind.LOGIN) && piece.isCutFrom(Kind.EMAIL)
+                : piece.isCutFrom(Kind.LOGIN) || piece.isCutFrom(Kind.EMAIL);
+    }
+
+    private static boolean isReserved(Profile profile) {
+        return !isBare(profile) && profile.hasReservation();
+    }
+
+    private static boolean isBare(Profile profile) {
+        return profile.size() == profile.count(Kind.COOKIE) + profile.count(Kind.DEVICE);
+    }
+
+    private static boolean hasLoginOrEmail(Profile profile) {
+        return profile.count(Kind.LOGIN) > 0 || profile.count(Kind.EMAIL) > 0;
+    }
+}
