@@ -8,21 +8,19 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Automatic repair gives nobody what a rejoin could still bring back. */
 class RepairAfterUnblockTest extends BlockStory {
     @Test
     void repairGivesAwayNoUnblockedPhoneWhenTheStrangersProfileSplits() {
-        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
-        send(Op.BLOCK, PHONE);
-        tenant.repair();
-        send(Op.UNBLOCK, PHONE);
-        tenant.apply(link(4, LOGIN, "cookie:wrong"));
-        send(Op.UNLINK, LOGIN, "cookie:wrong");
+        assertHerSplitLeavesHisPhone(0);
+    }
 
-        tenant.repair();
-
-        assertThat(tenant.together(LOGIN, PHONE)).isFalse();
+    @Test
+    @ExpectedToFail(value = "so many held partners are not listed", withExceptions = AssertionError.class)
+    void norIfItsBlockHeldAThousandPairs() {
+        assertHerSplitLeavesHisPhone(1000);
     }
 
     @Test
@@ -88,5 +86,19 @@ class RepairAfterUnblockTest extends BlockStory {
         tenant.repair();
 
         assertThat(tenant.together(LOGIN, PHONE)).isTrue();
+    }
+
+    private void assertHerSplitLeavesHisPhone(int pairsHeldByItsBlock) {
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
+        send(Op.BLOCK, PHONE);
+        tenant.repair();
+        IntStream.range(0, pairsHeldByItsBlock).forEach(i -> tenant.apply(link(4, PHONE, "cookie:meanwhile" + i)));
+        send(Op.UNBLOCK, PHONE);
+        tenant.apply(link(4, LOGIN, "cookie:wrong"));
+        send(Op.UNLINK, LOGIN, "cookie:wrong");
+
+        tenant.repair();
+
+        assertThat(tenant.together(LOGIN, PHONE)).isFalse();
     }
 }
