@@ -14,6 +14,12 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `HeapWatchTest`, the stalled loop | Its limit went from half a second to ten, and the first look now comes at once, so any period passed | The heap grows only after 20 looks, which leaves half a second for each |
 | `LostHistoryTest`, the power loss | It failed under the wait for listed nodes, and was given the missing node from the start | The founders run 20 seconds without it, as before, and none may object to it at any moment before or after it starts. See below for what stays lost |
 | `FailingEntryTest` | The refusal to recover a spread tenant was rightly dropped, but nothing then recovered one after a failed entry | A test does, and demands the same counts |
+| `MemorySharesTest`, the large star | A case that was expected to fail gave way to one on larger nodes, with pauses between its links. The old case still failed | It is back and expected to fail, and in the README. With pauses it passes |
+| `CopiedClusterTest`, two moved at once | It passed because its nodes were now stopped in good order before the copy. Killed ones are still turned away | It has both cases. The second is expected to fail, and is in the README |
+| `LateSuccessorTest`, which moved from `control` to whole nodes | The name was watched for 20 seconds at 50 ms, not 30 at 10, and a read that failed counted as right. A check of the dropped successor would have passed on no parts at all | The old pace, and every read must succeed. The name may be unknown for a while, but never the restored tenant's. The parts must be there |
+| `SimulationTest`, the drills | They could run up to 48 to meet every step, though 16 do | 16 must do |
+| `RejoinTest`, split in four | No case was lost, but its rejoin no longer checked the position of a page of held pairs | It does |
+| `SalvageTest`, the holds that a profile remembers | It would have passed if the loss had left no such link | It demands some |
 
 ## Weaker, and left so
 
@@ -25,8 +31,9 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `ArchitectureTest` | `cli` may use `graph` | A dry run of `import` spells identifiers with the node's own code. It makes no cycle |
 | The promise check's `rebalancing` | It went back to seven nodes, and then to 0.3.0's eight again | A rebuild waits for room, and its data needs seven live nodes. Its ballast is no longer slowed down, but the nodes are added a step earlier |
 | `LostHistoryTest`, the power loss | It no longer shows that three founders go on by themselves while a fourth node is away | They no longer do. The old test was not wrong: this is the price of [never running a shard twice](bug-leftover-replicas.md), and the changelog has it. `LateMemberTest` demands that the wait is explained, and ends with the node or a `vouch` |
-| The promise check's `repair` | It excuses a retry at any end whose cut pair could link again | It had demanded the retry that [gives a phone away](bug-repair-after-plain-unblock.md). It now forbids that retry too, and the product leaves alone all that it excuses |
-| `SalvageTest`, repeated unlinks | Two cases became tests of their own, which are expected to fail | Passing them [let a salvage undo a retraction](bug-salvage-skips-older-unlink.md) |
+| The promise check's `repair` | It excuses a retry at any end whose cut pair could link again | It had demanded the retry that [gives a phone away](bug-repair-after-plain-unblock.md). The excuse has since grown to pairs that only a wait or a doubt holds. It also forbids that retry, at ends with up to 100 partners |
+| `SimulationTest` | Every fault must come up within 180 seeds, not 60, so one may become three times as rare unnoticed | Any change deals new runs, and 60 once missed a rare ambush. No seed is run twice, and each that runs must pass. The first 60 met every fault when this was checked |
+| The promise check's `load` | A new step without faults brings the 429 that the floods had to bring | The floods stay under every limit, so theirs came by luck. Any that they get is still judged, but none need come during a fault |
 
 ## As strict, for a changed behaviour
 
@@ -43,10 +50,11 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `CopiedClusterTest` | A copy must keep its cluster's ID, so the test no longer asks for another. It asks that the source is kept out, and is still expected to fail |
 | `ShatteredStarTest` | It estimated a write set's size, and was expected to fail. It now demands that the writes leave the heap |
 | `UpgradedTenantTest` | An event up to a day after the upgrade may have come from a fast clock before it. Both sides of that line are tested |
-| `SimulationTest` | Its 60 seeds missed a rare ambush after an unrelated change. They must all still pass, and so must up to 120 more, which run until every fault has come up |
-| `CopiedClusterTest`, the source's nodes | They now connect and stop before they are copied, as real ones do |
+| `LaggingReplicaTest`, `SalvageTest`, `GatekeeperTest`, `ImportTest`, `RejoinCommandTest` | Cases lost their marks, with the same load and limits. The rest moved to shared steps |
+| `FakeKafka` | It now keeps to `max.poll.records`, as a real consumer does. No assertion of `FeedTest` changed |
+| The tests of profile IDs | The gap after a change of leader eased no test, model or judge |
 | `OverwrittenWriteTest` | One test that was expected to fail became two: the ID, which passes, and the position, which does not |
-| Two planted bugs | They patch the same logic where it has moved to |
+| Three planted bugs | They patch the same logic where it has moved to |
 | `LeftoverReplicaTest`, the late nodes | It demanded that the snapshots serve and one history then give way, which would lose acknowledged writes. It now demands that they never serve. It tells them which nodes are unheard, so `LateMemberTest` covers the real directory, and `LostHistoryTest` nodes that it does not list |
 | Both `TestCluster`s | Paused nodes report no stall and take no order, as real ones do not. The tests of reopening also pass without that. "Three nodes report it" is "all do" in the older tests, which have three |
 | `UploadOverloadTest` | Its senders grow their buffers by the node's own function, with the same seed, load and limit. With the old growth it fails, at 287 for 365. So it says nothing for a body without a declared length, which still grows that way |

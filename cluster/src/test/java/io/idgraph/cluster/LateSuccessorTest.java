@@ -42,6 +42,7 @@ class LateSuccessorTest extends GrownClusterFixture {
         assertThat(cluster.node("n3").loads().stream()
                         .flatMap(shard -> shard.tenants().stream())
                         .filter(part -> part.tenant() == successor.id()))
+                .isNotEmpty()
                 .allMatch(part -> part.homeMoves() < 0);
     }
 
@@ -80,12 +81,16 @@ class LateSuccessorTest extends GrownClusterFixture {
         var query = Query.resolve(TestCluster.identifiers("cookie:recovered0"), true);
 
         restoreFounders(backups);
-        for (int i = 0; i < 400; i++) {
-            send(i % 2 == 0 ? "n0" : "n3");
+        for (int step = 0; step < 3_000; step++) {
+            if (step % 5 == 0) {
+                send(step % 10 == 0 ? "n0" : "n3");
+            }
             reads.add(newer.tenant("t")
                     .thenCompose(tenant -> newer.read(tenant, query, IdentityService.LATEST))
-                    .handle((answer, _) -> answer == null || answer.profiles().getFirst() != null));
-            cluster.world.runFor(50);
+                    .thenApply(answer -> answer.profiles().getFirst() != null));
+            cluster.world.runFor(10);
+            TenantEntry cached = cluster.administration("n3").cachedTenant("t");
+            assertThat(cached == null || cached.id() == successor.id()).isTrue();
         }
 
         assertNothingAcknowledgedIsLost();

@@ -67,8 +67,7 @@ class MemorySharesTest {
         TenantEntry greedy = cluster.put("greedy", partitions);
         TenantEntry neighbour = cluster.put("neighbour", 1);
         String[] hubs = Arrays.copyOf(wide("device", 0, 480), hubCount);
-        var noCap = new PolicyChange(PolicyChange.PROFILE_SIZE_MAX, null, null, null, null, null);
-        cluster.call("n0", service -> service.putTenant("greedy", noCap));
+        liftSizeCap(cluster, "greedy");
         sendUntilRefused(cluster, greedy, 250, i -> link(1, hubs[i % hubCount], cookie(i / hubCount)));
 
         long peak = peakWhile(cluster, greedy, operator(Op.BLOCK, "b", 2, hubs));
@@ -80,6 +79,17 @@ class MemorySharesTest {
         assertThat(cluster.write("n0", greedy, operator(Op.UNLINK, "u", 3, hubs[0], cookie(0)))
                         .status(0))
                 .isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void aBlockOfALargeStarLeavesRoomForANeighbour() {
+        assertNeighbourWritesAfterBlockOfStar(300);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a hub is weighed only four times a second", withExceptions = AssertionError.class)
+    void evenIfTheStarGrewInOneBurst() {
+        assertNeighbourWritesAfterBlockOfStar(0);
     }
 
     @Test
@@ -185,6 +195,34 @@ class MemorySharesTest {
                         .counts()
                         .identifiers())
                 .isEqualTo(30_000);
+    }
+
+    private static void assertNeighbourWritesAfterBlockOfStar(long millisBetweenBatches) {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+        TenantEntry greedy = cluster.put("greedy", 1);
+        TenantEntry neighbour = cluster.put("neighbour", 1);
+        String hub = "device:" + "~".repeat(500);
+        liftSizeCap(cluster, "greedy");
+        for (int first = 0; first < 20_000; first += 1_000) {
+            var links = EventBatch.of(IntStream.range(first, first + 1_000)
+                    .mapToObj(i -> link(1, hub, "cookie:" + i))
+                    .toList());
+            assertThat(cluster.failureOf("n0", service -> service.write(greedy, "", links)))
+                    .isIn(null, Failure.OVERLOADED);
+            cluster.world.runFor(millisBetweenBatches);
+        }
+
+        cluster.write("n0", greedy, operator(Op.BLOCK, "b", 2, hub));
+        cluster.world.runFor(1_000);
+
+        var batch = EventBatch.of(List.of(link(1, "cookie:a", "cookie:b")));
+        assertThat(cluster.failureOf("n0", service -> service.write(neighbour, "", batch)))
+                .isNull();
+    }
+
+    private static void liftSizeCap(TestCluster cluster, String tenant) {
+        var noCap = new PolicyChange(PolicyChange.PROFILE_SIZE_MAX, null, null, null, null, null);
+        cluster.call("n0", service -> service.putTenant(tenant, noCap));
     }
 
     /** The most that a node's tables and stashes hold while the event is saved. The three nodes share one process. */

@@ -306,6 +306,9 @@ class SalvageTest extends SalvageFixture {
                         anEndIsKept == (idOf(salvaged, "login:" + i) != null || idOf(salvaged, "device:" + i) != null))
                 .boxed()
                 .toList();
+        if (chosen.isEmpty()) {
+            throw new IllegalStateException("the loss left no such link");
+        }
         write(salvaged, people, i -> operator(Op.UNBLOCK, "u", Long.MAX_VALUE / 2, "device:" + i));
 
         write(salvaged, people, held);

@@ -16,8 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     private static final int SEEDS = 60;
+    private static final int SEEDS_MAX = 180;
     private static final int DRILLS = 16;
-    private static final long BATCHES_MAX = 3;
 
     @Test
     void theFirstSeedsKeepEveryPromiseAndMeetEveryFault() {
@@ -30,7 +30,7 @@ class SimulationTest {
             wanted.add(fault == Fault.AMBUSH ? "ambushed: PLAN_EPOCH" : "fault: " + fault);
         }
 
-        assertPassAndMeet(wanted, SEEDS, seed -> Simulation.run(seed, null), "./idgraph simulate replay ");
+        assertPassAndMeet(wanted, SEEDS, SEEDS_MAX, seed -> Simulation.run(seed, null), "./idgraph simulate replay ");
     }
 
     @Test
@@ -43,7 +43,8 @@ class SimulationTest {
                 "drill: a restore after growth, with the newer nodes STARTED_LATE",
                 "drill: a restart during a restore");
 
-        assertPassAndMeet(wanted, DRILLS, seed -> Simulation.drill(seed, null), "./idgraph simulate --drills replay ");
+        assertPassAndMeet(
+                wanted, DRILLS, DRILLS, seed -> Simulation.drill(seed, null), "./idgraph simulate --drills replay ");
     }
 
     @ParameterizedTest
@@ -61,9 +62,9 @@ class SimulationTest {
 
     /** Any change of the code deals new runs, so one batch may miss a rare step. Every seed that is run must pass. */
     private static void assertPassAndMeet(
-            List<String> wanted, int batch, LongFunction<Report> run, String replayCommand) {
+            List<String> wanted, int batch, int lastSeed, LongFunction<Report> run, String replayCommand) {
         Set<String> happened = new TreeSet<>();
-        for (long first = 1; first <= BATCHES_MAX * batch && !happened.containsAll(wanted); first += batch) {
+        for (long first = 1; first <= lastSeed && !happened.containsAll(wanted); first += batch) {
             happened.addAll(happenedIn(
                     LongStream.range(first, first + batch)
                             .parallel()

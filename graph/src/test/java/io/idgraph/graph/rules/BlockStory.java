@@ -1,7 +1,9 @@
 package io.idgraph.graph.rules;
 
 import static io.idgraph.graph.rules.LocalTenant.event;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.event.Op;
 
 /** The cast and the operator's commands of the tests of blocks. */
@@ -19,6 +21,8 @@ abstract class BlockStory {
 
     void rejoin(String... identifiers) {
         send(Op.UNBLOCK, identifiers);
+        HeldPage page = tenant.read(reads -> reads.held(LocalTenant.identifier(identifiers[0]), null, 1));
+        assertThat(page.asOf()).isEqualTo(tenant.home.position());
         tenant.retryWhatTheLastBlockHeld(identifiers);
     }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -43,11 +44,18 @@ class CopiedClusterTest {
     @Test
     void soItMayIfTheyWereMovedAtOnce() throws IOException {
         foundAndCopy();
-        ClusterMembership moved = open("copy", "a", OptionalLong.empty());
-        moved.connected(helloOf("copy", "b"));
-        moved.connected(helloOf("source", "c"));
 
-        assertThat(moved.lineage().hasLeftBehind(helloOf("source", "b"))).isFalse();
+        assertSnapshotIsLetInAfterTwoMoved();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a node saves whom it has met only when it is stopped",
+            withExceptions = AssertionError.class)
+    void evenIfTheyHadOnlyEverBeenKilled() throws IOException {
+        foundAndCopy(_ -> {});
+
+        assertSnapshotIsLetInAfterTwoMoved();
     }
 
     @Test
@@ -107,7 +115,19 @@ class CopiedClusterTest {
         assertThat(empty.agreesWith(start("other", OptionalLong.of(1)))).isFalse();
     }
 
+    private void assertSnapshotIsLetInAfterTwoMoved() throws IOException {
+        ClusterMembership moved = open("copy", "a", OptionalLong.empty());
+        moved.connected(helloOf("copy", "b"));
+        moved.connected(helloOf("source", "c"));
+
+        assertThat(moved.lineage().hasLeftBehind(helloOf("source", "b"))).isFalse();
+    }
+
     private void foundAndCopy() throws IOException {
+        foundAndCopy(ClusterMembership::saveAtStop);
+    }
+
+    private void foundAndCopy(Consumer<ClusterMembership> end) throws IOException {
         for (String node : NODES) {
             ClusterMembership.format(data("source", node));
         }
@@ -119,7 +139,7 @@ class CopiedClusterTest {
                     member.connected(helloOf("source", peer));
                 }
             }
-            member.saveAtStop();
+            end.accept(member);
         }
         for (String node : NODES) {
             move(node, "source", "copy");
