@@ -11,6 +11,7 @@ import io.idgraph.server.http.Request;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.MalformedJsonException;
 import io.idgraph.server.intake.RequestTooLargeException;
+import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -90,6 +91,16 @@ public final class Api implements Application {
     @Override
     public Response failure(Throwable thrown) {
         return errorOf(thrown).toResponse();
+    }
+
+    @Override
+    public void failed(Request request, Throwable thrown) {
+        if (WriteOrder.isUnavailable(thrown)) {
+            Router.Match match = router.match(request.method(), request.path());
+            if (match.route().kind() == Route.Kind.EVENTS || request.method().equals(HttpMethod.PUT)) {
+                WriteOrder.stopBehind(request, tenantInPath(match));
+            }
+        }
     }
 
     @Override

@@ -140,6 +140,10 @@ record Call(
         return number("at_least", 0, IdentityService.LATEST);
     }
 
+    boolean hasShortTimeout() {
+        return timeoutMillis() < TIMEOUT_MILLIS_MAX;
+    }
+
     /** How long all the steps of the call may take together. */
     long timeoutMillis() {
         long millis = number("timeout", 1, TIMEOUT_MILLIS_MAX);

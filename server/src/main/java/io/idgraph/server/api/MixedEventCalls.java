@@ -113,11 +113,25 @@ final class MixedEventCalls {
                 isAnswered = true;
                 List<EventResults.Part> results =
                         writes.stream().map(this::resultOf).toList();
+                stopBehindUnsent(writes);
                 if (!all.isDone()) {
                     call.request().body().keepCountedUntil(all, keepOnlyUnfinished(writes));
                 }
                 return new EventResults(results, mixed.partOfEvent(), EventIntake.hasWriteKey(call)).toResponse();
             });
+        }
+
+        /**
+         * A short timeout can leave other writes under way, and only this connection keeps the client's next ones behind
+         * those. So then it ends only if a request waits.
+         */
+        private void stopBehindUnsent(List<TenantWrite> writes) {
+            for (TenantWrite write : writes) {
+                String tenant = write.tenantIfPassedOver();
+                if (tenant != null && (!call.hasShortTimeout() || call.request().hasPipelined())) {
+                    WriteOrder.stopBehind(call.request(), tenant);
+                }
+            }
         }
 
         /** Returns how much memory is still held. One late tenant must not keep the others' events in the account. */
@@ -212,6 +226,8 @@ final class MixedEventCalls {
         /** Set on the loop, and read on the request's thread when time is up, whether or not it has been set. */
         volatile @Nullable CompletableFuture<Outcomes> outcomes;
 
+        private volatile boolean isSent;
+
         TenantWrite(MixedSubmission.Part<Tenants.Tenant> part) {
             this.part = part;
         }
@@ -219,6 +235,24 @@ final class MixedEventCalls {
         boolean hasEvents() {
             return part instanceof MixedSubmission.Parsed<Tenants.Tenant> parsed
                     && parsed.submission().batch().count() > 0;
+        }
+
+        /** Null unless its events are unavailable without having been sent. */
+        @Nullable
+        String tenantIfPassedOver() {
+            CompletableFuture<Outcomes> started = outcomes;
+            boolean isRefused = started != null
+                    && started.state() == Future.State.FAILED
+                    && !WriteOrder.isUnavailable(started.exceptionNow());
+            if (isSent || isRefused) {
+                return null;
+            }
+            return switch (part) {
+                case MixedSubmission.Strays<Tenants.Tenant> _ -> null;
+                case MixedSubmission.Unparsed<Tenants.Tenant> events -> events.name();
+                case MixedSubmission.Parsed<Tenants.Tenant> parsed ->
+                    hasEvents() ? parsed.tenant().entry().name() : null;
+            };
         }
 
         boolean isFinished() {
@@ -237,12 +271,13 @@ final class MixedEventCalls {
         CompletableFuture<?> start(IdentityService service, WriteOrder.Turn turn) {
             var parsed = (MixedSubmission.Parsed<Tenants.Tenant>) part;
             Tenants.Tenant tenant = parsed.tenant();
-            var started = turn.take(
-                    tenant.entry().name(),
-                    () -> service.write(
-                            tenant.entry(),
-                            tenant.spellingCode(),
-                            parsed.submission().batch()));
+            var started = turn.take(tenant.entry().name(), () -> {
+                isSent = true;
+                return service.write(
+                        tenant.entry(),
+                        tenant.spellingCode(),
+                        parsed.submission().batch());
+            });
             outcomes = started;
             return started.handle((_, _) -> true);
         }

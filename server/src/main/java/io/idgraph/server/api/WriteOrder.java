@@ -12,20 +12,27 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Saves one connection's writes to a tenant in the order of their requests, also where one was answered before its fate was
  * known. The next waits for it. One that ends in doubt may land at any time, so no later one is sent, and the connection
- * ends. Only the loop uses the state.
+ * ends. The same goes for one that was answered as unavailable before it was sent, since its client will send it again.
  */
 final class WriteOrder {
     private static final AttributeKey<WriteOrder> OF_CONNECTION = AttributeKey.valueOf("write order");
 
-    /** By tenant, a write that is under way or has ended in doubt. */
+    /** No tenant can have this name. */
+    private static final String EVERY_TENANT = "*";
+
+    /** By tenant, a write that is under way or has ended in doubt. Only the loop uses it. */
     private final Map<String, Unsettled> unsettled = new HashMap<>();
+
+    private final Set<String> stopped = ConcurrentHashMap.newKeySet(0);
 
     /** @param mayGoOn completes with false if the earlier write has ended in doubt */
     private record Waiter(TimeLimit limit, CompletableFuture<Boolean> mayGoOn) {}
@@ -59,11 +66,21 @@ final class WriteOrder {
 
     /** To be called on the request's thread. */
     static Turn turnOf(Call call) {
-        Attribute<WriteOrder> kept = call.request().ofConnection(OF_CONNECTION);
+        return new Turn(of(call.request()), call.request(), call.limit());
+    }
+
+    /** To be called on the request's thread, before it is answered. Without a tenant, it stops the writes to all. */
+    static void stopBehind(Request request, @Nullable String tenant) {
+        of(request).stopped.add(tenant == null ? EVERY_TENANT : tenant);
+        request.endConnection();
+    }
+
+    private static WriteOrder of(Request request) {
+        Attribute<WriteOrder> kept = request.ofConnection(OF_CONNECTION);
         if (kept.get() == null) {
             kept.set(new WriteOrder());
         }
-        return new Turn(kept.get(), call.request(), call.limit());
+        return kept.get();
     }
 
     /** One request's place in the order. */
@@ -73,6 +90,9 @@ final class WriteOrder {
             Unsettled earlier = order.unsettled.get(tenant);
             if (limit.millisLeft() < 0) {
                 return notSent("the request has waited too long to begin");
+            }
+            if (order.stopped.contains(tenant) || order.stopped.contains(EVERY_TENANT)) {
+                return notSent("an earlier write on this connection has to be sent again");
             }
             if (earlier == null) {
                 return send(tenant, write);
@@ -87,7 +107,7 @@ final class WriteOrder {
             var sent = new Unsettled();
             order.unsettled.put(tenant, sent);
             return Futures.attempt(write).whenComplete((_, thrown) -> {
-                boolean isKnown = !mayStillLand(thrown);
+                boolean isKnown = !isUnavailable(thrown);
                 if (isKnown) {
                     order.unsettled.remove(tenant);
                 } else {
@@ -98,7 +118,7 @@ final class WriteOrder {
         }
     }
 
-    private static boolean mayStillLand(@Nullable Throwable thrown) {
+    static boolean isUnavailable(@Nullable Throwable thrown) {
         return thrown != null && Api.errorOf(thrown).code().equals(HttpError.UNAVAILABLE);
     }
 

@@ -19,6 +19,9 @@ public interface Application {
     /** The answer for whatever was thrown. */
     Response failure(Throwable thrown);
 
+    /** Hears why a request is about to be answered with an error, before the connection's next request is read. */
+    default void failed(Request request, Throwable thrown) {}
+
     void answered(Request request, int status, long nanos);
 
     /**

@@ -125,6 +125,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         endsWhenDrained = true;
     }
 
+    boolean hasPipelined() {
+        return bodies.isDone() && input.bytes().isReadable();
+    }
+
     boolean isLate(long nowMillis) {
         return deadline.hasPassed(nowMillis);
     }
@@ -256,7 +260,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
                 if (thrown == null) {
                     moveToBestThread(admitted);
                 } else {
-                    answer(application.failure(thrown));
+                    answerFailure(thrown);
                 }
             });
         }
@@ -390,9 +394,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         if (response.state() == Future.State.SUCCESS) {
             answer(response.resultNow());
         } else {
-            InternalErrors.whenDone(
-                    response, (value, thrown) -> answer(thrown == null ? value : application.failure(thrown)));
+            InternalErrors.whenDone(response, (value, thrown) -> {
+                if (thrown == null) {
+                    answer(value);
+                } else {
+                    answerFailure(thrown);
+                }
+            });
         }
+    }
+
+    private void answerFailure(Throwable thrown) {
+        application.failed(current().request, thrown);
+        answer(application.failure(thrown));
     }
 
     private void answer(Response response) {
@@ -415,7 +429,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private void send(Exchange open, Response response) {
         // A client that waits for leave to send may now either send its body or drop it.
         open.keepAlive &= !open.awaitsContinue && seat.mayKeepAlive();
-        open.keepAlive &= !endsWhenDrained || input.bytes().isReadable();
+        open.keepAlive &= !endsWhenDrained || hasPipelined();
         whenWritable(() -> writer.send(open.request.head(), response, open.keepAlive, worker.scratch()));
     }
 

@@ -140,6 +140,11 @@ public final class Request {
         connection.endWhenDrained();
     }
 
+    /** Whether the connection's next request has begun to arrive. */
+    public boolean hasPipelined() {
+        return connection.hasPipelined();
+    }
+
     /** For how long the node's loop has not been seen to run. Below a tenth of a second it means nothing. */
     public long loopStillMillis() {
         return connection.loopStillMillis();

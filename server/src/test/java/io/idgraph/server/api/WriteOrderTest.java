@@ -16,6 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write that was answered in doubt may still land, and must not land after the connection's next. */
 class WriteOrderTest {
@@ -87,6 +90,75 @@ class WriteOrderTest {
         assertThat(InternalErrors.count()).isEqualTo(internalErrors);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/tenants/t/events", "/v1/events"})
+    void norWhatIsBehindOneWhoseTenantCouldNotBeFound(String path) throws Exception {
+        node.answer("write", this::saveAtOnce);
+        var asked = new CompletableFuture<Boolean>();
+        var found = new CompletableFuture<>();
+        Object entry = node.returns.remove("cachedTenant");
+        node.answer("tenant", _ -> {
+            node.returns.put("cachedTenant", entry);
+            asked.complete(true);
+            return found;
+        });
+        connection.send(request("POST", path, "key", LINK) + EVENTS);
+        asked.join();
+        fail(found, Failure.UNAVAILABLE);
+
+        assertThat(connection.read().body()).contains("unavailable");
+        assertThat(connection.read().head()).contains(" 503 ", "connection: close");
+        assertThat(writes).isEmpty();
+    }
+
+    @Test
+    void norWhatIsBehindOneThatCameTooLate() throws Exception {
+        node.answer("write", this::saveAtOnce);
+
+        connection.send(request("POST", "/v1/tenants/t/events?sent_at=0", "key", LINK) + EVENTS);
+
+        assertThat(connection.read().status()).isEqualTo(503);
+        assertThat(connection.read().head()).contains(" 503 ", "connection: close");
+        assertThat(writes).isEmpty();
+    }
+
+    @Test
+    void norWhatIsBehindOneWhoseKeyCouldNotBeChecked() throws Exception {
+        node.answer("write", this::saveAtOnce);
+        node.answer("key", _ -> ServiceException.failed(Failure.UNAVAILABLE, "why"));
+
+        connection.send(request("POST", "/v1/events", "idg_" + "0".repeat(48), LINK) + EVENTS);
+
+        assertThat(connection.read().head()).contains(" 503 ", "connection: close");
+        assertThat(connection.readToEnd()).isEmpty();
+        assertThat(writes).isEmpty();
+    }
+
+    @Test
+    void norWhatIsBehindOneWhoseTimeoutEndedInTheQueue() throws Exception {
+        CompletableFuture<Outcomes> first = outliveATimeout(LINK);
+        node.answer("write", this::saveAtOnce);
+
+        assertThat(connection.send(mixed(50) + EVENTS).read().body()).contains("\"retry\":1");
+        node.loop.execute(() -> first.complete(applied()));
+
+        assertThat(connection.read().head()).contains(" 503 ", "connection: close");
+        assertThat(writes).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only an unavailable write stops later ones", withExceptions = AssertionError.class)
+    void norWhatIsBehindOneThatWasOverloaded() throws Exception {
+        connection.send(EVENTS + mixed(7_000));
+        CompletableFuture<Outcomes> first = writes.take();
+        node.answer("write", this::saveAtOnce);
+        fail(first, Failure.OVERLOADED);
+
+        connection.read();
+        connection.read();
+        assertThat(writes).isEmpty();
+    }
+
     @Test
     void onlyAnAnswerInDoubtEndsTheConnection() throws Exception {
         connection.send(EVENTS);
@@ -106,6 +178,12 @@ class WriteOrderTest {
             CompletableFuture.runAsync(() -> {}, node.loop).join();
         }
         return writes.remove();
+    }
+
+    private CompletableFuture<Outcomes> saveAtOnce(Object[] arguments) {
+        var write = CompletableFuture.completedFuture(applied());
+        writes.add(write);
+        return write;
     }
 
     private void fail(CompletableFuture<?> write, Failure failure) {
