@@ -1,6 +1,6 @@
 package io.idgraph.client;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -36,8 +36,11 @@ public final class EventJson {
         return Json.isOneObject(json, PARSERS) || Json.isOneObject(structureOf(json), PARSERS);
     }
 
-    /** A node skips an unread field whatever its bytes are. As Latin-1, and without surrogates, all are valid. */
-    private static String structureOf(byte[] json) {
-        return new String(json, ISO_8859_1).replaceAll("(?<=\\\\u)[dD]", "0");
+    /**
+     * The event as text that {@link #PARSERS} can read, since a node skips an unread field whatever its bytes are. What is
+     * not UTF-8, and escapes that may be surrogates, become other characters outside ASCII.
+     */
+    public static String structureOf(byte[] json) {
+        return new String(json, UTF_8).replaceAll("(?<=\\\\u)[dD]", "e");
     }
 }

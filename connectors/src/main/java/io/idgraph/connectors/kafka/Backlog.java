@@ -119,6 +119,12 @@ final class Backlog {
         return isLong() ? waiting.keySet() : Set.of();
     }
 
+    /** Only a few partitions can have so much waiting. */
+    boolean isAmongLongest(TopicPartition partition) {
+        Line line = waiting.get(partition);
+        return line != null && line.bytes > PAUSE_BYTES / 2;
+    }
+
     boolean isLong() {
         return bytes > PAUSE_BYTES;
     }

@@ -1,5 +1,7 @@
 package io.idgraph.connectors.kafka;
 
+import org.apache.kafka.common.errors.InterruptException;
+import java.util.concurrent.ExecutionException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.client.Result;
@@ -67,22 +69,30 @@ final class DeadLetters {
     void confirm() {
         while (!unconfirmed.isEmpty()) {
             producer.flush();
-            List<Sent> answered = List.copyOf(unconfirmed);
+            List<Sent> flushed = List.copyOf(unconfirmed);
             unconfirmed.clear();
-            answered.stream()
-                    .filter(sent -> sent.answer().state() != Future.State.SUCCESS)
-                    .forEach(this::sendShorter);
+            flushed.forEach(this::await);
         }
     }
 
-    private void sendShorter(Sent failed) {
-        Throwable failure = failed.answer().exceptionNow();
+    /** A flush need not wait for the parts of a batch that Kafka has split. */
+    private void await(Sent sent) {
+        try {
+            sent.answer().get();
+        } catch (ExecutionException e) {
+            sendShorter(sent.letter(), e.getCause());
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        }
+    }
+
+    private void sendShorter(Letter failed, @Nullable Throwable failure) {
         boolean isTooLarge =
                 failure instanceof RecordTooLargeException || failure instanceof RecordBatchTooLargeException;
-        if (!isTooLarge || failed.letter().bytesMax() == 0) {
+        if (!isTooLarge || failed.bytesMax() == 0) {
             throw new KafkaException("cannot write to " + topic, failure);
         }
-        var _ = send(failed.letter().shorter());
+        var _ = send(failed.shorter());
     }
 
     private Future<RecordMetadata> send(Letter letter) {

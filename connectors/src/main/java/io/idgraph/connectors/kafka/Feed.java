@@ -46,7 +46,11 @@ final class Feed implements ConsumerRebalanceListener {
     /** Those of which the last poll could not pass on even one record. They sit the next one out. */
     private final Set<TopicPartition> turnedAway = new HashSet<>();
 
-    Feed(Consumer<byte[], byte[]> consumer, Positions positions, Destination destination, DeadLetters deadLetters) {
+    private final int recordsPerPoll;
+    private final UnfinishedFetches unfinished = new UnfinishedFetches();
+
+    Feed(Consumer<byte[], byte[]> consumer, Positions positions, Destination destination, DeadLetters deadLetters, int recordsPerPoll) {
+        this.recordsPerPoll = recordsPerPoll;
         this.consumer = consumer;
         this.positions = positions;
         this.destination = destination;
@@ -68,7 +72,7 @@ final class Feed implements ConsumerRebalanceListener {
             positions.takeStarts().forEach(backlog::readTo);
             pauseThoseThatMustWait();
             asMember(() -> send(poll(), results));
-        } while (results.size() - before >= KafkaSettings.RECORDS_PER_POLL && !backlog.isLong());
+        } while (results.size() - before >= recordsPerPoll && !backlog.isLong());
         CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> true)
                 .completeOnTimeout(false, patience, TimeUnit.MILLISECONDS)
@@ -103,9 +107,10 @@ final class Feed implements ConsumerRebalanceListener {
 
     private void pauseThoseThatMustWait() {
         Set<TopicPartition> waiting = new HashSet<>(backlog.partitionsToPause());
-        waiting.addAll(positions.unchecked());
         waiting.addAll(turnedAway);
         turnedAway.clear();
+        waiting.removeIf(partition -> unfinished.contains(partition) && !backlog.isAmongLongest(partition));
+        waiting.addAll(positions.unchecked());
         waiting.retainAll(consumer.assignment());
         Membership.forThoseAssigned(
                 consumer.paused().stream().filter(it -> !waiting.contains(it)).toList(), consumer::resume);
@@ -135,6 +140,7 @@ final class Feed implements ConsumerRebalanceListener {
                 cutShort.add(partition);
             }
         }
+        unfinished.afterPoll(records.count() >= recordsPerPoll ? records.partitions() : Set.of(), cutShort);
         nextOffsets.forEach((partition, next) -> {
             if (!cutShort.contains(partition)) {
                 backlog.readTo(partition, positions.offset(partition, next.offset(), next.leaderEpoch()));

@@ -27,7 +27,7 @@ public record KafkaSettings(
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
     /** Kafka's limits in bytes count compressed ones, so only this bounds what a poll unpacks. */
-    static final int RECORDS_PER_POLL = 500;
+    private static final int RECORDS_PER_POLL = 500;
 
     private static final String OFFSET_RESET = ConsumerConfig.AUTO_OFFSET_RESET_CONFIG;
 
@@ -46,6 +46,11 @@ public record KafkaSettings(
         return topicPattern == null
                 ? null
                 : Pattern.compile("(?!" + Pattern.quote(deadLetterTopic) + "$)(?:" + topicPattern + ")");
+    }
+
+    int recordsPerPoll() {
+        String given = properties.get(ConsumerConfig.MAX_POLL_RECORDS_CONFIG);
+        return given == null ? RECORDS_PER_POLL : Integer.parseInt(given.strip());
     }
 
     /** Whether a partition with no offset is read from its oldest record. */

@@ -34,15 +34,27 @@ public sealed interface TenantSource {
     record InField(JsonPointer path) implements TenantSource {
         @Override
         public @Nullable String tenantOf(ConsumerRecord<byte[], byte[]> record, byte[] event) {
-            try (JsonParser field = new FilteringParserDelegate(
-                    EventJson.PARSERS.createParser(event),
-                    new JsonPointerBasedFilter(path),
-                    TokenFilter.Inclusion.ONLY_INCLUDE_ALL,
-                    false)) {
-                JsonToken value = field.nextToken();
-                return value == JsonToken.VALUE_STRING || value == JsonToken.VALUE_NUMBER_INT ? field.getText() : null;
+            try {
+                return fieldOf(EventJson.PARSERS.createParser(event));
+            } catch (IOException flaw) {
+                return fieldOfGarbled(event);
+            }
+        }
+
+        /** A tenant's name is ASCII, so nothing that was replaced can pass for one. */
+        private @Nullable String fieldOfGarbled(byte[] event) {
+            try {
+                return fieldOf(EventJson.PARSERS.createParser(EventJson.structureOf(event)));
             } catch (IOException notJson) {
                 return null;
+            }
+        }
+
+        private @Nullable String fieldOf(JsonParser event) throws IOException {
+            try (JsonParser field = new FilteringParserDelegate(
+                    event, new JsonPointerBasedFilter(path), TokenFilter.Inclusion.ONLY_INCLUDE_ALL, false)) {
+                JsonToken value = field.nextToken();
+                return value == JsonToken.VALUE_STRING || value == JsonToken.VALUE_NUMBER_INT ? field.getText() : null;
             }
         }
 

@@ -1,5 +1,7 @@
 package io.idgraph.connectors.kafka;
 
+import java.util.concurrent.ExecutionException;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.client.Result;
@@ -13,17 +15,41 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class DeadLettersTest {
+    private static final ConsumerRecord<byte[], byte[]> REFUSED = new ConsumerRecord<>("events", 0, 0, new byte[0], new byte[1]);
+
+    /** Kafka splits a batch that is too large, and a flush need not wait for its parts. */
+    @Test
+    void aLetterThatOutlastsTheFlushIsAwaited() {
+        var late = new CompletableFuture<RecordMetadata>() {
+            @Override
+            public RecordMetadata get() throws InterruptedException, ExecutionException {
+                complete(null);
+                return super.get();
+            }
+        };
+        DeadLetters letters = answering(late);
+        letters.add(REFUSED, Result.refused("no", "no"));
+
+        letters.confirm();
+
+        assertThat(late).isCompleted();
+    }
+
     @Test
     void theFirstSendThatFindsNoTopicFails() {
+        DeadLetters letters = answering(CompletableFuture.failedFuture(new TimeoutException("no such topic")));
+
+        assertThatThrownBy(() -> letters.add(REFUSED, Result.refused("no", "no")))
+                .hasMessage("cannot write to refused");
+    }
+
+    private static DeadLetters answering(Future<RecordMetadata> answer) {
         var producer = new MockProducer<byte[], byte[]>() {
             @Override
             public synchronized Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record) {
-                return CompletableFuture.failedFuture(new TimeoutException("no such topic"));
+                return answer;
             }
         };
-        var refused = new ConsumerRecord<>("events", 0, 0, new byte[0], new byte[1]);
-
-        assertThatThrownBy(() -> new DeadLetters(producer, "refused").add(refused, Result.refused("no", "no")))
-                .hasMessage("cannot write to refused");
+        return new DeadLetters(producer, "refused");
     }
 }

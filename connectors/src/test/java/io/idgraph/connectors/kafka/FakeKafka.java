@@ -1,5 +1,6 @@
 package io.idgraph.connectors.kafka;
 
+import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -48,6 +49,13 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     boolean isFenced;
     boolean describesTopics = true;
 
+    /** Whether a poll's records are counted over all partitions, and the rest of each fetch is kept, as Kafka does. */
+    boolean keepsFetches;
+
+    /** What is left of each partition's fetch, oldest first. Only a poll in which it is not paused frees it. */
+    final Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> kept = new LinkedHashMap<>();
+
+    private final List<TopicPartition> fetchOrder = new ArrayList<>();
     private final Map<TopicPartition, List<byte[]>> logs = new HashMap<>();
     private final Map<TopicPartition, Long> oldest = new HashMap<>();
     private final Map<String, String> ids = new HashMap<>();
@@ -61,6 +69,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         TopicPartition partition = new TopicPartition(topic, 0);
         ids.put(topic, "id" + topicsMade++);
         logs.put(partition, new ArrayList<>());
+        fetchOrder.add(partition);
         return partition;
     }
 
@@ -121,8 +130,11 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         }
         Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> records = new HashMap<>();
         Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
+        Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> ofKept = keepsFetches ? takeFromKept() : Map.of();
         for (TopicPartition partition : assignment()) {
-            List<ConsumerRecord<byte[], byte[]>> fetched = paused().contains(partition) ? List.of() : fetch(partition);
+            List<ConsumerRecord<byte[], byte[]>> fetched = keepsFetches || paused().contains(partition)
+                    ? ofKept.getOrDefault(partition, List.of())
+                    : fetch(partition, recordsPerPoll);
             if (!fetched.isEmpty()) {
                 records.put(partition, fetched);
                 next.put(partition, new OffsetAndMetadata(fetched.getLast().offset() + 1));
@@ -193,14 +205,44 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         }
     }
 
-    private List<ConsumerRecord<byte[], byte[]>> fetch(TopicPartition partition) {
+    private Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> takeFromKept() {
+        kept.entrySet().removeIf(rest -> !paused().contains(rest.getKey())
+                && rest.getValue().getFirst().offset() != position(rest.getKey()));
+        if (paused().containsAll(kept.keySet())) {
+            fetchForFour();
+        }
+        Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> taken = new HashMap<>();
+        int room = recordsPerPoll;
+        for (var rest : kept.entrySet()) {
+            if (!paused().contains(rest.getKey())) {
+                var first = rest.getValue().subList(0, Math.min(room, rest.getValue().size()));
+                taken.put(rest.getKey(), List.copyOf(first));
+                room -= first.size();
+                first.clear();
+            }
+        }
+        kept.values().removeIf(List::isEmpty);
+        return taken;
+    }
+
+    private void fetchForFour() {
+        List<TopicPartition> next = fetchOrder.stream()
+                .filter(it -> !paused().contains(it) && position(it) < logs.get(it).size())
+                .limit(4)
+                .toList();
+        next.forEach(it -> kept.put(it, fetch(it, Integer.MAX_VALUE)));
+        fetchOrder.removeAll(next);
+        fetchOrder.addAll(next);
+    }
+
+    private List<ConsumerRecord<byte[], byte[]>> fetch(TopicPartition partition, int recordsMax) {
         List<byte[]> log = logs.getOrDefault(partition, List.of());
         if (position(partition) < oldest.getOrDefault(partition, 0L)) {
             reset(partition, new OffsetOutOfRangeException(Map.of(partition, position(partition))));
         }
         List<ConsumerRecord<byte[], byte[]>> fetched = new ArrayList<>();
         for (int at = (int) position(partition), bytes = 0;
-                at < log.size() && bytes < FETCH_BYTES * compression && fetched.size() < recordsPerPoll;
+                at < log.size() && bytes < FETCH_BYTES * compression && fetched.size() < recordsMax;
                 at++) {
             fetched.add(new ConsumerRecord<>(partition.topic(), 0, at, null, log.get(at)));
             fetched.getLast().headers().add("trace", header);

@@ -42,7 +42,7 @@ class FeedTest {
         kafka.resetsToLatest = "latest".equals(settings.consumer().get("auto.offset.reset"));
         kafka.recordsPerPoll = (int) settings.consumer().get("max.poll.records");
         var positions = new Positions(kafka, kafka, settings, () -> now);
-        feed = new Feed(kafka, positions, this::send, new DeadLetters(new MockProducer<>(), "refused"));
+        feed = new Feed(kafka, positions, this::send, new DeadLetters(new MockProducer<>(), "refused"), settings.recordsPerPoll());
         kafka.subscribe(List.of("well", "down", "other"), feed);
         kafka.rebalanceEagerly();
     }
@@ -72,6 +72,24 @@ class FeedTest {
 
         assertThat(kafka.bytesOfLargestFetch).isLessThan(Backlog.BYTES_MAX / 4);
         assertThat(kafka.committed(well)).isEqualTo(50_000);
+    }
+
+    @Test
+    void pausedPartitionsDoNotKeepTheirFetches() {
+        kafka.keepsFetches = true;
+        List<TopicPartition> lagging = IntStream.range(0, 60).mapToObj(i -> kafka.create("down" + i)).toList();
+        lagging.forEach(partition -> kafka.produce(partition, 1_500, "x".repeat(2_000)));
+        kafka.subscribe(kafka.topics(), feed);
+        kafka.rebalanceEagerly();
+
+        steps(200);
+
+        assertThat(kafka.paused()).containsAll(lagging);
+        assertThat(kafka.kept.size()).isLessThanOrEqualTo(4);
+        drain();
+        steps(100);
+        assertThat(lagging).allMatch(partition -> kafka.committed(partition) == 1_500);
+        assertThat(waiting).hasSize(60 * 1_500);
     }
 
     @Test
