@@ -1,5 +1,7 @@
 package io.idgraph.cluster;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.function.Consumer;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -155,6 +157,91 @@ class SalvagedOutcomesTest extends SalvageFixture {
                         together(salvaged, "login:%d", "email:friend%d@example.org"),
                         together(salvaged, "cookie:%d", "email:friend%d@example.org")))
                 .containsOnly(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void aFirstSignInDuringABlockKeepsHerPlace(boolean rejoinsFirst, boolean signsInWithinTheLoss) {
+        String email = "email:ann%d@example.org";
+        String phone = "phone:+141555526%02d";
+        each(i -> link(1, email.formatted(i), phone.formatted(i), "device:" + i));
+        each(i -> operator(Op.BLOCK, "b", 2, email.formatted(i)));
+        cluster.world.runFor(10_000);
+        Consumer<TenantEntry> rejoin = to -> {
+            long now = Long.MAX_VALUE >> 20;
+            write(to, PEOPLE, i -> operator(Op.UNBLOCK, "u", now, email.formatted(i)));
+            write(to, PEOPLE, i -> operator(Op.RETRY, "r", 1, email.formatted(i), phone.formatted(i), "device:" + i));
+        };
+        Runnable signIn = () -> {
+            each(i -> link(3, "login:ann" + i, "device:" + i));
+            if (rejoinsFirst) {
+                rejoin.accept(tenant);
+            }
+        };
+        if (!signsInWithinTheLoss) {
+            signIn.run();
+        }
+        goBackOver(false, signsInWithinTheLoss ? signIn : () -> {});
+
+        TenantEntry salvaged = salvage();
+
+        if (!rejoinsFirst) {
+            rejoin.accept(salvaged);
+        }
+        write(salvaged, PEOPLE, i -> link(4, "login:bob" + i, "device:" + i));
+        cluster.world.runFor(10_000);
+        assertThat(together(salvaged, email, "device:%d")).isEqualTo(PEOPLE);
+        assertThat(together(salvaged, "login:ann%d", email)).isZero();
+        assertThat(together(salvaged, "login:bob%d", email)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("the log does not say which holds reserve, and the wait that would show it is over")
+    void alsoIfBothItAndTheRejoinWereLost() {
+        aFirstSignInDuringABlockKeepsHerPlace(true, true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false"})
+    void aConfirmedLinkThatWasHeldOrCutIsNotTriedWhenItComesAgain(boolean blockIsFirst, boolean isWithinTheLoss) {
+        IntFunction<Event> confirmed =
+                i -> new Event(Op.LINK, null, 2, link(2, "cookie:" + i, "device:" + i).identifiers(), Flags.CONFIRMED);
+        if (!blockIsFirst) {
+            each(confirmed);
+        }
+        each(i -> operator(Op.BLOCK, "b", 1, "device:" + i));
+        if (!isWithinTheLoss) {
+            each(confirmed);
+        }
+        goBackOver(false, () -> each(confirmed));
+
+        TenantEntry salvaged = salvage();
+
+        write(salvaged, PEOPLE, i -> operator(Op.UNBLOCK, "u", Long.MAX_VALUE / 2, "device:" + i));
+        write(salvaged, PEOPLE, confirmed);
+        assertThat(together(salvaged, "cookie:%d", "device:%d")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anUnlinkDatedBelowItsLinkStillOutlastsIt(boolean linkIsWithinTheLoss) {
+        IntFunction<Event> wrong = i -> link(100, "login:" + i, "device:" + i);
+        if (!linkIsWithinTheLoss) {
+            each(wrong);
+        }
+        goBackOver(false, () -> {
+            if (linkIsWithinTheLoss) {
+                each(wrong);
+            }
+            each(i -> operator(Op.UNLINK, "u", 99, "login:" + i, "device:" + i));
+        });
+
+        TenantEntry salvaged = salvage();
+
+        write(salvaged, PEOPLE, wrong);
+        assertThat(together(salvaged, "login:%d", "device:%d")).isZero();
+        write(salvaged, PEOPLE, i -> link(101, "login:" + i, "device:" + i));
+        assertThat(together(salvaged, "login:%d", "device:%d")).isEqualTo(PEOPLE);
     }
 
     @Test

@@ -113,6 +113,13 @@ final class LogTail {
     private void planHolds() {
         List<Event> events = holds.take();
         if (!events.isEmpty()) {
+            List<Event> claims = events.stream()
+                    .filter(event -> made.meetsAWait(event, policies.own()))
+                    .toList();
+            if (!claims.isEmpty()) {
+                writes.add(() -> made.append(policies.guarding()));
+                writes.add(() -> made.append(claims));
+            }
             writes.add(() -> made.append(policies.holding()));
             writes.add(() -> made.append(events));
             writes.add(() -> made.append(policyOfLinks));

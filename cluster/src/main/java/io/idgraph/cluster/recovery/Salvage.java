@@ -100,7 +100,7 @@ final class Salvage {
         shards.removeIf(shard -> context.directory().nodesOf(shard).isEmpty());
         return SliceSurvey.ask(context, tenant, shards).thenApply(answers -> {
             surveys.putAll(answers);
-            addStages(new SalvagePolicies(Objects.requireNonNull(end.policy())));
+            addStages(new SalvagePolicies(ownPolicy()));
             return true;
         });
     }
@@ -121,6 +121,10 @@ final class Salvage {
         addSources(sources(Part.PERSONAL_CUTS));
         addEvents(blocks::blocks);
         addSources(sources(Part.BLOCKED_PAIRS));
+        addSources(sources(Part.RESERVED_ENDS));
+        addPolicy(policies.guarding());
+        addSources(sources(Part.RESERVATIONS));
+        addPolicy(policies.linking());
         addEvents(blocks::lifts);
         addPolicy(policies.holding());
         addSources(sources(Part.HOLDS));
@@ -203,10 +207,11 @@ final class Salvage {
                 blocks.add(page);
                 yield List.of();
             }
-            case RETRACTIONS -> page;
+            case RETRACTIONS, RESERVED_ENDS -> page;
             case PROFILES, GIANTS -> made.withoutEarlierSources(page);
             case PERSONAL_CUTS, BLOCKED_PAIRS ->
                 page.stream().map(blocks::linkIfListed).toList();
+            case RESERVATIONS -> page.stream().filter(event -> made.meetsAWait(event, ownPolicy())).toList();
             case HOLDS ->
                 page.stream()
                         .filter(event -> !made.isLinked(event.identifiers()))
@@ -218,6 +223,10 @@ final class Salvage {
                                 && !made.recordOf(event.identifiers()).isStored())
                         .toList();
         };
+    }
+
+    private Policy ownPolicy() {
+        return Objects.requireNonNull(end.policy());
     }
 
     private TenantEntry entry() {

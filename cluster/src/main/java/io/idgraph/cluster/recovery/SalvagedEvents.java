@@ -1,5 +1,7 @@
 package io.idgraph.cluster.recovery;
 
+import io.idgraph.graph.result.Trust;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
@@ -43,7 +45,11 @@ final class SalvagedEvents {
         /** The others that a block has held. */
         BLOCKED_PAIRS,
         /** The held pairs as their ends' profiles list them, for those whose own records are lost. */
-        HELD_PARTNERS
+        HELD_PARTNERS,
+        /** Those of {@link #HOLDS} that reserve their ends. */
+        RESERVATIONS,
+        /** Those ends, each alone, since their profiles may be lost. */
+        RESERVED_ENDS
     }
 
     /** A page may end within a profile, and even among the pairs of one member. */
@@ -180,8 +186,13 @@ final class SalvagedEvents {
     private void addPair(List<Identifier> ends, PairRecord pair, Part part) {
         boolean staysHeld = pair.isHeld() && !pair.isDoubted() && pair.reason() != HoldReason.UNCONFIRMED;
         if (part != Part.RETRACTIONS) {
-            if (staysHeld && part == partOfHeld(pair)) {
-                addLink(pair.mark(), ends);
+            boolean reserves = staysHeld && pair.reserves() && partOfHeld(pair) == Part.HOLDS;
+            if ((staysHeld && part == partOfHeld(pair)) || (reserves && part == Part.RESERVATIONS)) {
+                // Else a confirmed link that is sent again would count as news, and try the pair.
+                boolean isConfirmed = pair.trust() == Trust.CONFIRMED || pair.wasLinked();
+                addLink(pair.mark(), ends, isConfirmed ? Flags.CONFIRMED : Flags.NONE);
+            } else if (reserves && part == Part.RESERVED_ENDS) {
+                ends.forEach(end -> addLink(pair.mark(), List.of(end)));
             } else if (pair.isHeld() && !staysHeld && part == Part.HOLDS) {
                 events.add(inPlaceOfHold(pair.mark(), ends));
             }
@@ -199,9 +210,13 @@ final class SalvagedEvents {
         return pair.reason() == HoldReason.BLOCKED ? Part.BLOCKED_PAIRS : Part.HOLDS;
     }
 
-    /** A pair that was released before releases had times has no mark, and only a time above that links it. */
     private void addLink(long mark, List<Identifier> identifiers) {
-        events.add(new Event(Op.LINK, null, Math.max(mark, Marks.NONE + 1), identifiers));
+        addLink(mark, identifiers, Flags.NONE);
+    }
+
+    /** A pair that was released before releases had times has no mark, and only a time above that links it. */
+    private void addLink(long mark, List<Identifier> identifiers, int flags) {
+        events.add(new Event(Op.LINK, null, Math.max(mark, Marks.NONE + 1), identifiers, flags));
     }
 
     private void addOperation(Op op, long ts, List<Identifier> identifiers) {

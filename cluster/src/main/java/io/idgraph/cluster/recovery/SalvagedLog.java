@@ -1,5 +1,9 @@
 package io.idgraph.cluster.recovery;
 
+import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.rules.Waits;
+import io.idgraph.graph.policy.Limits;
+import io.idgraph.graph.event.Op;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
@@ -75,6 +79,12 @@ final class SalvagedLog {
         return source == null ? NO_SOURCE : source.getValue();
     }
 
+    /** {@link Marks#NONE} if that is not known. */
+    long lastSeen(Identifier identifier) {
+        Profile profile = profileOf(identifier);
+        return profile == null || !profile.hasSeen() ? Marks.NONE : profile.seen(profile.members().indexOf(identifier));
+    }
+
     boolean hasSourceBefore(long oldPosition) {
         return sourcePositions.values().stream().anyMatch(source -> source < oldPosition);
     }
@@ -136,6 +146,21 @@ final class SalvagedLog {
         Profile profile = profileOf(one);
         boolean wouldLink = profile != null && profile.members().indexOf(other) != IdentifierList.ABSENT;
         return wouldLink ? SalvagedEvents.inPlaceOfHold(link.ts(), link.identifiers()) : link;
+    }
+
+    /** Whether a policy with these weak types is sure to hold the pair. Only then can it reserve its ends, as it first did. */
+    boolean meetsAWait(Event link, Policy policy) {
+        List<Identifier> pair = link.identifiers();
+        Profile one = profileOf(pair.getFirst());
+        Profile other = profileOf(pair.getLast());
+        var limits = new Limits(policy);
+        return link.op() == Op.LINK
+                && one != null
+                && other != null
+                && one.members().indexOf(pair.getLast()) == IdentifierList.ABSENT
+                && !recordOf(pair).wasLinked()
+                && pair.stream().anyMatch(end -> limits.isWeak(end.packed(), 0))
+                && Waits.keepApart(one, other);
     }
 
     boolean isBlocked(Identifier identifier) {

@@ -114,9 +114,27 @@ final class TailEvents {
         List<List<Identifier>> pairs = all.stream()
                 .filter(pair -> !made.isLinked(pair) || lacksIt.test(pair.getLast()))
                 .toList();
-        return pairs.size() == all.size()
+        Stream<Event> unlinks = pairs.size() == all.size()
                 ? Stream.of(event)
                 : pairs.stream().flatMap(pair -> naming(event, Op.UNLINK, pair));
+        return Stream.concat(unlinks, pairs.stream().flatMap(pair -> lostMark(event, pair, lacksIt)).toList().stream());
+    }
+
+    /**
+     * The link that an unlink has cut may be dated above it, and an end that is newer than both no longer shows that link.
+     * It still knows when it was last seen, which is no earlier.
+     */
+    private Stream<Event> lostMark(Event unlink, List<Identifier> pair, Predicate<Identifier> lacksIt) {
+        if (made.recordOf(pair).mark() >= unlink.ts() || made.isLinked(pair)) {
+            return Stream.empty();
+        }
+        return pair.stream()
+                .filter(lacksIt.negate())
+                .map(made::lastSeen)
+                .min(Long::compare)
+                .filter(seen -> seen > unlink.ts())
+                .map(seen -> SalvagedEvents.operation(Op.UNLINK, seen, pair))
+                .stream();
     }
 
     /** The block list is the last one already, so a block that was lifted leaves only its cut. */

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.recovery;
 
+import io.idgraph.graph.result.Trust;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
@@ -21,7 +22,14 @@ import java.util.stream.Stream;
  */
 final class TailHolds {
     /** The log does not say which pairs were in doubt, only which may have been. */
-    private record Hold(Event link, HoldReason reason, boolean mayBeInDoubt) {}
+    private record Hold(Event link, HoldReason reason, boolean mayBeInDoubt) {
+        /** The higher mark counts, and so does a confirmation by either. */
+        Hold and(Hold later) {
+            Hold newest = later.link.ts() < link.ts() ? this : later;
+            var both = new Event(Op.LINK, null, newest.link.ts(), link.identifiers(), link.flags() | later.link.flags());
+            return new Hold(both, newest.reason, newest.mayBeInDoubt);
+        }
+    }
 
     private final SalvagedLog made;
     private final Map<Pair, Hold> ofPage = new LinkedHashMap<>();
@@ -47,11 +55,8 @@ final class TailHolds {
             HoldReason reason = held.get(name);
             if (reason != null) {
                 boolean mayBeInDoubt = mayBeAGift && (hasEmail(name) || reason == HoldReason.BLOCKED);
-                var hold = new Hold(new Event(Op.LINK, null, event.ts(), pair), reason, mayBeInDoubt);
-                ofPage.merge(
-                        name,
-                        hold,
-                        (earlier, later) -> event.ts() < earlier.link().ts() ? earlier : later);
+                var link = new Event(Op.LINK, null, event.ts(), pair, event.flags() & Flags.CONFIRMED);
+                ofPage.merge(name, new Hold(link, reason, mayBeInDoubt), Hold::and);
             }
         });
     }
@@ -85,7 +90,9 @@ final class TailHolds {
 
     private boolean isLacking(Hold hold) {
         List<Identifier> pair = hold.link().identifiers();
-        return !made.isLinked(pair) && made.recordOf(pair).mark() < hold.link().ts();
+        PairRecord record = made.recordOf(pair);
+        boolean lacksConfirmation = hold.link().is(Flags.CONFIRMED) && record.isHeld() && record.trust() != Trust.CONFIRMED;
+        return !made.isLinked(pair) && (record.mark() < hold.link().ts() || lacksConfirmation);
     }
 
     /** No repair may try a pair that is in doubt or that a block has held, and no event brings those states back. */

@@ -14,7 +14,7 @@ import io.idgraph.graph.state.PairRecord;
  * Keeps a block from handing a person to whoever shares her tablet. What the block has parted from her <i>waits</i>.
  * A pair that would have linked but for the block <i>reserves</i> its ends, so that no later claim takes its place.
  */
-final class Waits {
+public final class Waits {
     /** Room for an email, a phone and a card. If it is a placeholder after all, this many visitors are kept apart. */
     private static final int RESERVATIONS_OF_A_BLOCKED_MAX = 3;
 
@@ -30,9 +30,13 @@ final class Waits {
             return bringsARival(Kind.LOGIN, a, b) || bringsARival(Kind.EMAIL, a, b);
         }
         boolean isRejoin = event.op() == Op.RETRY && before.reason() == HoldReason.BLOCKED;
-        return takesAWaitingPiece(a.profile(), b.profile())
-                || takesAWaitingPiece(b.profile(), a.profile())
+        return keepApart(a.profile(), b.profile())
                 || (!before.reserves() && !isRejoin && meetsAReservation(a.profile(), b.profile()));
+    }
+
+    /** Whether a wait holds every weak pair between these profiles that no block has cut. */
+    public static boolean keepApart(Profile a, Profile b) {
+        return takesAWaitingPiece(a, b) || takesAWaitingPiece(b, a);
     }
 
     /** Whether the piece has waited for this end, and is just as her block left it. One block may name others too. */
