@@ -258,6 +258,17 @@ class ImportTest {
     }
 
     @Test
+    void unlessTheFileGivesThatPhoneToTwoLogins() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("shared-phone", Map.of("phone_region", "US"));
+        String file = "user_id,email,phone\n,ines@acme.org,415 555 2671\nomar,,+14155552671\npia,,(415) 555-2671\n";
+
+        Run run = importing("shared-phone", file).succeeded();
+
+        assertThat(tenant.info().profiles()).isEqualTo(3);
+        assertThat(run.err()).contains("line 2: ignored phone:415 555 2671: not_read");
+    }
+
+    @Test
     void anOfficeNumberBesideAHeldEmailJoinsNoColleagues() throws IOException {
         Tenant tenant = SharedCluster.newTenant("team-address", Map.of());
 

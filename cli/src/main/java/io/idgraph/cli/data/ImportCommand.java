@@ -1,5 +1,6 @@
 package io.idgraph.cli.data;
 
+import io.idgraph.connectors.file.SharedPhones;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -102,6 +103,7 @@ public final class ImportCommand extends TenantScoped {
     private EventFormat format = EventFormat.NATIVE;
 
     private @Nullable Spelling spelling;
+    private @Nullable Normaliser normaliser;
 
     @Override
     public Integer call() throws IOException {
@@ -115,7 +117,7 @@ public final class ImportCommand extends TenantScoped {
             CsvOptions options = new CsvOptions(delimiter, columns, new Times(timeFormat, timeZone));
             // Each check of a pipe needs a reader of its own, made before the rows are read.
             Iterator<TextFile> beginnings =
-                    List.of(text.beginning(), text.beginning()).iterator();
+                    List.of(text.beginning(), text.beginning(), text.beginning()).iterator();
             CsvRows rows = new CsvRows(text, options);
             rows.header().describe().forEach(terminal::remark);
             SharedValues sharedValues = new SharedValues(rows.header());
@@ -129,7 +131,12 @@ public final class ImportCommand extends TenantScoped {
                 compare(logins, source.canBeReadAgain() ? rows : new CsvRows(beginnings.next(), options));
                 rows = fromStart(source, rows, options);
             }
-            return take(rows, EventFormat.NATIVE);
+            SharedPhones phones = new SharedPhones(rows.header(), this::normaliser);
+            if (phones.hasColumnsToCheck()) {
+                phones.findIn(source.canBeReadAgain() ? rows : new CsvRows(beginnings.next(), options));
+                rows = fromStart(source, rows, options);
+            }
+            return take(phones.leftOutOf(rows), EventFormat.NATIVE);
         }
     }
 
@@ -192,8 +199,15 @@ public final class ImportCommand extends TenantScoped {
 
     private boolean isValid(String identifier) {
         byte[] text = identifier.getBytes(UTF_8);
+        return normaliser().normalise(text, 0, text.length) == null;
+    }
+
+    private Normaliser normaliser() {
         try {
-            return Normaliser.of(spelling()).normalise(text, 0, text.length) == null;
+            if (normaliser == null) {
+                normaliser = Normaliser.of(spelling());
+            }
+            return normaliser;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -65,7 +65,7 @@ public final class SharedValues {
 
     public boolean hasColumnsToCheck() {
         return !unjudged.isEmpty()
-                && columns.stream().map(Column::type).distinct().count() > 1;
+                && (columns.stream().map(Column::type).distinct().count() > 1 || (unjudged.contains("device") && columns.size() > 1));
     }
 
     /** One sentence for each such column. */
@@ -82,9 +82,9 @@ public final class SharedValues {
                 .toList();
         for (Cell value : cells) {
             if (unjudged.contains(value.type())
-                    && !DEVICE_ID.matcher(value.identifier()).matches()) {
+ && !isDeviceId(value)) {
                 cells.stream()
-                        .filter(other -> !other.type().equals(value.type()))
+                        .filter(other -> !other.type().equals(value.type()) || isDeviceId(other))
                         .findFirst()
                         .ifPresent(person -> note(value, person, row.line()));
             }
@@ -92,6 +92,10 @@ public final class SharedValues {
         while (sightings > SIGHTINGS_MAX) {
             sightings -= recent.pollFirstEntry().getValue().size();
         }
+    }
+
+    private static boolean isDeviceId(Cell cell) {
+        return DEVICE_ID.matcher(cell.identifier()).matches();
     }
 
     private void note(Cell value, Cell person, long line) {

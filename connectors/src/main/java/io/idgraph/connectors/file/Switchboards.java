@@ -27,7 +27,7 @@ final class Switchboards {
     }
 
     /** Only the tenant knows the region that a phone needs. */
-    private boolean mayBeLinked(String identifier) {
+    boolean mayBeLinked(String identifier) {
         Flaw flaw = flawOf(identifier.getBytes(UTF_8));
         return flaw == null || flaw == Flaw.INVALID_PHONE;
     }

@@ -79,6 +79,18 @@ class SharedValuesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"device_id, 9774d56d682e549%d", "idfv, 6D92078A-8246-4BA4-AE5B-76104861E7D%d"})
+    void alsoIfOnlyOtherDevicesTellPeopleApart(String column, String id) throws IOException {
+        String header = column + ",device/";
+
+        assertThat(objections(header + rows(5, i -> id.formatted(i) + ",Pixel 8")))
+                .singleElement()
+                .asString()
+                .contains("--ignore \"device\"", "Pixel 8");
+        assertThat(objections(header + rows(5, i -> id.formatted(0) + ",tablet-" + i))).isEmpty();
+    }
+
+    @ParameterizedTest
     @CsvSource({"device, 9774d56d682e549c", "device, 6D92078A-8246-4BA4-AE5B-76104861E7DC", "device_id, kiosk"})
     void aSharedDeviceIsLeftToTheRules(String column, String id) throws IOException {
         assertThat(objections("login," + column + "/" + rows(30, i -> "u" + i + "," + id)))

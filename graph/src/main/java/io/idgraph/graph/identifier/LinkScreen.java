@@ -31,7 +31,7 @@ final class LinkScreen {
     private static final Pattern EMAIL =
             Pattern.compile("[^\\p{Z}\\p{Cc}<>()\\[\\],;:\"@\\\\]++@[\\p{L}\\p{M}\\p{N}_.+-]++(?<![_.+-])");
     private static final Pattern FLOATING_POINT =
-            Pattern.compile("\\d+\\.0{1,2}|\\d([.,]\\d+)?[Ee]\\+\\d{1,3}|\\d\\.\\d+E\\d\\d?");
+            Pattern.compile("\\d+\\.0{1,2}|\\d([.,]\\d+)?[Ee]\\+\\d{1,3}|\\d[.,]\\d+E\\d\\d?");
     private static final Pattern BASE64_DIGEST = Pattern.compile("[\\w+/-]{43}=?");
     private static final Pattern WELL_ESCAPED = Pattern.compile("[^%]*+(?:%\\p{XDigit}{2}[^%]*+)++");
 

@@ -93,6 +93,7 @@ class LinkScreenTest {
             login:'6400100200301                 | QUOTED
             login:48211.0                        | FLOATING_POINT
             login:6.4001E+12                     | FLOATING_POINT
+            login:6,4001E12                      | FLOATING_POINT
             login:1.2345678E7                    | FLOATING_POINT
             """)
     void namesTheFlaw(String text, Flaw expected) {

@@ -1,0 +1,51 @@
+package io.idgraph.connectors.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.identifier.Normaliser;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SharedPhonesTest {
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "login,email,phone/,i@x.org,#/a,,#/b,,#                    | [2]",
+                "login,email,phone/a,,(415) 555-2671/b,,#/NULL,i@x.org,#   | [4]",
+                "login,cookie,phone/a,,#/,c1,#/b,,#/,c2,+14155552672       | [3]",
+                "login,email,phone,mobile/a,,,#/b,,,#/,i@x.org,#,#         | [4]",
+                "login,email,phone/a,,#/a,a@x.org,#/,i@x.org,#             | []",
+                "login,email,phone/a,,#/NULL,,#/,i@x.org,#                 | []",
+                "login,email,phone/a,,#/b,,+12125552671/,i@x.org,#         | []",
+                "login,email,phone/a,,#/b,,#/,,#/,NULL,#                   | []",
+                "login,email,phone,mobile/a,a@x.org,#,/b,b@x.org,#,/,i@x.org,#, | []"
+            })
+    void leavesAPhoneOfTwoLoginsOutOfTheRowsThatHaveNone(String file, String lines) throws IOException {
+        var phones = new SharedPhones(rowsOf(file).header(), () -> new Normaliser("US"));
+        assertThat(phones.hasColumnsToCheck()).isTrue();
+        phones.findIn(rowsOf(file));
+        List<Long> changed = new ArrayList<>();
+        Rows whole = rowsOf(file);
+
+        Rows rows = phones.leftOutOf(rowsOf(file));
+
+        for (Row row = rows.next(); row != null; row = rows.next()) {
+            if (!row.equals(whole.next())) {
+                assertThat(((Row.Link) row).unread()).containsExactly("phone:+14155552671");
+                changed.add(row.line());
+            }
+        }
+        assertThat(changed).hasToString(lines);
+    }
+
+    private static CsvRows rowsOf(String file) throws IOException {
+        byte[] text = file.replace('/', '\n').replace("#", "+14155552671").getBytes(UTF_8);
+        return new CsvRows(new TextFile(new ByteArrayInputStream(text), UTF_8), CsvOptions.DEFAULT);
+    }
+}
