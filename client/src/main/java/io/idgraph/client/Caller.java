@@ -28,7 +28,7 @@ final class Caller {
     /** Bodies that came too slowly take turns, since together they may stay too slow for ever. */
     private final Semaphore slowUploads = new Semaphore(1, true);
 
-    /** An interrupted caller does not wait for its attempt to expire, so the next administrative call does. */
+    /** An interrupted caller does not wait for its attempt to expire, so the next call that expires does. */
     private volatile Deadline expiryOfInterrupted = Deadline.in(Duration.ZERO);
 
     Caller(Http http, Router router, RetryPolicy policy) {
@@ -110,14 +110,14 @@ final class Caller {
     }
 
     private <T> Http.Answer<T> attempt(URI node, RoutedCall<T> call, Duration upload) {
-        if (call.request().isAdministrative()) {
+        if (call.expires()) {
             expiryOfInterrupted.await();
         }
         Deadline end = Deadline.in(policy.timeout())
                 .plus(upload)
                 .orSooner(call.deadline())
                 .plus(call.request().longPoll());
-        return call.request().isAdministrative()
+        return call.expires()
                 ? attemptExpiring(node, call, end)
                 : send(node, call.requestUntil(end).takingLonger(upload), call.handler(), end, call);
     }

@@ -1,6 +1,7 @@
 package io.idgraph.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import java.net.URLEncoder;
 import java.time.Duration;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public record Request(String method, String target, byte[] body, Duration longPoll) {
     private static final Pattern TENANT = Pattern.compile("/v1/tenants/([^/?]+)");
     private static final Pattern HISTORY = Pattern.compile("/v1/tenants/[^/?]+/(log|changes)(\\?.*)?");
+    private static final Pattern EVENTS = Pattern.compile("/v1/tenants/[^/?]+/events(\\?.*)?");
+    private static final int FEW_EVENTS_BYTES_MAX = 1 << 16;
     private static final Pattern ADMINISTRATIVE =
             Pattern.compile("/v1/(tenants/[^/?]+(/recover|/keys.*)?|(keys|cluster|nodes).*)(\\?.*)?");
 
@@ -47,9 +50,10 @@ public record Request(String method, String target, byte[] body, Duration longPo
         return withBody(Json.write(value));
     }
 
-    /** Asks the cluster to wait this long, in whole seconds, for something to report. */
+    /** Asks the cluster to wait this long for something to report: in whole seconds, and for one unless it is zero. */
     public Request waiting(Duration wait) {
-        return new Request(method, target, body, wait).with("wait", wait.toSeconds());
+        long seconds = wait.isZero() || wait.isNegative() ? wait.toSeconds() : Math.max(1, wait.toSeconds());
+        return new Request(method, target, body, Duration.ofSeconds(seconds)).with("wait", seconds);
     }
 
     public Request withBody(byte[] bytes) {
@@ -65,9 +69,16 @@ public record Request(String method, String target, byte[] body, Duration longPo
         return new Request(method, target, body, longPoll.plus(more));
     }
 
-    /** Whether it changes something, and is not events: only those carry what makes a late copy harmless. */
+    /** Whether it changes something, and is not events. */
     boolean isAdministrative() {
         return !method.equals("GET") && ADMINISTRATIVE.matcher(target).matches();
+    }
+
+    /** Whether it is events, and short enough to arrive well within a node's time limit on a slow line. */
+    boolean postsFewEvents() {
+        return body.length <= FEW_EVENTS_BYTES_MAX
+                && method.equals("POST")
+                && EVENTS.matcher(target).matches();
     }
 
     boolean readsHistory() {
@@ -81,6 +92,13 @@ public record Request(String method, String target, byte[] body, Duration longPo
     }
 
     private static String encode(String text) {
-        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+        return text.codePoints().mapToObj(Request::encode).collect(joining());
+    }
+
+    /** UTF-8 would make a question mark of half a character, and so name another identifier. A node rejects these bytes. */
+    private static String encode(int codePoint) {
+        return Character.getType(codePoint) == Character.SURROGATE
+                ? "%%ED%%%02X%%%02X".formatted(0x80 | ((codePoint >> 6) & 0x3F), 0x80 | (codePoint & 0x3F))
+                : URLEncoder.encode(Character.toString(codePoint), UTF_8).replace("+", "%20");
     }
 }

@@ -8,18 +8,34 @@ import org.jspecify.annotations.Nullable;
  * A request, with where it may go and how long it may take.
  *
  * @param nodeWaitMax for a request that takes a {@code timeout}, the longest that a node should hold it
+ * @param expires whether an attempt that comes late could undo a later call, so that it must say when it was sent
  */
 record RoutedCall<T>(
         Router.Way way,
         Request request,
         BodyHandler<T> handler,
         Deadline deadline,
-        @Nullable Duration nodeWaitMax) {
+        @Nullable Duration nodeWaitMax,
+        boolean expires) {
     /** How long a node holds a request unless it is told otherwise. */
     static final Duration NODE_WAIT = Duration.ofSeconds(7);
 
     /** The rest of an attempt's time is for the answer's way back. */
     private static final double NODE_SHARE = 0.8;
+
+    RoutedCall(
+            Router.Way way,
+            Request request,
+            BodyHandler<T> handler,
+            Deadline deadline,
+            @Nullable Duration nodeWaitMax) {
+        this(way, request, handler, deadline, nodeWaitMax, request.isAdministrative());
+    }
+
+    /** The same call, for a request that may hold an operator's events. */
+    RoutedCall<T> ofDecisions() {
+        return new RoutedCall<>(way, request, handler, deadline, nodeWaitMax, expires || request.postsFewEvents());
+    }
 
     /** A reader of history can go no further until it has its page, and a single change may fill many megabytes. */
     Deadline downloadDeadline() {

@@ -66,8 +66,10 @@ public final class Tenant {
 
     /** Saves the events in order and waits for their results, one for each. */
     public List<Result> send(List<Event> events) {
-        List<Result> results =
-                sender(EventFormat.NATIVE).send(events.stream().map(Json::write).toList());
+        BatchSender sender = events.stream().allMatch(event -> "link".equals(event.op()))
+                ? sender(EventFormat.NATIVE)
+                : new BatchSender(body -> decide(EventFormat.NATIVE.request().withBody(body)));
+        List<Result> results = sender.send(events.stream().map(Json::write).toList());
         results.forEach(result -> observe(result.position()));
         return results;
     }
@@ -138,7 +140,7 @@ public final class Tenant {
                 .path();
     }
 
-    /** The next changes after a position. If there are none, waits up to the given time for some. */
+    /** The next changes after a position. If there are none, waits for some as {@link Request#waiting} says. */
     public List<Change> changes(long after, Duration wait) {
         return call(Request.get("changes").with("after", after).waiting(wait), Changes.class)
                 .changes();
@@ -226,7 +228,7 @@ public final class Tenant {
     }
 
     private <T> T call(Request request, Class<T> type) {
-        JsonNode answer = Json.read(exchange(request, Http.WHOLE), JsonNode.class);
+        JsonNode answer = Json.read(decide(request), JsonNode.class);
         observe(highestPositionIn(answer));
         return Json.read(answer, type);
     }
@@ -244,8 +246,16 @@ public final class Tenant {
     }
 
     private <T> T exchange(Request request, BodyHandler<T> handler) {
-        return caller.call(new RoutedCall<>(
-                way(), request.under(path), handler, caller.policy().deadline(null), null));
+        return caller.call(routed(request, handler));
+    }
+
+    private byte[] decide(Request request) {
+        return caller.call(routed(request, Http.WHOLE).ofDecisions());
+    }
+
+    private <T> RoutedCall<T> routed(Request request, BodyHandler<T> handler) {
+        return new RoutedCall<>(
+                way(), request.under(path), handler, caller.policy().deadline(null), null);
     }
 
     private Router.Way way() {

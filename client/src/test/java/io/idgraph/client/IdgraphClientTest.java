@@ -9,6 +9,7 @@ import io.idgraph.client.FakeNode.Reply;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -197,6 +199,36 @@ class IdgraphClientTest {
         assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(RoutedCall.NODE_WAIT);
         assertThat(seed.targets())
                 .containsExactly("/v1/key", "/v1/tenants/shop?sent_at=1", "/v1/key", "/v1/tenants/shop?sent_at=3");
+    }
+
+    @Test
+    void soDoesADecisionButNotALinkOrALongUpload() {
+        seed.behaviour = call -> call.target().equals("/v1/key") ? Reply.ok("{'now':5}") : Reply.applied(call);
+        Tenant tenant = seed.client().build().tenant("shop");
+        Event block = Event.block("b", "device:kiosk").at(1);
+
+        tenant.send(List.of(block));
+        tenant.call(Request.of("POST", "events").withJson(List.of(block)));
+        tenant.send(ONE_LINK);
+        tenant.send(Collections.nCopies(5_000, block));
+
+        String expiring = EVENTS + "?sent_at=5";
+        assertThat(seed.targets()).containsExactly("/v1/key", expiring, "/v1/key", expiring, EVENTS, EVENTS);
+    }
+
+    @Test
+    void halfACharacterIsNotSentAsAQuestionMark() {
+        assertThat(Request.get("a\ud83d").with("from", "\ude00 \ud83d\ude00?").target())
+                .isEqualTo("/a%ED%A0%BD?from=%ED%B8%80%20%F0%9F%98%80%3F");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "500, 1", "1000, 1", "2500, 2"})
+    void aWaitOfUnderASecondIsStillAWait(long millis, long seconds) {
+        Request request = Request.get("changes").waiting(Duration.ofMillis(millis));
+
+        assertThat(request.target()).isEqualTo("/changes?wait=" + seconds);
+        assertThat(request.longPoll()).isEqualTo(Duration.ofSeconds(seconds));
     }
 
     @Test

@@ -1,7 +1,5 @@
 package io.idgraph.cluster;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.function.Consumer;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +10,7 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The entries that a shard has lost must come out of a salvage as they did the first time. */
 @ParameterizedClass
@@ -204,8 +204,8 @@ class SalvagedOutcomesTest extends SalvageFixture {
     @ParameterizedTest
     @CsvSource({"true, false", "true, true", "false, false"})
     void aConfirmedLinkThatWasHeldOrCutIsNotTriedWhenItComesAgain(boolean blockIsFirst, boolean isWithinTheLoss) {
-        IntFunction<Event> confirmed =
-                i -> new Event(Op.LINK, null, 2, link(2, "cookie:" + i, "device:" + i).identifiers(), Flags.CONFIRMED);
+        IntFunction<Event> confirmed = i -> new Event(
+                Op.LINK, null, 2, link(2, "cookie:" + i, "device:" + i).identifiers(), Flags.CONFIRMED);
         if (!blockIsFirst) {
             each(confirmed);
         }

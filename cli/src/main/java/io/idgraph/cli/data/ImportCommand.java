@@ -1,6 +1,5 @@
 package io.idgraph.cli.data;
 
-import io.idgraph.connectors.file.SharedPhones;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,6 +18,7 @@ import io.idgraph.connectors.file.Importer;
 import io.idgraph.connectors.file.JsonLines;
 import io.idgraph.connectors.file.LoginSample;
 import io.idgraph.connectors.file.Rows;
+import io.idgraph.connectors.file.SharedPhones;
 import io.idgraph.connectors.file.SharedValues;
 import io.idgraph.connectors.file.TextFile;
 import io.idgraph.connectors.file.Times;
@@ -116,8 +116,8 @@ public final class ImportCommand extends TenantScoped {
             }
             CsvOptions options = new CsvOptions(delimiter, columns, new Times(timeFormat, timeZone));
             // Each check of a pipe needs a reader of its own, made before the rows are read.
-            Iterator<TextFile> beginnings =
-                    List.of(text.beginning(), text.beginning(), text.beginning()).iterator();
+            Iterator<TextFile> beginnings = List.of(text.beginning(), text.beginning(), text.beginning())
+                    .iterator();
             CsvRows rows = new CsvRows(text, options);
             rows.header().describe().forEach(terminal::remark);
             SharedValues sharedValues = new SharedValues(rows.header());

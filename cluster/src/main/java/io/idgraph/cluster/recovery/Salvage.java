@@ -211,7 +211,10 @@ final class Salvage {
             case PROFILES, GIANTS -> made.withoutEarlierSources(page);
             case PERSONAL_CUTS, BLOCKED_PAIRS ->
                 page.stream().map(blocks::linkIfListed).toList();
-            case RESERVATIONS -> page.stream().filter(event -> made.meetsAWait(event, ownPolicy())).toList();
+            case RESERVATIONS ->
+                page.stream()
+                        .filter(event -> made.meetsAWait(event, ownPolicy()))
+                        .toList();
             case HOLDS ->
                 page.stream()
                         .filter(event -> !made.isLinked(event.identifiers()))

@@ -1,8 +1,7 @@
 package io.idgraph.cluster.recovery;
 
-import io.idgraph.graph.result.Trust;
-import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.IdentifierList;
@@ -11,6 +10,7 @@ import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.UnlinkedPairs;
 import io.idgraph.graph.result.HoldReason;
+import io.idgraph.graph.result.Trust;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;

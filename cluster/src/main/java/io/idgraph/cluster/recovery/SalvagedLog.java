@@ -1,9 +1,5 @@
 package io.idgraph.cluster.recovery;
 
-import io.idgraph.graph.profile.Marks;
-import io.idgraph.graph.rules.Waits;
-import io.idgraph.graph.policy.Limits;
-import io.idgraph.graph.event.Op;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
@@ -14,13 +10,17 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.rules.Rules;
+import io.idgraph.graph.rules.Waits;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.PairRecord;
@@ -82,7 +82,9 @@ final class SalvagedLog {
     /** {@link Marks#NONE} if that is not known. */
     long lastSeen(Identifier identifier) {
         Profile profile = profileOf(identifier);
-        return profile == null || !profile.hasSeen() ? Marks.NONE : profile.seen(profile.members().indexOf(identifier));
+        return profile == null || !profile.hasSeen()
+                ? Marks.NONE
+                : profile.seen(profile.members().indexOf(identifier));
     }
 
     boolean hasSourceBefore(long oldPosition) {

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.recovery;
 
-import io.idgraph.graph.result.Trust;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
@@ -8,6 +7,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.query.Pair;
 import io.idgraph.graph.result.HoldReason;
+import io.idgraph.graph.result.Trust;
 import io.idgraph.graph.state.PairRecord;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,7 +26,8 @@ final class TailHolds {
         /** The higher mark counts, and so does a confirmation by either. */
         Hold and(Hold later) {
             Hold newest = later.link.ts() < link.ts() ? this : later;
-            var both = new Event(Op.LINK, null, newest.link.ts(), link.identifiers(), link.flags() | later.link.flags());
+            var both =
+                    new Event(Op.LINK, null, newest.link.ts(), link.identifiers(), link.flags() | later.link.flags());
             return new Hold(both, newest.reason, newest.mayBeInDoubt);
         }
     }
@@ -91,7 +92,8 @@ final class TailHolds {
     private boolean isLacking(Hold hold) {
         List<Identifier> pair = hold.link().identifiers();
         PairRecord record = made.recordOf(pair);
-        boolean lacksConfirmation = hold.link().is(Flags.CONFIRMED) && record.isHeld() && record.trust() != Trust.CONFIRMED;
+        boolean lacksConfirmation =
+                hold.link().is(Flags.CONFIRMED) && record.isHeld() && record.trust() != Trust.CONFIRMED;
         return !made.isLinked(pair) && (record.mark() < hold.link().ts() || lacksConfirmation);
     }
 

@@ -1,6 +1,5 @@
 package io.idgraph.connectors.file;
 
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.client.Event;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -48,8 +48,8 @@ public final class SharedPhones {
     }
 
     public void findIn(Rows rows) throws IOException {
-        rows.forEachLinkBeforeAnyBreak(
-                row -> loginOf(row).ifPresent(login -> phonesOf(row).forEach(phone -> note(phone, login))));
+        rows.forEachLinkBeforeAnyBreak(row ->
+                loginOf(row).ifPresent(login -> phonesOf(row).forEach(phone -> note(phone, login))));
         compareSightings();
     }
 
@@ -73,7 +73,10 @@ public final class SharedPhones {
             }
         }
         return new Row.Link(
-                row.line(), new Event(event.op(), event.id(), event.ts(), rest, event.confirmed()), unread, row.office());
+                row.line(),
+                new Event(event.op(), event.id(), event.ts(), rest, event.confirmed()),
+                unread,
+                row.office());
     }
 
     private Optional<Long> loginOf(Row.Link row) {

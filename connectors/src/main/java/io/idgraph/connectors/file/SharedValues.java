@@ -65,7 +65,8 @@ public final class SharedValues {
 
     public boolean hasColumnsToCheck() {
         return !unjudged.isEmpty()
-                && (columns.stream().map(Column::type).distinct().count() > 1 || (unjudged.contains("device") && columns.size() > 1));
+                && (columns.stream().map(Column::type).distinct().count() > 1
+                        || (unjudged.contains("device") && columns.size() > 1));
     }
 
     /** One sentence for each such column. */
@@ -81,8 +82,7 @@ public final class SharedValues {
                 .sorted(Comparator.comparing(Cell::evidence).thenComparing(Cell::identifier))
                 .toList();
         for (Cell value : cells) {
-            if (unjudged.contains(value.type())
- && !isDeviceId(value)) {
+            if (unjudged.contains(value.type()) && !isDeviceId(value)) {
                 cells.stream()
                         .filter(other -> !other.type().equals(value.type()) || isDeviceId(other))
                         .findFirst()

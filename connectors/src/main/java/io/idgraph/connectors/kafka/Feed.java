@@ -49,7 +49,12 @@ final class Feed implements ConsumerRebalanceListener {
     private final int recordsPerPoll;
     private final UnfinishedFetches unfinished = new UnfinishedFetches();
 
-    Feed(Consumer<byte[], byte[]> consumer, Positions positions, Destination destination, DeadLetters deadLetters, int recordsPerPoll) {
+    Feed(
+            Consumer<byte[], byte[]> consumer,
+            Positions positions,
+            Destination destination,
+            DeadLetters deadLetters,
+            int recordsPerPoll) {
         this.recordsPerPoll = recordsPerPoll;
         this.consumer = consumer;
         this.positions = positions;

@@ -87,7 +87,8 @@ class SharedValuesTest {
                 .singleElement()
                 .asString()
                 .contains("--ignore \"device\"", "Pixel 8");
-        assertThat(objections(header + rows(5, i -> id.formatted(0) + ",tablet-" + i))).isEmpty();
+        assertThat(objections(header + rows(5, i -> id.formatted(0) + ",tablet-" + i)))
+                .isEmpty();
     }
 
     @ParameterizedTest

@@ -1,11 +1,11 @@
 package io.idgraph.connectors.kafka;
 
-import java.util.concurrent.ExecutionException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.client.Result;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.MockProducer;
@@ -15,7 +15,8 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class DeadLettersTest {
-    private static final ConsumerRecord<byte[], byte[]> REFUSED = new ConsumerRecord<>("events", 0, 0, new byte[0], new byte[1]);
+    private static final ConsumerRecord<byte[], byte[]> REFUSED =
+            new ConsumerRecord<>("events", 0, 0, new byte[0], new byte[1]);
 
     /** Kafka splits a batch that is too large, and a flush need not wait for its parts. */
     @Test

@@ -1,6 +1,5 @@
 package io.idgraph.connectors.kafka;
 
-import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -206,8 +206,9 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     }
 
     private Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> takeFromKept() {
-        kept.entrySet().removeIf(rest -> !paused().contains(rest.getKey())
-                && rest.getValue().getFirst().offset() != position(rest.getKey()));
+        kept.entrySet()
+                .removeIf(rest -> !paused().contains(rest.getKey())
+                        && rest.getValue().getFirst().offset() != position(rest.getKey()));
         if (paused().containsAll(kept.keySet())) {
             fetchForFour();
         }
@@ -215,7 +216,8 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         int room = recordsPerPoll;
         for (var rest : kept.entrySet()) {
             if (!paused().contains(rest.getKey())) {
-                var first = rest.getValue().subList(0, Math.min(room, rest.getValue().size()));
+                var first = rest.getValue()
+                        .subList(0, Math.min(room, rest.getValue().size()));
                 taken.put(rest.getKey(), List.copyOf(first));
                 room -= first.size();
                 first.clear();
@@ -227,7 +229,8 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
 
     private void fetchForFour() {
         List<TopicPartition> next = fetchOrder.stream()
-                .filter(it -> !paused().contains(it) && position(it) < logs.get(it).size())
+                .filter(it ->
+                        !paused().contains(it) && position(it) < logs.get(it).size())
                 .limit(4)
                 .toList();
         next.forEach(it -> kept.put(it, fetch(it, Integer.MAX_VALUE)));

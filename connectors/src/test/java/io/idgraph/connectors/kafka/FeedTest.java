@@ -42,7 +42,12 @@ class FeedTest {
         kafka.resetsToLatest = "latest".equals(settings.consumer().get("auto.offset.reset"));
         kafka.recordsPerPoll = (int) settings.consumer().get("max.poll.records");
         var positions = new Positions(kafka, kafka, settings, () -> now);
-        feed = new Feed(kafka, positions, this::send, new DeadLetters(new MockProducer<>(), "refused"), settings.recordsPerPoll());
+        feed = new Feed(
+                kafka,
+                positions,
+                this::send,
+                new DeadLetters(new MockProducer<>(), "refused"),
+                settings.recordsPerPoll());
         kafka.subscribe(List.of("well", "down", "other"), feed);
         kafka.rebalanceEagerly();
     }
@@ -77,7 +82,8 @@ class FeedTest {
     @Test
     void pausedPartitionsDoNotKeepTheirFetches() {
         kafka.keepsFetches = true;
-        List<TopicPartition> lagging = IntStream.range(0, 60).mapToObj(i -> kafka.create("down" + i)).toList();
+        List<TopicPartition> lagging =
+                IntStream.range(0, 60).mapToObj(i -> kafka.create("down" + i)).toList();
         lagging.forEach(partition -> kafka.produce(partition, 1_500, "x".repeat(2_000)));
         kafka.subscribe(kafka.topics(), feed);
         kafka.rebalanceEagerly();
