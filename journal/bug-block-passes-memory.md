@@ -15,9 +15,10 @@
   On one shard that is all, and the nodes peaked at 995 MiB. In a spread tenant the resident size was sampled, and its parts were worked out from the code. It peaked at 1,825 MiB while the epoch ran, with the pairs in the scratch
   slice, in its list of changes and in the write sets. It peaked again at 1,640 MiB while those were delivered, when they are in the outbox, on their way into the slices and in the tables.
 - **Rejected:** cutting copies. The outbox must stay until every slice has it, and that and the tables alone pass 1 GiB with the JVM. Refusing the block would leave a full tenant no way to part a hub.
-- **Fix:** the links that make a hub pay for its block. Each giant is weighed by what cutting its 16 heaviest members would add, and a tenant's links must leave room for its 16 heaviest giants, three times over if it is spread (`BlockReserve`).
+- **Fix:** the links that make a hub pay for its block. A tenant's links must leave room for what cutting the 16 heaviest members of its giants would add, three times over if it is spread (`BlockReserve`).
   Blocks, moves, recoveries and other tenants may use that room.
 - **Wrong first tries:** weighing all of a giant's pairs refused a chain, which has no hub, at a third of its size or less. Leaving out that pieces with several long held partners stay on the heap let 16 hubs fill the node.
+- **It caused a bug,** which a model testing it found: room was kept for 16 hubs in each of 16 giants, so a tenant with twelve such giants got 429 at a fifth of its limit. See `MemorySharesTest.roomIsKeptForNoMoreHubsThanOneBlockCanName`.
 - **Cost:** such a tenant is refused sooner, and the balancer does not know why. A pass over a giant's pairs whenever a 32nd of them has changed, at most four times a second. Reports of room between nodes have one more number.
 
 On three real nodes of 1 GiB, with identifiers of 500 bytes, links were sent until they were refused, and then all hubs were blocked at once. No neighbour's link got an error:

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +119,26 @@ class MemorySharesTest {
         cluster.world.runFor(1_000);
 
         assertThat(graphBytes(cluster)).isLessThan((20 << 20) / 5 * 4);
+    }
+
+    @Test
+    void roomIsKeptForNoMoreHubsThanOneBlockCanName() {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+        TenantEntry tenant = cluster.put("shop", 1);
+        var noCap = new PolicyChange(PolicyChange.PROFILE_SIZE_MAX, null, null, null, null, null);
+        cluster.call("n0", service -> service.putTenant("shop", noCap));
+
+        for (int giant = 0; giant < 12; giant++) {
+            String[] hubs = wide("device", giant, 480);
+            int first = giant * 1_100;
+            Stream<Event> spokes =
+                    IntStream.range(first, first + 1_100).mapToObj(i -> link(1, hubs[i % hubs.length], "cookie:" + i));
+            Stream<Event> rim = IntStream.range(1, hubs.length).mapToObj(i -> link(1, hubs[i - 1], hubs[i]));
+            assertThat(cluster.write("n0", tenant, Stream.concat(spokes, rim).toArray(Event[]::new))
+                            .status(0))
+                    .isEqualTo(Status.APPLIED);
+            cluster.world.runFor(500);
+        }
     }
 
     @ParameterizedTest

@@ -3,7 +3,6 @@ package io.idgraph.cluster.admission;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
-import io.idgraph.graph.profile.PartingWeight;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -29,9 +28,9 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
     private static final long RESERVE_BYTES_MIN = 16 << 20;
 
     /** What tenants hold. The collector needs as much again as the heap holds. */
-    record Use(long allBytes, long heapBytes, PartingWeight blockReserve) {
+    record Use(long allBytes, long heapBytes, BlockReserve blockReserve) {
         Use(long allBytes, long heapBytes) {
-            this(allBytes, heapBytes, PartingWeight.NONE);
+            this(allBytes, heapBytes, BlockReserve.NONE);
         }
 
         long cost() {
@@ -83,7 +82,7 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
         var byTenant = new Int2ObjectOpenHashMap<Use>();
         for (Shard shard : shards.all()) {
             for (TenantReplica tenant : shard.tenants()) {
-                PartingWeight blockReserve = BlockReserve.of(tenant.ownership().active());
+                BlockReserve blockReserve = BlockReserve.of(tenant.ownership().active());
                 byTenant.merge(tenant.ref().id(), new Use(tenant.bytes(), tenant.heapBytes(), blockReserve), Use::plus);
             }
         }

@@ -2,7 +2,6 @@ package io.idgraph.cluster.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.graph.profile.PartingWeight;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -25,7 +24,7 @@ class MemorySurveyTest {
 
     @Test
     void onlyTheTenantsOwnLinksLeaveRoomForItsWorstBlock() {
-        var own = new MemorySurvey.Use(MIB, 0, new PartingWeight(390 * MIB, 20 * MIB));
+        var own = new MemorySurvey.Use(MIB, 0, new BlockReserve(390 * MIB, 20 * MIB));
 
         var survey =
                 MemorySurvey.take(new Int2ObjectOpenHashMap<>(Map.of(1, own)), own, 400 * MIB, 500 * MIB, ceilings);

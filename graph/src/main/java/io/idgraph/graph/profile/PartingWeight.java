@@ -2,21 +2,22 @@ package io.idgraph.graph.profile;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.table.RecordTable;
-import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.Arrays;
 
 /**
- * About the most memory that one block can add to a profile's. A linked pair is two numbers, but a held one spells out
- * both ends, in its own record and again in its pieces'. So the profile's size says little.
- *
- * @param heapBytes the part of the bytes that is in pieces with so many held partners that they stay on the heap
+ * About the most memory that one block can add to some profiles'. A linked pair is two numbers, but a held one spells out
+ * both ends, in its own record and again in its pieces'. So a profile's size says little.
  */
-public record PartingWeight(long bytes, long heapBytes) {
-    public static final PartingWeight NONE = new PartingWeight(0, 0);
-
+public final class PartingWeight {
     /** The pair's record, and the record, ID and lookup entry of the piece that its cut makes. */
     private static final int BYTES_PER_CUT = 192;
 
     private static final int COPIES_OF_AN_END = 2;
+
+    /** What cutting each of the heaviest members would add, lightest first. One block names no more than these. */
+    private final long[] hubs = new long[Event.IDENTIFIERS_MAX];
+
+    private long piecesOnHeapBytes;
 
     static PartingWeight of(IdentifierList members, Edges edges) {
         int[] degrees = new int[members.slots()];
@@ -29,27 +30,38 @@ public record PartingWeight(long bytes, long heapBytes) {
                 partnerBytes[edges.high(edge)] += members.length(edges.low(edge));
             }
         }
-        var heaviestHubs = new LongHeapPriorityQueue();
-        long heapBytes = 0;
+        var weight = new PartingWeight();
         for (int member = 0; member < degrees.length; member++) {
             long ends = (long) degrees[member] * members.length(member) + partnerBytes[member];
-            heaviestHubs.enqueue((long) degrees[member] * BYTES_PER_CUT + COPIES_OF_AN_END * ends);
-            if (heaviestHubs.size() > Event.IDENTIFIERS_MAX) {
-                heaviestHubs.dequeueLong();
-            }
+            weight.offer((long) degrees[member] * BYTES_PER_CUT + COPIES_OF_AN_END * ends);
             long piece = BYTES_PER_CUT
                     + members.length(member)
                     + Math.min(partnerBytes[member], UnlinkedPairs.LIST_BYTES_MAX);
-            heapBytes += RecordTable.keepsOnHeap(piece) ? piece : 0;
+            weight.piecesOnHeapBytes += RecordTable.keepsOnHeap(piece) ? piece : 0;
         }
-        long bytes = 0;
-        while (!heaviestHubs.isEmpty()) {
-            bytes += heaviestHubs.dequeueLong();
-        }
-        return new PartingWeight(bytes, Math.min(heapBytes, bytes / COPIES_OF_AN_END));
+        return weight;
     }
 
-    public PartingWeight plus(PartingWeight other) {
-        return new PartingWeight(bytes + other.bytes, heapBytes + other.heapBytes);
+    public void include(PartingWeight other) {
+        for (long hub : other.hubs) {
+            offer(hub);
+        }
+        piecesOnHeapBytes += other.piecesOnHeapBytes;
+    }
+
+    public long bytes() {
+        return Arrays.stream(hubs).sum();
+    }
+
+    /** The part of the bytes that is in pieces with so many held partners that they stay on the heap. */
+    public long heapBytes() {
+        return Math.min(piecesOnHeapBytes, bytes() / COPIES_OF_AN_END);
+    }
+
+    private void offer(long hub) {
+        if (hub > hubs[0]) {
+            hubs[0] = hub;
+            Arrays.sort(hubs);
+        }
     }
 }

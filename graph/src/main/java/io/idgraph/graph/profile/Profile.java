@@ -46,7 +46,7 @@ public final class Profile implements LargeRecord, Tally {
     private long id;
     private long version;
     private long splitAt;
-    private PartingWeight partingWeight = PartingWeight.NONE;
+    private @Nullable PartingWeight partingWeight;
     private long edgeChangesWeighed;
 
     public Profile(Keys keys) {
@@ -370,7 +370,7 @@ public final class Profile implements LargeRecord, Tally {
 
     /** It includes the twin's. Weighing visits every pair, so it is done again only once a share of them has changed. */
     public PartingWeight partingWeight() {
-        if (edges.changes() - edgeChangesWeighed > edges.size() / REWEIGH_ABOVE_ONE_IN) {
+        if (partingWeight == null || edges.changes() - edgeChangesWeighed > edges.size() / REWEIGH_ABOVE_ONE_IN) {
             edgeChangesWeighed = edges.changes();
             partingWeight = PartingWeight.of(members, edges);
         }
