@@ -245,6 +245,25 @@ class SalvagedOutcomesTest extends SalvageFixture {
     }
 
     @Test
+    void whatARecentBlockHasCutStillWaitsAndCanBeRejoined() {
+        String email = "email:ann%d@example.org";
+        each(i -> link(1, email.formatted(i), "phone:+141555526%02d".formatted(i), "device:" + i));
+        goBackOver(false, () -> each(i -> operator(Op.BLOCK, "b", 2, email.formatted(i))));
+
+        TenantEntry salvaged = salvage();
+
+        write(salvaged, PEOPLE, i -> link(3, "email:bob" + i + "@example.org", "device:" + i));
+        assertThat(together(salvaged, "email:bob%d@example.org", "device:%d")).isZero();
+        assertThat(together(salvaged, email, "device:%d")).isZero();
+        write(salvaged, PEOPLE, i -> operator(Op.UNBLOCK, "u", Long.MAX_VALUE / 2, email.formatted(i)));
+        write(
+                salvaged,
+                PEOPLE,
+                i -> operator(Op.RETRY, "r", 1, email.formatted(i), "phone:+141555526%02d".formatted(i)));
+        assertThat(together(salvaged, email, "device:%d")).isEqualTo(PEOPLE);
+    }
+
+    @Test
     void aRecentLinkBetweenTwoOlderProfilesIsKept() {
         each(i -> link(1, "cookie:a" + i, "device:a" + i));
         each(i -> link(1, "cookie:b" + i, "device:b" + i));

@@ -119,6 +119,7 @@ final class Salvage {
             return CompletableFuture.completedFuture(true);
         });
         addSources(sources(Part.PERSONAL_CUTS));
+        addSources(sources(Part.CUT_PARTNERS));
         addEvents(blocks::blocks);
         addSources(sources(Part.BLOCKED_PAIRS));
         addSources(sources(Part.RESERVED_ENDS));
@@ -208,9 +209,14 @@ final class Salvage {
                 yield List.of();
             }
             case RETRACTIONS, RESERVED_ENDS -> page;
-            case PROFILES, GIANTS -> made.withoutEarlierSources(page);
+            case PROFILES, GIANTS -> made.withoutEarlierSources(page, blocks::stands);
             case PERSONAL_CUTS, BLOCKED_PAIRS ->
                 page.stream().map(blocks::linkIfListed).toList();
+            case CUT_PARTNERS ->
+                page.stream()
+                        .filter(event -> event.identifiers().stream().anyMatch(blocks::stands)
+                                && made.lacks(event.identifiers()))
+                        .toList();
             case RESERVATIONS ->
                 page.stream()
                         .filter(event -> made.meetsAWait(event, ownPolicy()))
@@ -221,10 +227,7 @@ final class Salvage {
                         .map(made::holdOrRetract)
                         .toList();
             case HELD_PARTNERS ->
-                page.stream()
-                        .filter(event -> !made.isLinked(event.identifiers())
-                                && !made.recordOf(event.identifiers()).isStored())
-                        .toList();
+                page.stream().filter(event -> made.lacks(event.identifiers())).toList();
         };
     }
 

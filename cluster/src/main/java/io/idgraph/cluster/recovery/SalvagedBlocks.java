@@ -29,6 +29,11 @@ final class SalvagedBlocks {
                 event -> listed.put(event.identifiers().getFirst().canonical(), event));
     }
 
+    boolean stands(Identifier identifier) {
+        Event last = listed.get(identifier.canonical());
+        return last != null && last.op() == Op.BLOCK;
+    }
+
     /** To be called when the profiles are made, and no cut pair has been linked yet. */
     void rememberLinksOfLifted() {
         releases.clear();

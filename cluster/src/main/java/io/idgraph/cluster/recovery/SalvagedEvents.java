@@ -4,6 +4,7 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
@@ -21,8 +22,8 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** One page of the events that would make a tenant's records again. */
@@ -49,7 +50,9 @@ final class SalvagedEvents {
         /** Those of {@link #HOLDS} that reserve their ends. */
         RESERVATIONS,
         /** Those ends, each alone, since their profiles may be lost. */
-        RESERVED_ENDS
+        RESERVED_ENDS,
+        /** Of {@link #HELD_PARTNERS}, those that are sure to be {@link #PERSONAL_CUTS}. */
+        CUT_PARTNERS
     }
 
     /** A page may end within a profile, and even among the pairs of one member. */
@@ -72,6 +75,9 @@ final class SalvagedEvents {
             return out.varint(key).varint(member).varint(pair);
         }
     }
+
+    /** A member's list has no marks or reasons. No link that named it is newer than the time at which it was last seen. */
+    private record HeldList(Identifier member, long seen, UnlinkedPairs counts, List<Identifier> partners) {}
 
     private final List<Event> events = new ArrayList<>();
     private Cursor cursor;
@@ -121,7 +127,11 @@ final class SalvagedEvents {
     }
 
     void addHeldPartners(Slice slice) {
-        walkProfiles(slice, this::addRestOfHeldPartners);
+        walkProfiles(slice, profile -> addRestOfLists(profile, this::addHeldPartnersOf));
+    }
+
+    void addCutPartners(Slice slice) {
+        walkProfiles(slice, profile -> addRestOfLists(profile, this::addCutPartnersOf));
     }
 
     private void walkProfiles(Slice slice, Predicate<Profile> addRest) {
@@ -164,8 +174,7 @@ final class SalvagedEvents {
         return true;
     }
 
-    /** A list has no marks or reasons. No link that named the member is newer than the time at which it was last seen. */
-    private boolean addRestOfHeldPartners(Profile profile) {
+    private boolean addRestOfLists(Profile profile, Consumer<HeldList> add) {
         IdentifierList members = profile.members();
         for (int member = cursor.member(); profile.hasSeen() && member < members.slots(); member++) {
             if (isFull()) {
@@ -175,11 +184,27 @@ final class SalvagedEvents {
             UnlinkedPairs unlinked =
                     members.isHole(member) ? null : profile.holds().of(member);
             List<Identifier> partners = unlinked == null ? null : unlinked.heldPartners();
-            for (Identifier partner : Objects.requireNonNullElse(partners, List.<Identifier>of())) {
-                events.add(inPlaceOfHold(profile.seen(member), List.of(members.get(member), partner)));
+            if (unlinked != null && partners != null) {
+                add.accept(new HeldList(members.get(member), profile.seen(member), unlinked, partners));
             }
         }
         return true;
+    }
+
+    private void addHeldPartnersOf(HeldList list) {
+        list.partners().forEach(partner -> events.add(inPlaceOfHold(list.seen(), List.of(list.member(), partner))));
+    }
+
+    /** A list counts its cuts by the partner's type, and does not say which they are. */
+    private void addCutPartnersOf(HeldList list) {
+        for (Kind kind : List.of(Kind.LOGIN, Kind.EMAIL)) {
+            List<Identifier> ofKind = list.partners().stream()
+                    .filter(partner -> partner.countsAs() == kind)
+                    .toList();
+            if (ofKind.size() == list.counts().cut(kind)) {
+                ofKind.forEach(partner -> addLink(list.seen(), List.of(list.member(), partner), Flags.CONFIRMED));
+            }
+        }
     }
 
     /** No event can bring a doubt back, and without it a repair would join a gift's recipient. So that pair is retracted. */

@@ -32,6 +32,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +128,10 @@ final class SalvagedLog {
         return markOfLink(pair.getFirst(), pair.getLast()).isPresent();
     }
 
+    boolean lacks(List<Identifier> pair) {
+        return !isLinked(pair) && !recordOf(pair).isStored();
+    }
+
     void forEachLink(Identifier end, ObjLongConsumer<Identifier> otherEndAndMark) {
         Profile profile = profileOf(end);
         if (profile == null) {
@@ -173,10 +178,11 @@ final class SalvagedLog {
         return shard.knownTenant(standIn.id()).keys();
     }
 
-    List<Event> withoutEarlierSources(List<Event> events) {
+    /** A link with an end that is to be blocked joins no two moments, and its cut keeps the other end waiting. */
+    List<Event> withoutEarlierSources(List<Event> events, Predicate<Identifier> isToBeBlocked) {
         return events.stream()
-                .filter(event ->
-                        event.identifiers().stream().allMatch(identifier -> positionOf(identifier) == NO_SOURCE))
+                .filter(event -> event.identifiers().stream()
+                        .allMatch(identifier -> positionOf(identifier) == NO_SOURCE || isToBeBlocked.test(identifier)))
                 .toList();
     }
 
