@@ -17,7 +17,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `MemorySharesTest`, the large star | A case that was expected to fail gave way to one on larger nodes, with pauses between its links. The old case still failed | It is back and expected to fail, and in the README. With pauses it passes |
 | `CopiedClusterTest`, two moved at once | It passed because its nodes were now stopped in good order before the copy. Killed ones are still turned away | It has both cases. The second is expected to fail, and is in the README |
 | `LateSuccessorTest`, which moved from `control` to whole nodes | The name was watched for 20 seconds at 50 ms, not 30 at 10, and a read that failed counted as right. A check of the dropped successor would have passed on no parts at all | The old pace, and every read must succeed. The name may be unknown for a while, but never the restored tenant's. The parts must be there |
-| `SimulationTest`, the drills | They could run up to 48 to meet every step, though 16 do | 16 must do |
+| `SimulationTest` | After 60 seeds had missed a rare ambush, it could run up to 180, and 48 drills for 16, to meet every fault | It is as it was: 60 and 16 must do |
 | `RejoinTest`, split in four | No case was lost, but its rejoin no longer checked the position of a page of held pairs | It does |
 | `SalvageTest`, the holds that a profile remembers | It would have passed if the loss had left no such link | It demands some |
 
@@ -32,7 +32,6 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | The promise check's `rebalancing` | It went back to seven nodes, and then to 0.3.0's eight again | A rebuild waits for room, and its data needs seven live nodes. Its ballast is no longer slowed down, but the nodes are added a step earlier |
 | `LostHistoryTest`, the power loss | It no longer shows that three founders go on by themselves while a fourth node is away | They no longer do. The old test was not wrong: this is the price of [never running a shard twice](bug-leftover-replicas.md), and the changelog has it. `LateMemberTest` demands that the wait is explained, and ends with the node or a `vouch` |
 | The promise check's `repair` | It excuses a retry at any end whose cut pair could link again | It had demanded the retry that [gives a phone away](bug-repair-after-plain-unblock.md). The excuse has since grown to pairs that only a wait or a doubt holds. It also forbids that retry, at ends with up to 100 partners |
-| `SimulationTest` | Every fault must come up within 180 seeds, not 60, so one may become three times as rare unnoticed | Any change deals new runs, and 60 once missed a rare ambush. No seed is run twice, and each that runs must pass. The first 60 met every fault when this was checked |
 | The promise check's `load` | A new step without faults brings the 429 that the floods had to bring | The floods stay under every limit, so theirs came by luck. Any that they get is still judged, but none need come during a fault |
 
 ## As strict, for a changed behaviour
@@ -73,15 +72,16 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 
 ## Testers' scripts
 
-Three scripts that first showed a bug could no longer give a verdict. Each was changed so that it shows the bug on 0.3.0, and each holds now.
+Four scripts that first showed a bug could no longer give a verdict. Each was changed so that it shows the bug on 0.3.0, and each holds now.
 
 | Bug | Why it gave none | Change | On 0.3.0 |
 |---|---|---|---|
 | [A forgotten gap](bug-gap-forgotten-after-move.md) | A large profile now weighs twice, so the planner moved the neighbour and not the tenant | The neighbour has 125,000 cookies, not 72,000 | Shows, in 1 run of 1 |
 | [A large reply](bug-repair-reply-too-large.md) | Its set-up gets some 503s, as on 0.3.0, and a node now closes the connection after one | The client connects again when it is told `Connection: close` | Shows in 3 runs of 4; it always depended on timing |
 | [New addresses](bug-new-addresses-hang.md), after a restore | It waited for a decommissioned node to be `up`, and so failed on 0.3.0 too while the cluster served | That node must stay out. The seed in the control group stops one entry early, so that the best copy is on no seed | Shows in 2 runs of 2, and not with the old addresses |
+| [A repeated rejoin](bug-rejoin.md) | The command now rejoins nothing and exits with an error, which the script took for a failed set-up | That call must answer `duplicate`, with any exit code. The profile is compared as before | Shows, in 1 run of 1 |
 
-A model that had not changed them read all three, and found each as strict. It did not run them.
+A model that had not changed them read the first three, and found each as strict. It did not run them.
 
 ## Stricter than in 0.3.0
 

@@ -14,3 +14,4 @@ At the first commit any cost was smaller than the spread between runs. The secon
 Not timed: large profiles, reads during an election, `import`, the Java client and the Kafka source.
 
 The fixes from `696416c1` to `1867437f` were timed in the same way, on all 32 cores: 29.3, 31.3 and 29.9 µs, against 30.7, 28.7 and 31.2 before them. That shows no cost.
+Those from `ddf3c5c1` to `da6ab7c0`, which put each event's outcome in the log, took 33.5, 36.7 and 29.3 µs, against 32.5, 33.3 and 28.7: 2 to 10% more in each pair.

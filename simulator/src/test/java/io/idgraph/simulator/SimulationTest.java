@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,35 +15,42 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     private static final int SEEDS = 60;
-    private static final int SEEDS_MAX = 180;
     private static final int DRILLS = 16;
 
     @Test
     void theFirstSeedsKeepEveryPromiseAndMeetEveryFault() {
-        List<String> wanted = new ArrayList<>(List.of(
-                "ambushed: DELIVER_WRITE_SET",
-                "called: ADOPT_HOME",
-                "called: DRAFT_EPOCH",
-                "called: PASS_ON_WRITE_SETS"));
-        for (Fault fault : Fault.values()) {
-            wanted.add(fault == Fault.AMBUSH ? "ambushed: PLAN_EPOCH" : "fault: " + fault);
-        }
+        List<Report> reports = LongStream.rangeClosed(1, SEEDS)
+                .parallel()
+                .mapToObj(seed -> Simulation.run(seed, null))
+                .toList();
 
-        assertPassAndMeet(wanted, SEEDS, SEEDS_MAX, seed -> Simulation.run(seed, null), "./idgraph simulate replay ");
+        Set<String> happened = happenedIn(reports, "./idgraph simulate replay ");
+        for (Fault fault : Fault.values()) {
+            assertThat(happened).contains(fault == Fault.AMBUSH ? "ambushed: PLAN_EPOCH" : "fault: " + fault);
+        }
+        assertThat(happened)
+                .contains(
+                        "ambushed: DELIVER_WRITE_SET",
+                        "called: ADOPT_HOME",
+                        "called: DRAFT_EPOCH",
+                        "called: PASS_ON_WRITE_SETS");
     }
 
     @Test
     void theFirstDrillsGiveNothingOutTwiceAndMeetEveryStep() {
-        List<String> wanted = List.of(
-                "drill: a long absence",
-                "drill: a restore of copies",
-                "drill: a restore of snapshots",
-                "drill: a restore after growth, with the newer nodes STARTED",
-                "drill: a restore after growth, with the newer nodes STARTED_LATE",
-                "drill: a restart during a restore");
+        List<Report> reports = LongStream.rangeClosed(1, DRILLS)
+                .parallel()
+                .mapToObj(seed -> Simulation.drill(seed, null))
+                .toList();
 
-        assertPassAndMeet(
-                wanted, DRILLS, DRILLS, seed -> Simulation.drill(seed, null), "./idgraph simulate --drills replay ");
+        assertThat(happenedIn(reports, "./idgraph simulate --drills replay "))
+                .contains(
+                        "drill: a long absence",
+                        "drill: a restore of copies",
+                        "drill: a restore of snapshots",
+                        "drill: a restore after growth, with the newer nodes STARTED",
+                        "drill: a restore after growth, with the newer nodes STARTED_LATE",
+                        "drill: a restart during a restore");
     }
 
     @ParameterizedTest
@@ -58,21 +64,6 @@ class SimulationTest {
         assertThat(trace).isNotEmpty();
         assertThat(traced.traceHash()).isEqualTo(silent.traceHash());
         assertThat(traced.counts()).isEqualTo(silent.counts());
-    }
-
-    /** Any change of the code deals new runs, so one batch may miss a rare step. Every seed that is run must pass. */
-    private static void assertPassAndMeet(
-            List<String> wanted, int batch, int lastSeed, LongFunction<Report> run, String replayCommand) {
-        Set<String> happened = new TreeSet<>();
-        for (long first = 1; first <= lastSeed && !happened.containsAll(wanted); first += batch) {
-            happened.addAll(happenedIn(
-                    LongStream.range(first, first + batch)
-                            .parallel()
-                            .mapToObj(run)
-                            .toList(),
-                    replayCommand));
-        }
-        assertThat(happened).containsAll(wanted);
     }
 
     private static Set<String> happenedIn(List<Report> reports, String replayCommand) {
