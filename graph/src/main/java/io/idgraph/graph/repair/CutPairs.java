@@ -11,7 +11,12 @@ import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.wire.ByteReader;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.query.RepairBacklog;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,53 +25,97 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Finds the pairs that blocks have cut from some identifiers, a few megabytes of questions and replies at a time. */
+/**
+ * Finds the ends of retries that are <i>spoken for</i>: a pair that a block has cut from them could link again. It takes
+ * a few megabytes of questions and replies at a time, and the ends take turns, since one such pair settles an end.
+ */
 final class CutPairs {
     private static final int ENDS_PER_ROUND = 1024;
-    private static final int PAIRS_PER_ROUND = 4096;
+    private static final int PAIRS_PER_ROUND = 2048;
+
+    private record Partners(Identifier end, Iterator<Identifier> unread) {}
 
     private final Rounds rounds;
-    private final Queue<Identifier> endsToFind = new ArrayDeque<>();
-    private final Queue<Pair> pairsToRead = new ArrayDeque<>();
-    private final List<Pair> cutPairs = new ArrayList<>();
+    private final RepairBacklog backlog;
+    /** The ends that are not known to be spoken for. */
+    private final Set<Identifier> free;
 
-    private CutPairs(Rounds rounds) {
+    private final Queue<Identifier> endsToFind;
+    private final Queue<Partners> turns = new ArrayDeque<>();
+
+    private CutPairs(Rounds rounds, RepairBacklog backlog, List<Hold> retries) {
         this.rounds = rounds;
+        this.backlog = backlog;
+        free = retries.stream()
+                .flatMap(hold -> Stream.of(hold.pair().a(), hold.pair().b()))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        endsToFind = new ArrayDeque<>(backlog.hasEverUnblocked() ? free : Set.of());
     }
 
-    /** The tenant must be still until the taker is called. */
-    static void findAtEndsOf(List<Hold> holds, Rounds rounds, Consumer<List<Pair>> taker) {
-        CutPairs search = new CutPairs(rounds);
-        holds.stream()
-                .flatMap(hold -> Stream.of(hold.pair().a(), hold.pair().b()))
-                .distinct()
-                .forEach(search.endsToFind::add);
-        rounds.whenAnswered(() -> taker.accept(search.cutPairs));
+    /**
+     * Hands over the retries of which neither end is spoken for. The tenant must be still until then.
+     *
+     * @param linkable the step's own pairs, which count too, since an end may have too many to list
+     */
+    static void sift(
+            List<Hold> retries, List<Hold> linkable, Rounds rounds, RepairBacklog backlog, Consumer<List<Hold>> taker) {
+        CutPairs search = new CutPairs(rounds, backlog, retries);
+        search.noteLinkable(linkable);
+        rounds.whenAnswered(
+                () -> taker.accept(retries.stream().filter(search::isFree).toList()));
         search.goOn();
     }
 
-    static boolean isCut(Hold hold) {
+    private boolean isFree(Hold retry) {
+        return free.contains(retry.pair().a()) && free.contains(retry.pair().b());
+    }
+
+    private void noteLinkable(List<Hold> holds) {
+        holds.stream()
+                .filter(CutPairs::isCut)
+                .flatMap(cut -> endsThatCouldBeGivenAway(cut.pair().a(), cut.pair().b()))
+                .forEach(free::remove);
+    }
+
+    private static boolean isCut(Hold hold) {
         return hold.wasLinked() && hold.pair().reason() == HoldReason.BLOCKED;
     }
 
+    /** A login or an email at the stronger end is the person, whose other pairs are no rivals. Of two emails neither is. */
+    private static Stream<Identifier> endsThatCouldBeGivenAway(Identifier stronger, Identifier weaker) {
+        Kind kind = stronger.countsAs();
+        return (kind == Kind.LOGIN || kind == Kind.EMAIL) && kind != weaker.countsAs()
+                ? Stream.of(weaker)
+                : Stream.of(stronger, weaker);
+    }
+
     private void goOn() {
-        if (!pairsToRead.isEmpty()) {
+        if (!turns.isEmpty()) {
             rounds.whenAnswered(this::goOn);
-            readSomePairs();
+            judgeSomePairs();
         } else if (!endsToFind.isEmpty()) {
             rounds.whenAnswered(this::goOn);
             findSomeEnds();
         }
     }
 
-    private void readSomePairs() {
-        for (int i = 0; i < PAIRS_PER_ROUND && !pairsToRead.isEmpty(); i++) {
-            Pair pair = pairsToRead.remove();
-            pair.ifHeld(rounds, hold -> {
-                if (isCut(hold)) {
-                    cutPairs.add(pair);
-                }
-            });
+    private void judgeSomePairs() {
+        RetryCandidates cuts = new RetryCandidates(rounds, backlog);
+        rounds.whenAnswered(() -> cuts.findWithinLimits(this::noteLinkable));
+        for (int asked = 0; asked < PAIRS_PER_ROUND && !turns.isEmpty(); ) {
+            Partners partners = turns.remove();
+            Pair pair = Pair.canonical(partners.end, partners.unread.next());
+            if (partners.unread.hasNext()) {
+                turns.add(partners);
+            }
+            if (endsThatCouldBeGivenAway(pair.a(), pair.b()).anyMatch(free::contains)) {
+                asked++;
+                pair.ifHeld(rounds, hold -> {
+                    if (isCut(hold)) {
+                        cuts.add(pair, RetryCandidates.ANY_SPLIT);
+                    }
+                });
+            }
         }
     }
 
@@ -82,8 +131,9 @@ final class CutPairs {
 
     private void takePartners(Identifier end, Finding<Map<Identifier, List<Identifier>>> finding) {
         Map<Identifier, List<Identifier>> partners = finding.detail();
-        if (partners != null) {
-            partners.getOrDefault(end, List.of()).forEach(partner -> pairsToRead.add(Pair.canonical(end, partner)));
+        List<Identifier> listed = partners == null ? List.of() : partners.getOrDefault(end, List.of());
+        if (!listed.isEmpty()) {
+            turns.add(new Partners(end, listed.iterator()));
         }
     }
 

@@ -26,8 +26,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Picks out the held pairs that could link now. This only keeps useless retries out of the log: the rules judge each
@@ -64,7 +62,7 @@ final class RetryCandidates {
         findWithinLimits(holds -> leaveWhatWaitsForARejoin(holds, retries -> handOver(retries, taker)));
     }
 
-    private void findWithinLimits(Consumer<List<Hold>> taker) {
+    void findWithinLimits(Consumer<List<Hold>> taker) {
         List<Hold> holds = new ArrayList<>();
         rounds.whenAnswered(() -> taker.accept(holds));
         rounds.whenAnswered(() ->
@@ -86,21 +84,7 @@ final class RetryCandidates {
     private void leaveWhatWaitsForARejoin(List<Hold> holds, Consumer<List<Hold>> taker) {
         List<Hold> retries = new ArrayList<>(holds);
         retries.removeIf(hold -> hold.pair().reason() == HoldReason.BLOCKED || awaitsConfirmation(hold));
-        List<Hold> searched = backlog.hasEverUnblocked() ? retries : List.of();
-        CutPairs.findAtEndsOf(searched, rounds, cutPairs -> {
-            RetryCandidates rejoin = new RetryCandidates(rounds, backlog);
-            cutPairs.forEach(pair -> rejoin.add(pair, ANY_SPLIT));
-            rejoin.findWithinLimits(cuts -> {
-                // The step's own pairs count too, since an end may have too many to list.
-                Set<Identifier> spokenFor = Stream.concat(cuts.stream(), holds.stream())
-                        .filter(CutPairs::isCut)
-                        .flatMap(RetryCandidates::endsThatCouldBeGivenAway)
-                        .collect(Collectors.toSet());
-                retries.removeIf(hold -> spokenFor.contains(hold.pair().a())
-                        || spokenFor.contains(hold.pair().b()));
-                taker.accept(retries);
-            });
-        });
+        CutPairs.sift(retries, holds, rounds, backlog, taker);
     }
 
     private void handOver(List<Hold> holds, Consumer<SortedMap<Pair, Long>> taker) {
@@ -111,15 +95,6 @@ final class RetryCandidates {
             }
             taker.accept(marks);
         });
-    }
-
-    /** A login or an email at the stronger end is the person, whose other pairs are no rivals. Of two emails neither is. */
-    private static Stream<Identifier> endsThatCouldBeGivenAway(Hold cut) {
-        Kind stronger = cut.pair().a().countsAs();
-        return (stronger == Kind.LOGIN || stronger == Kind.EMAIL)
-                        && stronger != cut.pair().b().countsAs()
-                ? Stream.of(cut.pair().b())
-                : Stream.of(cut.pair().a(), cut.pair().b());
     }
 
     private Finding<ProfileTally> lookUp(Finder<ProfileTally> finder, Identifier end) {

@@ -93,11 +93,15 @@ public final class LocalTenant {
     }
 
     public <R> R read(Function<ReadPlanner, ScatterGather<R>> read) {
-        ScatterGather<R> gather = read.apply(new ReadPlanner(keys, THREE_SHARDS, home.position()));
+        ScatterGather<R> gather = start(read);
         for (var round = gather.nextRound(); !round.isEmpty(); round = gather.nextRound()) {
             round.forEach((shard, question) -> answer(gather, shard, question));
         }
         return gather.result();
+    }
+
+    <R> ScatterGather<R> start(Function<ReadPlanner, ScatterGather<R>> read) {
+        return read.apply(new ReadPlanner(keys, THREE_SHARDS, home.position()));
     }
 
     /** Returns the length of the reply. */

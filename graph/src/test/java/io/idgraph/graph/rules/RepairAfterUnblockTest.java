@@ -4,6 +4,9 @@ import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.repair.RepairSearch;
+import io.idgraph.graph.repair.Repairs;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -86,6 +89,29 @@ class RepairAfterUnblockTest extends BlockStory {
         tenant.repair();
 
         assertThat(tenant.together(LOGIN, PHONE)).isTrue();
+    }
+
+    @Test
+    void manyUnblockedKiosksMakeNoRoundLarge() {
+        for (int i = 0; i < 100; i++) {
+            String kiosk = "device:kiosk" + i;
+            tenant.apply(link(1, "login:first" + i, kiosk), link(1, "login:next" + i, "cookie:next" + i));
+            IntStream.range(0, 300).forEach(guest -> tenant.apply(link(2, kiosk, "cookie:" + kiosk.hashCode() + guest)));
+            tenant.apply(link(3, "cookie:next" + i, kiosk));
+            send(Op.BLOCK, kiosk);
+            tenant.repair();
+            send(Op.UNBLOCK, kiosk);
+        }
+        IntStream.range(0, 100).forEach(i -> send(Op.UNLINK, "login:next" + i, "cookie:next" + i));
+
+        ScatterGather<Repairs> step = tenant.start(RepairSearch::nextStep);
+        for (var round = step.nextRound(); !round.isEmpty(); round = step.nextRound()) {
+            assertThat(round.values().stream().mapToInt(questions -> questions.length).sum()).isLessThan(400_000);
+            round.forEach((shard, questions) -> tenant.answer(step, shard, questions));
+        }
+
+        assertThat(step.result().progress().piecesDone()).isGreaterThan(tenant.home.repairs().piecesDone());
+        assertThat(step.result().events().events()).isEmpty();
     }
 
     private void assertHerSplitLeavesHisPhone(int pairsHeldByItsBlock) {
