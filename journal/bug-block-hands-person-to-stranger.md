@@ -30,4 +30,4 @@
   - If the block is of her phone or browser, what was tied to her only through it goes to whoever claims it, as a kiosk's guests must.
   - In a giant, only the cut between a login and an email counts.
 - **No fix** for blocks from before 0.4.0: nothing stored says what a piece had when it was cut, and counting all their cuts is the second fix again. `unblock --rejoin` and a new `block` mend one.
-- **Tests:** `BlockedTownTest`, `HouseholdsTest` and `WaitingPiecesTest`. The cost, the phone without her login, the blocked browser and the earlier block have tests that are expected to fail.
+- **Tests:** `BlockedTownTest`, `HouseholdsTest` and `WaitingPiecesTest`. The cost, the earlier block, and each open case but the giant have tests that are expected to fail.

@@ -6,4 +6,4 @@
 - **Fix** for the second: a piece may list 2,048, in the same 64 KiB. A step of repair, and so its pause in the writes, can be about half as long again.
 - **Failed attempt:** more bytes for a few pieces of each reply. `RepairTest.piecesWithLongHeldPairsMakeNoReplyTooLargeToSend` holds every piece to its share.
 - **Still open** for a larger piece, and for a member whose list was dropped. Not tried: writing each full list as a record of its own, under the member's key and a number. That is a new kind of stored record, repair would need a stored place within a piece, and lists that earlier releases dropped would still need the sweep.
-- **Test:** `SweepCostTest`, which counts steps. The case with thousands is expected to fail.
+- **Test:** `SweepCostTest`, which counts steps. The two cases with thousands are expected to fail.

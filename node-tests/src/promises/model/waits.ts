@@ -72,12 +72,19 @@ export class Waits {
   /** For a pair with a weak end, between two profiles. */
   hold(edge: Edge, op: string): boolean {
     const sides = this.sidesOf(edge);
+    const between = this.heldBetween(edge);
     if (edge.wasLinked) {
-      const others = LOGIN_AND_EMAIL.filter((kind) => !edge.ends.map(kindOf).includes(kind));
-      return sides.some(([{ awaits }, { has }]) => others.some((kind) => awaits.includes(kind) && has.includes(kind)));
+      const [, weaker] = edge.ends;
+      const isHers = edge.partedAPerson || (this.graph.profileOf(weaker).members.length === 1 && !isBrowser(weaker));
+      const reunited = [edge, ...between.filter(({ partedAPerson }) => partedAPerson)].flatMap(({ ends }) => ends);
+      const others = LOGIN_AND_EMAIL.filter((kind) => !reunited.map(kindOf).includes(kind));
+      return sides
+        .slice(0, isHers ? 1 : 2)
+        .some(([{ awaits }, { has }]) => others.some((kind) => awaits.includes(kind) && has.includes(kind)));
     }
     const isRejoin = op === "retry" && edge.reason === "blocked";
-    return sides.some(takesAWaitingPiece) || (!edge.reserves && !isRejoin && sides.some(meetsAReservation));
+    const areReservedForEachOther = between.some(({ reserves }) => reserves);
+    return sides.some(takesAWaitingPiece) || (!areReservedForEachOther && !isRejoin && sides.some(meetsAReservation));
   }
 
   isFirstClaim(edge: Edge): boolean {
@@ -98,6 +105,11 @@ export class Waits {
     return isLoginOrEmail(member) || kindOf(member) === "phone" || !(isBrowser(member) || this.isWeak(member));
   }
 
+  private heldBetween({ ends }: Edge): Edge[] {
+    const [a, b] = [this.graph.profileOf(ends[0]), this.graph.profileOf(ends[1])];
+    return this.graph.edgesAt(a.members, "held").filter((held) => held.ends.some((end) => this.graph.find(end) === b));
+  }
+
   private sidesOf({ ends }: Edge): Sides[] {
     const [a, b] = ends.map((end) => this.standingOf(this.graph.profileOf(end))) as Sides;
     return [
@@ -113,7 +125,11 @@ export class Waits {
     return {
       has: LOGIN_AND_EMAIL.filter((kind) => types.has(kind)),
       awaits: isBare && awaits.length < LOGIN_AND_EMAIL.length ? [] : awaits,
-      isReserved: !isBare && this.graph.edgesAt(members, "held").some(({ reserves }) => reserves),
+      isReserved:
+        !isBare &&
+        this.graph
+          .edgesAt(members, "held")
+          .some(({ reserves, ends: [a, b] }) => reserves && this.graph.find(a) !== this.graph.find(b)),
     };
   }
 

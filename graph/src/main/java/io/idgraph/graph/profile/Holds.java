@@ -1,9 +1,11 @@
 package io.idgraph.graph.profile;
 
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -87,8 +89,21 @@ public final class Holds {
         return cutEnds > 0 && any(pairs -> pairs.cut(kind) > 0, ofMember);
     }
 
-    boolean hasReservation(IntPredicate ofMember) {
-        return reservedEnds > 0 && any(pairs -> pairs.reservations() > 0, ofMember);
+    /** Whether such a login or email is among those that it parted them from, as far as they are listed. */
+    boolean isCutFrom(Predicate<Identifier> such, IntPredicate ofMember) {
+        return cutEnds > 0 && any(pairs -> pairs.cuts() > 0 && anyOf(pairs.cutPartners(), such, false), ofMember);
+    }
+
+    /** @param ifUnlisted the answer for a reserved member with too many held partners to list */
+    boolean isReservedFor(Predicate<Identifier> such, boolean ifUnlisted, IntPredicate ofMember) {
+        return reservedEnds > 0
+                && any(
+                        pairs -> pairs.reservations() > 0 && anyOf(pairs.reservedPartners(), such, ifUnlisted),
+                        ofMember);
+    }
+
+    private static boolean anyOf(@Nullable List<Identifier> partners, Predicate<Identifier> such, boolean ifUnlisted) {
+        return partners == null ? ifUnlisted : partners.stream().anyMatch(such);
     }
 
     private boolean any(Predicate<UnlinkedPairs> such, IntPredicate ofMember) {

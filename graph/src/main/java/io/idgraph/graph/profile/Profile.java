@@ -190,8 +190,25 @@ public final class Profile implements LargeRecord, Tally {
         return holds.hasCut(kind, this::has);
     }
 
+    /** Whether the other profile has the very login, or email, that a block has parted this one from. */
+    public boolean isCutFrom(Kind kind, Profile other) {
+        return holds.isCutFrom(
+                partner -> other.has(partner) && other.members.countsAs(other.members.indexOf(partner)) == kind,
+                this::has);
+    }
+
+    /** Whether a pair reserves it for some other profile. */
     public boolean hasReservation() {
-        return holds.hasReservation(this::has);
+        return holds.isReservedFor(partner -> !has(partner), true, this::has);
+    }
+
+    public boolean isReservedFor(Profile other) {
+        return holds.isReservedFor(other::has, false, this::has);
+    }
+
+    private boolean has(Identifier identifier) {
+        int member = members.indexOf(identifier);
+        return member != IdentifierList.ABSENT && has(member);
     }
 
     /** Links two members that are not linked yet. */

@@ -37,7 +37,7 @@ public final class UnlinkedPairs {
     private final long emails;
     private final long held;
 
-    /** All the held partners, end to end, or none of them. */
+    /** All the held partners, end to end, or none of them. The reserved ones come first, and then the cut ones. */
     private final byte[] heldList;
 
     private final long earliestMark;
@@ -119,12 +119,29 @@ public final class UnlinkedPairs {
 
     /** Null if there have been too many to list. */
     public @Nullable List<Identifier> heldPartners() {
+        return heldPartners(0, Long.MAX_VALUE);
+    }
+
+    /** The partners that {@link #reservations} counts, or null if there have been too many to list. */
+    @Nullable
+    List<Identifier> reservedPartners() {
+        return heldPartners(0, reservations);
+    }
+
+    /** The same for {@link #cuts}. */
+    @Nullable
+    List<Identifier> cutPartners() {
+        return heldPartners(reservations, cuts());
+    }
+
+    private @Nullable List<Identifier> heldPartners(long first, long count) {
         if (!isListed()) {
             return null;
         }
         List<Identifier> list = new ArrayList<>();
-        for (ByteReader in = new ByteReader(heldList); in.hasMore(); ) {
-            list.add(Identifier.read(in));
+        for (int at = startOf(first); at < heldList.length && list.size() < count; ) {
+            list.add(Identifier.at(heldList, at));
+            at += PackedIdentifier.length(heldList, at);
         }
         return list;
     }
@@ -142,7 +159,7 @@ public final class UnlinkedPairs {
                 // A hash that came before the upgrade was not counted.
                 Math.max(0, emails + (kind == Kind.EMAIL ? more : 0)),
                 held + moreHeld,
-                moreHeld == 0 ? heldList : moreHeld > 0 ? listWith(array, offset) : listWithout(array, offset),
+                listAfter(array, offset, kind, change),
                 notesArrival ? NO_TIME : earliest,
                 doubtedEmails + (kind == Kind.EMAIL ? change.moreDoubted() : 0),
                 // Nor was a cut.
@@ -202,13 +219,41 @@ public final class UnlinkedPairs {
         }
     }
 
-    private byte[] listWith(byte[] array, int offset) {
-        int length = PackedIdentifier.length(array, offset);
-        if (!isListed() || heldList.length + length > LIST_BYTES_MAX) {
+    private byte[] listAfter(byte[] array, int offset, Kind kind, Holds.Change change) {
+        if (!isListed()) {
             return NO_LIST;
         }
-        byte[] longer = Arrays.copyOf(heldList, heldList.length + length);
-        System.arraycopy(array, offset, longer, heldList.length, length);
+        if (change.moreHeld() > 0) {
+            boolean isCut = change.moreCut() > 0 && (kind == Kind.LOGIN || kind == Kind.EMAIL);
+            int at = isCut || change.moreReserved() > 0 ? startOf(reservations) : heldList.length;
+            return insert(heldList, at, array, offset);
+        }
+        if (change.moreHeld() < 0) {
+            return listWithout(array, offset);
+        }
+        if (change.moreReserved() < 0) {
+            byte[] others = listWithout(array, offset);
+            return insert(others, others.length, array, offset);
+        }
+        return heldList;
+    }
+
+    private int startOf(long place) {
+        int at = 0;
+        for (long passed = 0; passed < place && at < heldList.length; passed++) {
+            at += PackedIdentifier.length(heldList, at);
+        }
+        return at;
+    }
+
+    private static byte[] insert(byte[] list, int at, byte[] array, int offset) {
+        int length = PackedIdentifier.length(array, offset);
+        if (list.length + length > LIST_BYTES_MAX) {
+            return NO_LIST;
+        }
+        byte[] longer = Arrays.copyOf(list, list.length + length);
+        System.arraycopy(list, at, longer, at + length, list.length - at);
+        System.arraycopy(array, offset, longer, at, length);
         return longer;
     }
 

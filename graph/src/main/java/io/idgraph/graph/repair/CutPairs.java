@@ -1,28 +1,28 @@
 package io.idgraph.graph.repair;
 
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.query.Finder;
 import io.idgraph.graph.query.Finding;
 import io.idgraph.graph.query.Pair;
 import io.idgraph.graph.query.ReadOp.Detail;
+import io.idgraph.graph.query.RepairBacklog;
 import io.idgraph.graph.query.Rounds;
 import io.idgraph.graph.query.Target;
 import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.wire.ByteReader;
 import java.util.ArrayDeque;
-import io.idgraph.graph.identifier.Kind;
-import io.idgraph.graph.query.RepairBacklog;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -73,7 +73,8 @@ final class CutPairs {
     private void noteLinkable(List<Hold> holds) {
         holds.stream()
                 .filter(CutPairs::isCut)
-                .flatMap(cut -> endsThatCouldBeGivenAway(cut.pair().a(), cut.pair().b()))
+                .flatMap(cut ->
+                        endsThatCouldBeGivenAway(cut.pair().a(), cut.pair().b()))
                 .forEach(free::remove);
     }
 

@@ -27,11 +27,11 @@ public final class Waits {
     /** Whether they hold a pair that has a weak end and is within the limits. */
     boolean hold(EventCursor event, End a, End b, PairRecord before) {
         if (before.wasLinked()) {
-            return bringsARival(Kind.LOGIN, a, b) || bringsARival(Kind.EMAIL, a, b);
+            return bringsARival(Kind.LOGIN, a, b, before) || bringsARival(Kind.EMAIL, a, b, before);
         }
         boolean isRejoin = event.op() == Op.RETRY && before.reason() == HoldReason.BLOCKED;
         return keepApart(a.profile(), b.profile())
-                || (!before.reserves() && !isRejoin && meetsAReservation(a.profile(), b.profile()));
+                || (!before.reserves() && !isRejoin && comesTooLate(a.profile(), b.profile()));
     }
 
     /** Whether a wait holds every weak pair between these profiles that no block has cut. */
@@ -70,15 +70,21 @@ public final class Waits {
     }
 
     /** While her login and email come back one by one, the first must not bring somebody else's for the second. */
-    private static boolean bringsARival(Kind kind, End a, End b) {
+    private static boolean bringsARival(Kind kind, End a, End b, PairRecord cut) {
+        // Such a piece is hers, even if it also waits for a placeholder that will never come back.
+        boolean isHers = cut.partedAPerson() || (b.profile().size() == 1 && !isBare(b.profile()));
         return a.kind != kind
                 && b.kind != kind
-                && ((b.profile().count(kind) > 0 && waitsFor(kind, a.profile()))
-                        || (a.profile().count(kind) > 0 && waitsFor(kind, b.profile())));
+                && ((!isHers && hasARival(kind, a.profile(), b.profile()))
+                        || hasARival(kind, b.profile(), a.profile()));
     }
 
     private static boolean takesAWaitingPiece(Profile taker, Profile piece) {
         return waits(piece) && (hasLoginOrEmail(taker) || waits(taker));
+    }
+
+    private static boolean comesTooLate(Profile a, Profile b) {
+        return meetsAReservation(a, b) && !a.isReservedFor(b) && !b.isReservedFor(a);
     }
 
     private static boolean meetsAReservation(Profile a, Profile b) {
@@ -96,8 +102,8 @@ public final class Waits {
         return hasLoginOrEmail(profile) || waits(profile) || isReserved(profile);
     }
 
-    private static boolean waitsFor(Kind kind, Profile piece) {
-        return piece.isCutFrom(kind) && waits(piece);
+    private static boolean hasARival(Kind kind, Profile taker, Profile piece) {
+        return taker.count(kind) > 0 && piece.isCutFrom(kind) && waits(piece) && !piece.isCutFrom(kind, taker);
     }
 
     /** Bare browsers have nothing to hand over, unless they are where her login and her email meet. */

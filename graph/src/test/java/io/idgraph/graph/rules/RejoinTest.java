@@ -85,6 +85,67 @@ class RejoinTest extends BlockStory {
     }
 
     @Test
+    void herOwnLoginAndEmailAreNoRivals() {
+        tenant.apply(link(1, LOGIN, EMAIL, PHONE, TABLET));
+        send(Op.BLOCK, LOGIN);
+        send(Op.BLOCK, EMAIL);
+        tenant = tenant.restoredCopy();
+
+        rejoin(LOGIN, EMAIL);
+
+        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(4);
+        assertThat(tenant.home.counters().heldPairs).isZero();
+    }
+
+    @Test
+    void norAfterAPlainUnblock() {
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET));
+        send(Op.BLOCK, EMAIL);
+        send(Op.UNBLOCK, EMAIL);
+
+        tenant.apply(link(9, EMAIL, TABLET));
+
+        assertThat(tenant.together(LOGIN, EMAIL)).isTrue();
+    }
+
+    @Test
+    void aStrangerWhoseEmailWasOnceHeldWithHerLoginStillIsOne() {
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, LOGIN, FRIEND));
+        send(Op.BLOCK, LOGIN, EMAIL);
+        tenant.apply(link(3, FRIEND, TABLET));
+
+        rejoin(LOGIN);
+
+        assertThat(tenant.together(LOGIN, FRIEND)).isFalse();
+    }
+
+    @Test
+    void soIsOneWhoTookHerTabletOnceItWasBare() {
+        tenant.apply(link(1, LOGIN, EMAIL), link(1, LOGIN, TABLET), link(2, PHONE, TABLET));
+        send(Op.BLOCK, LOGIN, EMAIL);
+        send(Op.BLOCK, PHONE);
+        tenant.apply(link(3, FRIEND, TABLET));
+
+        rejoin(LOGIN);
+
+        assertThat(tenant.together(LOGIN, FRIEND)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {PHONE, LOGIN})
+    void aPlaceholderThatStaysBlockedSpoilsNoLaterRejoin(String blocked) {
+        tenant.apply(link(1, LOGIN, FRIEND, PHONE));
+        send(Op.BLOCK, FRIEND);
+        tenant.apply(flagged(Flags.CONFIRMED, 2, LOGIN, EMAIL));
+        send(Op.BLOCK, blocked);
+        tenant.apply(link(3, PHONE, TABLET));
+
+        rejoin(blocked);
+
+        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(4);
+    }
+
+    @Test
     void aGuestWhoTookThatBrowserMeanwhileDoesNot() {
         tenant.apply(link(1, LOGIN, WORK, TABLET));
         send(Op.BLOCK, LOGIN);

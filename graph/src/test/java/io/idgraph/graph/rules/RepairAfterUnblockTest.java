@@ -96,7 +96,8 @@ class RepairAfterUnblockTest extends BlockStory {
         for (int i = 0; i < 100; i++) {
             String kiosk = "device:kiosk" + i;
             tenant.apply(link(1, "login:first" + i, kiosk), link(1, "login:next" + i, "cookie:next" + i));
-            IntStream.range(0, 300).forEach(guest -> tenant.apply(link(2, kiosk, "cookie:" + kiosk.hashCode() + guest)));
+            IntStream.range(0, 300)
+                    .forEach(guest -> tenant.apply(link(2, kiosk, "cookie:" + kiosk.hashCode() + guest)));
             tenant.apply(link(3, "cookie:next" + i, kiosk));
             send(Op.BLOCK, kiosk);
             tenant.repair();
@@ -106,11 +107,15 @@ class RepairAfterUnblockTest extends BlockStory {
 
         ScatterGather<Repairs> step = tenant.start(RepairSearch::nextStep);
         for (var round = step.nextRound(); !round.isEmpty(); round = step.nextRound()) {
-            assertThat(round.values().stream().mapToInt(questions -> questions.length).sum()).isLessThan(400_000);
+            assertThat(round.values().stream()
+                            .mapToInt(questions -> questions.length)
+                            .sum())
+                    .isLessThan(400_000);
             round.forEach((shard, questions) -> tenant.answer(step, shard, questions));
         }
 
-        assertThat(step.result().progress().piecesDone()).isGreaterThan(tenant.home.repairs().piecesDone());
+        assertThat(step.result().progress().piecesDone())
+                .isGreaterThan(tenant.home.repairs().piecesDone());
         assertThat(step.result().events().events()).isEmpty();
     }
 

@@ -178,6 +178,41 @@ class WaitingPiecesTest extends BlockStory {
     }
 
     @Test
+    void sheJoinsByAnotherPairToo() {
+        signInWhileHerEmailIsBlocked(LOGIN);
+        assertBobDoesNotGet(EMAIL);
+        tenant = tenant.restoredCopy();
+
+        tenant.apply(link(51, LOGIN, PHONE));
+
+        assertThat(tenant.together(LOGIN, EMAIL)).isTrue();
+    }
+
+    @Test
+    void aReservationWithinOneProfileHoldsNothing() {
+        tenant.apply(link(1, CARD, TABLET), link(1, LOGIN, CARD));
+        send(Op.BLOCK, LOGIN);
+        tenant.apply(link(2, LOGIN, PHONE), link(3, PHONE, "cookie:new"));
+        send(Op.UNBLOCK, LOGIN);
+        tenant.apply(link(8, LOGIN, CARD), link(8, LOGIN, "cookie:new"));
+
+        assertThat(tenant.together(LOGIN, PHONE)).isTrue();
+        assertThat(tenant.status(link(9, EMAIL, TABLET))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void aStrangerWhoIsReservedForSomebodyElseDoesNotJoinHer() {
+        tenant.apply(link(1, FRIEND, CARD, "cookie:friend"));
+        send(Op.BLOCK, FRIEND);
+        tenant.apply(link(2, "login:bob", "cookie:friend"));
+        signInWhileHerEmailIsBlocked(LOGIN);
+
+        assertBobDoesNotGet(EMAIL);
+        tenant.apply(link(51, "login:bob", TABLET));
+        assertThat(tenant.together("login:bob", EMAIL)).isFalse();
+    }
+
+    @Test
     void herFirstEmailDuringTheBlockOfHerLoginKeepsItsPlaceUntilItIsRetracted() {
         tenant.apply(link(1, LOGIN, PHONE, TABLET));
         send(Op.BLOCK, LOGIN);
@@ -245,6 +280,47 @@ class WaitingPiecesTest extends BlockStory {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a placeholder that is blocked in advance looks the same",
+            withExceptions = AssertionError.class)
+    void soDoesOneThatSheGivesUnderALoginWhoseBlockCutNoLinks() {
+        givePhoneAfterABlockThatCut(0);
+
+        assertBobDoesNotGet(PHONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a placeholder with many visitors looks the same", withExceptions = AssertionError.class)
+    void orOverSixtyFour() {
+        givePhoneAfterABlockThatCut(65);
+
+        assertBobDoesNotGet(PHONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a placeholder's visitor looks the same", withExceptions = AssertionError.class)
+    void aLoginThatSheFirstGivesUnderHerBlockedEmailGainsNobodyElses() {
+        tenant.apply(link(1, EMAIL, "cookie:own"), link(1, FRIEND, TABLET));
+        send(Op.BLOCK, EMAIL);
+
+        tenant.apply(link(2, LOGIN, EMAIL, TABLET));
+
+        assertThat(tenant.together(LOGIN, FRIEND)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "her login does not wait for an email", withExceptions = AssertionError.class)
+    void aRejoinBringsNoEmailThatHerBareTabletHasGained() {
+        tenant.apply(link(1, LOGIN, TABLET), link(2, LOGIN, "cookie:own"), link(3, EMAIL, "cookie:own"));
+        send(Op.BLOCK, LOGIN);
+        tenant.apply(link(4, FRIEND, TABLET));
+
+        rejoin(LOGIN);
+
+        assertThat(tenant.together(LOGIN, FRIEND)).isFalse();
+    }
+
+    @Test
     @ExpectedToFail(value = "a kiosk's guest looks the same", withExceptions = AssertionError.class)
     void aBlockOfHerBrowserHandsNobodyHerEmail() {
         tenant.apply(link(1, LOGIN, "cookie:own"), link(2, EMAIL, "cookie:own"), link(3, EMAIL, TABLET));
@@ -296,6 +372,12 @@ class WaitingPiecesTest extends BlockStory {
         assertThat(tenant.resolve(LOGIN).members())
                 .map(Identifier::toString)
                 .containsExactlyInAnyOrder(LOGIN, EMAIL, TABLET);
+    }
+
+    private void givePhoneAfterABlockThatCut(int links) {
+        IntStream.range(0, links).forEach(browser -> tenant.apply(link(1, LOGIN, "cookie:" + browser)));
+        send(Op.BLOCK, LOGIN);
+        tenant.apply(link(2, LOGIN, PHONE, TABLET));
     }
 
     private void signInWhileHerEmailIsBlocked(String login) {

@@ -85,14 +85,20 @@ final class Waits {
         Standing a = standingOf(pair.stronger());
         Standing b = standingOf(pair.weaker());
         if (wasLinked) {
+            Profile weaker = profileOf.apply(pair.weaker());
+            boolean isHers = cutFromAPerson.contains(pair) || (weaker.members.size() == 1 && !isBare(weaker));
+            Set<String> reunited = personsAmong(Stream.concat(
+                    awaitedIn(pair.stronger(), pair.weaker()), awaitedIn(pair.weaker(), pair.stronger())));
             return LOGIN_AND_EMAIL.stream()
+                    .filter(kind -> !reunited.contains(kind))
                     .filter(kind -> !kindOf(pair.stronger()).equals(kind)
                             && !kindOf(pair.weaker()).equals(kind))
                     .anyMatch(kind -> (a.awaits.contains(kind) && b.has.contains(kind))
-                            || (b.awaits.contains(kind) && a.has.contains(kind)));
+                            || (!isHers && b.awaits.contains(kind) && a.has.contains(kind)));
         }
-        boolean isTooLate =
-                !isRejoin && !reserving.contains(pair) && (a.isReservedAgainst(b) || b.isReservedAgainst(a));
+        boolean areReservedForEachOther =
+                partners(reserving, isWith(pair.stronger())).anyMatch(isWith(pair.weaker()));
+        boolean isTooLate = !isRejoin && !areReservedForEachOther && (a.isReservedAgainst(b) || b.isReservedAgainst(a));
         return isTooLate || a.isTakenBy(b) || b.isTakenBy(a);
     }
 
@@ -136,13 +142,25 @@ final class Waits {
 
     private Standing standingOf(String key) {
         Profile profile = profileOf.apply(key);
-        Predicate<String> isMember = end -> profileOf.apply(end).id == profile.id;
-        boolean isBare = profile.count("cookie") + profile.count("device") == profile.members.size();
+        Predicate<String> isMember = isWith(key);
+        boolean isBare = isBare(profile);
         Set<String> cutFrom = personsAmong(partners(cutFromAPerson, isMember));
         return new Standing(
                 personsAmong(profile.members.stream()),
                 isBare && cutFrom.size() < LOGIN_AND_EMAIL.size() ? Set.of() : cutFrom,
-                !isBare && partners(reserving, isMember).findAny().isPresent());
+                !isBare && partners(reserving, isMember).anyMatch(isMember.negate()));
+    }
+
+    private Stream<String> awaitedIn(String taker, String piece) {
+        return partners(cutFromAPerson, isWith(piece)).filter(isWith(taker));
+    }
+
+    private Predicate<String> isWith(String key) {
+        return end -> profileOf.apply(end).id == profileOf.apply(key).id;
+    }
+
+    private static boolean isBare(Profile profile) {
+        return profile.count("cookie") + profile.count("device") == profile.members.size();
     }
 
     private static Set<String> personsAmong(Stream<String> identifiers) {

@@ -1,0 +1,8 @@
+# A reservation kept its own two profiles apart
+
+- **Found by** a model testing [reservations](bug-rejoin-leaves-room-for-stranger.md). No release has it.
+- **How it showed.** Ann first signed in on her laptop while her email was blocked. After the rejoin, her sign-ins on her mobile and with her phone were all held as `shared`.
+- **Cause.** A member counted its reservations, but did not know for whom they were.
+- **Fix.** [Its list of held partners says so](bug-rejoin-takes-her-own-for-a-rival.md). A reservation holds no pair between its own two profiles, since its own pair's next link would make the same merge. Once they are one profile it holds nothing.
+- **Cost.** If the first claim was a stranger's, any of his pairs with her profile now links after the rejoin, where only that one did.
+- **Tests.** `WaitingPiecesTest.sheJoinsByAnotherPairToo` and the two after it.
