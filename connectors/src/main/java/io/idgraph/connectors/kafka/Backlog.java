@@ -100,8 +100,8 @@ final class Backlog {
         return Map.copyOf(uncommitted);
     }
 
-    void committed() {
-        uncommitted.clear();
+    void committed(Set<TopicPartition> partitions) {
+        uncommitted.keySet().removeAll(partitions);
     }
 
     /** Their next owner reads these records again. */

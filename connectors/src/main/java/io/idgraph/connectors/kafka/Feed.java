@@ -1,5 +1,7 @@
 package io.idgraph.connectors.kafka;
 
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import java.util.HashMap;
 import io.idgraph.client.Result;
 import io.idgraph.connectors.Tally;
 import java.time.Duration;
@@ -40,6 +42,7 @@ final class Feed implements ConsumerRebalanceListener {
     private final Positions positions;
     private final Destination destination;
     private final DeadLetters deadLetters;
+    private final DeniedTopics denied;
     private final Backlog backlog = new Backlog();
     private final Tally tally = new Tally();
     private final Set<String> reasonsLogged = new HashSet<>();
@@ -53,8 +56,8 @@ final class Feed implements ConsumerRebalanceListener {
             Consumer<byte[], byte[]> consumer,
             Positions positions,
             Destination destination,
-            DeadLetters deadLetters,
-            int recordsPerPoll) {
+            DeadLetters deadLetters, DeniedTopics denied, int recordsPerPoll) {
+        this.denied = denied;
         this.recordsPerPoll = recordsPerPoll;
         this.consumer = consumer;
         this.positions = positions;
@@ -98,10 +101,12 @@ final class Feed implements ConsumerRebalanceListener {
         positions.revoked(partitions);
     }
 
-    /** The next poll joins the group again. */
-    private static void asMember(Runnable call) {
+    /** The next poll joins the group again, or goes on without a topic that was denied. */
+    private void asMember(Runnable call) {
         try {
             call.run();
+        } catch (TopicAuthorizationException e) {
+            denied.note(e, consumer.assignment());
         } catch (KafkaException e) {
             if (!Membership.isLost(e)) {
                 throw e;
@@ -116,7 +121,9 @@ final class Feed implements ConsumerRebalanceListener {
         turnedAway.clear();
         waiting.removeIf(partition -> unfinished.contains(partition) && !backlog.isAmongLongest(partition));
         waiting.addAll(positions.unchecked());
-        waiting.retainAll(consumer.assignment());
+        Set<TopicPartition> assigned = consumer.assignment();
+        waiting.retainAll(assigned);
+        assigned.stream().filter(denied::contains).forEach(waiting::add);
         Membership.forThoseAssigned(
                 consumer.paused().stream().filter(it -> !waiting.contains(it)).toList(), consumer::resume);
         Membership.forThoseAssigned(waiting, consumer::pause);
@@ -206,14 +213,15 @@ final class Feed implements ConsumerRebalanceListener {
 
     /** It names its offsets: the consumer's own positions are past what waits, even in a partition just revoked. */
     private boolean commit() {
-        Map<TopicPartition, OffsetAndMetadata> reached = backlog.uncommitted();
+        Map<TopicPartition, OffsetAndMetadata> reached = new HashMap<>(backlog.uncommitted());
+        reached.keySet().removeIf(denied::contains);
         if (reached.isEmpty()) {
             return false;
         }
         try {
             asMember(() -> {
                 consumer.commitSync(reached, KafkaSettings.CALL_TIMEOUT);
-                backlog.committed();
+                backlog.committed(reached.keySet());
             });
         } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
             LOG.warn("Offsets are not committed yet, so some events may be sent again: {}", e.getMessage());

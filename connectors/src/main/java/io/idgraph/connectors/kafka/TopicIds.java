@@ -1,5 +1,6 @@
 package io.idgraph.connectors.kafka;
 
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -11,7 +12,7 @@ import org.apache.kafka.common.errors.RetriableException;
 
 /** Only its ID tells a topic from one that was made anew under its name, and a consumer does not show it. */
 interface TopicIds {
-    /** Leaves out a topic that does not exist, or that the brokers do not describe in time. */
+    /** Leaves out a topic that does not exist, or that the brokers do not describe in time or to this source. */
     Map<String, String> of(Set<String> topics);
 
     static TopicIds askedOf(Admin admin) {
@@ -29,7 +30,7 @@ interface TopicIds {
                                     .topicId()
                                     .toString());
                 } catch (CompletionException e) {
-                    if (!(e.getCause() instanceof RetriableException)) {
+                    if (!(e.getCause() instanceof RetriableException || e.getCause() instanceof TopicAuthorizationException)) {
                         throw new KafkaException("cannot describe the topic " + topic, e.getCause());
                     }
                 }

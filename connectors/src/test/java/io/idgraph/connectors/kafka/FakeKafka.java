@@ -1,5 +1,6 @@
 package io.idgraph.connectors.kafka;
 
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -39,6 +40,9 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
 
     /** The newer protocol reports these in the next poll, though they may have been given an offset since. */
     final Set<TopicPartition> hadNoOffset = new HashSet<>();
+
+    /** These topics may be described, but neither read nor committed. */
+    final Set<String> denied = new HashSet<>();
 
     byte[] header = new byte[0];
     /** How many times smaller the records travel than they are. */
@@ -123,6 +127,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     @Override
     public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
         requireMember();
+        requireAccess(super.assignment().stream().filter(it -> !paused().contains(it)).toList());
         if (!hadNoOffset.isEmpty()) {
             var late = new NoOffsetForPartitionException(List.copyOf(hadNoOffset));
             hadNoOffset.clear();
@@ -184,6 +189,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
 
     @Override
     public synchronized void commitSync(Map<TopicPartition, OffsetAndMetadata> reached) {
+        requireAccess(reached.keySet());
         if (!logs.keySet().containsAll(reached.keySet())) {
             failedCommits++;
             throw new TimeoutException("unknown topic");
@@ -197,6 +203,13 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         }
         seek(partition, logs.get(partition).size());
         return position(partition);
+    }
+
+    private void requireAccess(Collection<TopicPartition> partitions) {
+        Set<String> refused = partitions.stream().map(TopicPartition::topic).filter(denied::contains).collect(Collectors.toSet());
+        if (!refused.isEmpty()) {
+            throw new TopicAuthorizationException(refused);
+        }
     }
 
     private void requireMember() {

@@ -1,5 +1,7 @@
 package io.idgraph.connectors.kafka;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,8 +48,7 @@ class FeedTest {
                 kafka,
                 positions,
                 this::send,
-                new DeadLetters(new MockProducer<>(), "refused"),
-                settings.recordsPerPoll());
+                new DeadLetters(new MockProducer<>(), "refused"), new DeniedTopics(settings, () -> now), settings.recordsPerPoll());
         kafka.subscribe(List.of("well", "down", "other"), feed);
         kafka.rebalanceEagerly();
     }
@@ -96,6 +97,33 @@ class FeedTest {
         steps(100);
         assertThat(lagging).allMatch(partition -> kafka.committed(partition) == 1_500);
         assertThat(waiting).hasSize(60 * 1_500);
+    }
+
+    @Test
+    void aTopicThatIsDeniedStopsNoOtherAndIsReadOnceItIsAllowedAgain() {
+        kafka.produce(down, 3, "waits");
+        steps(2);
+
+        kafka.denied.add("down");
+        drain();
+        kafka.produce(down, 2, "later");
+        kafka.produce(well, 1, "flows");
+        now = now.plus(DeniedTopics.RETRY_INTERVAL);
+        steps(2);
+        assertThat(List.of(kafka.committed(well), kafka.committed(down))).containsExactly(1L, 0L);
+
+        kafka.denied.clear();
+        now = now.plus(DeniedTopics.RETRY_INTERVAL);
+        steps(2);
+        assertThat(kafka.committed(down)).isEqualTo(5);
+        assertThat(waiting).hasSize(5);
+    }
+
+    @Test
+    void butIfAllAreTheSourceEnds() {
+        kafka.denied.addAll(List.of("well", "down"));
+
+        assertThatThrownBy(() -> steps(2)).isInstanceOf(TopicAuthorizationException.class);
     }
 
     @Test
