@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SalvageTest extends SalvageFixture {
+    private static final int CLAIMANTS = 300;
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void whatNoLostEntryTouchedIsKept(boolean homeGoesBack) {
@@ -289,6 +291,24 @@ class SalvageTest extends SalvageFixture {
     }
 
     @Test
+    void evenIfAnOlderShardStillHasThePairAsRetracted() {
+        write(tenant, CLAIMANTS, i -> operator(Op.UNLINK, "old", 1, "login:" + i, "device:" + i));
+
+        assertThat(joinedWhenSentAgain(true)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the older hold passes for the one that the profile lists",
+            withExceptions = AssertionError.class)
+    void orAsHeldWithALowerMark() {
+        write(tenant, CLAIMANTS, i -> operator(Op.BLOCK, "old", 1, "device:" + i));
+        write(tenant, CLAIMANTS, i -> link(1, "login:" + i, "device:" + i));
+
+        assertThat(joinedWhenSentAgain(true)).isEmpty();
+    }
+
+    @Test
     @ExpectedToFail(value = "the hold is on no disk", withExceptions = AssertionError.class)
     void soDoesOneThatIsLostWithBothItsEnds() {
         assertThat(joinedWhenSentAgain(false)).isEmpty();
@@ -296,12 +316,11 @@ class SalvageTest extends SalvageFixture {
 
     /** Of links that were held in entries which the home has lost, those of which an end outlives the salvage, or none. */
     private List<Integer> joinedWhenSentAgain(boolean anEndIsKept) {
-        int people = 300;
-        write(tenant, people, i -> operator(Op.BLOCK, "b", 1, "device:" + i));
+        write(tenant, CLAIMANTS, i -> operator(Op.BLOCK, "b", 1, "device:" + i));
         IntFunction<Event> held = i -> link(2, "login:" + i, "device:" + i);
-        goBackOver(true, () -> write(tenant, people, held));
+        goBackOver(true, () -> write(tenant, CLAIMANTS, held));
         TenantEntry salvaged = salvage();
-        List<Integer> chosen = IntStream.range(0, people)
+        List<Integer> chosen = IntStream.range(0, CLAIMANTS)
                 .filter(i ->
                         anEndIsKept == (idOf(salvaged, "login:" + i) != null || idOf(salvaged, "device:" + i) != null))
                 .boxed()
@@ -309,9 +328,9 @@ class SalvageTest extends SalvageFixture {
         if (chosen.isEmpty()) {
             throw new IllegalStateException("the loss left no such link");
         }
-        write(salvaged, people, i -> operator(Op.UNBLOCK, "u", Long.MAX_VALUE / 2, "device:" + i));
+        write(salvaged, CLAIMANTS, i -> operator(Op.UNBLOCK, "u", Long.MAX_VALUE / 2, "device:" + i));
 
-        write(salvaged, people, held);
+        write(salvaged, CLAIMANTS, held);
 
         return chosen.stream()
                 .filter(i -> idOf(salvaged, "login:" + i).equals(idOf(salvaged, "device:" + i)))

@@ -9,7 +9,9 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.state.PairRecord;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
@@ -192,7 +194,7 @@ final class Salvage {
                     EventBatch page = reply.optional(EventBatch::of);
                     List<Event> events = page == null ? List.of() : page.events();
                     boolean isOfProfiles = source.part() == Part.PROFILES || source.part() == Part.GIANTS;
-                    return made.append(toAppend(source.part(), events)).thenApply(_ -> {
+                    return made.append(toAppend(source, events)).thenApply(_ -> {
                         cursor = next;
                         if (isOfProfiles && next.isEnd()) {
                             made.endSource(source.position());
@@ -202,8 +204,8 @@ final class Salvage {
                 });
     }
 
-    private List<Event> toAppend(Part part, List<Event> page) {
-        return switch (part) {
+    private List<Event> toAppend(Source source, List<Event> page) {
+        return switch (source.part()) {
             case BLOCKS -> {
                 blocks.add(page);
                 yield List.of();
@@ -227,8 +229,21 @@ final class Salvage {
                         .map(made::holdOrRetract)
                         .toList();
             case HELD_PARTNERS ->
-                page.stream().filter(event -> made.lacks(event.identifiers())).toList();
+                page.stream()
+                        .filter(event -> made.lacks(event.identifiers()) || outdatesARetraction(source, event))
+                        .toList();
         };
+    }
+
+    /** An older shard may still have the pair as it was before the link that is held. */
+    private boolean outdatesARetraction(Source source, Event inPlaceOfHold) {
+        List<Identifier> pair = inPlaceOfHold.identifiers();
+        PairRecord record = made.recordOf(pair);
+        return made.hasSourceBefore(source.position())
+                && !record.isHeld()
+                && record.mark() < inPlaceOfHold.ts()
+                && !made.isRetractedInPlaceOfHold(pair)
+                && !made.isLinked(pair);
     }
 
     private Policy ownPolicy() {

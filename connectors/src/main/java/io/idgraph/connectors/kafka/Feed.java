@@ -1,12 +1,11 @@
 package io.idgraph.connectors.kafka;
 
-import org.apache.kafka.common.errors.TopicAuthorizationException;
-import java.util.HashMap;
 import io.idgraph.client.Result;
 import io.idgraph.connectors.Tally;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +56,9 @@ final class Feed implements ConsumerRebalanceListener {
             Consumer<byte[], byte[]> consumer,
             Positions positions,
             Destination destination,
-            DeadLetters deadLetters, DeniedTopics denied, int recordsPerPoll) {
+            DeadLetters deadLetters,
+            DeniedTopics denied,
+            int recordsPerPoll) {
         this.denied = denied;
         this.recordsPerPoll = recordsPerPoll;
         this.consumer = consumer;

@@ -40,7 +40,13 @@ public final class KafkaSource {
                         settings.consumer(), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             DeadLetters deadLetters = new DeadLetters(producer, settings.deadLetterTopic());
             Positions positions = new Positions(consumer, TopicIds.askedOf(admin), settings, InstantSource.system());
-            Feed feed = new Feed(consumer, positions, destination, deadLetters, new DeniedTopics(settings, InstantSource.system()), settings.recordsPerPoll());
+            Feed feed = new Feed(
+                    consumer,
+                    positions,
+                    destination,
+                    deadLetters,
+                    new DeniedTopics(settings, InstantSource.system()),
+                    settings.recordsPerPoll());
             subscribe(consumer, feed);
             deadLetters.requireTopic();
             while (!stopping) {

@@ -1,6 +1,5 @@
 package io.idgraph.connectors.kafka;
 
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -9,6 +8,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 
 /** Only its ID tells a topic from one that was made anew under its name, and a consumer does not show it. */
 interface TopicIds {
@@ -30,7 +30,8 @@ interface TopicIds {
                                     .topicId()
                                     .toString());
                 } catch (CompletionException e) {
-                    if (!(e.getCause() instanceof RetriableException || e.getCause() instanceof TopicAuthorizationException)) {
+                    if (!(e.getCause() instanceof RetriableException
+                            || e.getCause() instanceof TopicAuthorizationException)) {
                         throw new KafkaException("cannot describe the topic " + topic, e.getCause());
                     }
                 }

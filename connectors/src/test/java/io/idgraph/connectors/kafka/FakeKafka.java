@@ -1,6 +1,5 @@
 package io.idgraph.connectors.kafka;
 
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -23,6 +22,7 @@ import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 
 /** A consumer whose brokers keep their records, so that they can be read again. A fetch takes 4 MiB a partition. */
@@ -127,7 +127,8 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     @Override
     public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
         requireMember();
-        requireAccess(super.assignment().stream().filter(it -> !paused().contains(it)).toList());
+        requireAccess(
+                super.assignment().stream().filter(it -> !paused().contains(it)).toList());
         if (!hadNoOffset.isEmpty()) {
             var late = new NoOffsetForPartitionException(List.copyOf(hadNoOffset));
             hadNoOffset.clear();
@@ -206,7 +207,10 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     }
 
     private void requireAccess(Collection<TopicPartition> partitions) {
-        Set<String> refused = partitions.stream().map(TopicPartition::topic).filter(denied::contains).collect(Collectors.toSet());
+        Set<String> refused = partitions.stream()
+                .map(TopicPartition::topic)
+                .filter(denied::contains)
+                .collect(Collectors.toSet());
         if (!refused.isEmpty()) {
             throw new TopicAuthorizationException(refused);
         }

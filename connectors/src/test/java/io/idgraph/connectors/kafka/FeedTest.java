@@ -1,9 +1,8 @@
 package io.idgraph.connectors.kafka;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.client.Result;
 import java.time.Instant;
@@ -16,6 +15,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -48,7 +48,9 @@ class FeedTest {
                 kafka,
                 positions,
                 this::send,
-                new DeadLetters(new MockProducer<>(), "refused"), new DeniedTopics(settings, () -> now), settings.recordsPerPoll());
+                new DeadLetters(new MockProducer<>(), "refused"),
+                new DeniedTopics(settings, () -> now),
+                settings.recordsPerPoll());
         kafka.subscribe(List.of("well", "down", "other"), feed);
         kafka.rebalanceEagerly();
     }
