@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import io.idgraph.simulated.Machine;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key is revoked while some nodes are out of reach. The control group is on n0 to n2. */
@@ -113,6 +114,21 @@ class RevocationTest {
         assertThat(revoke()).isEmpty();
         world.network().heal();
         assertThat(cluster.failureOf("n4", admin -> admin.key(KEY))).isEqualTo(Failure.NOT_FOUND);
+    }
+
+    @Test
+    void aNodeThatCannotSaveTheRevocationIsNamedUntilItHas() {
+        start(1, 5);
+        world.machine("n4").drive().failSyncs(1);
+
+        assertThat(revoke()).containsExactly("n4");
+        assertThat(accepts("n4")).isFalse();
+
+        world.machine("n4").drive().mend();
+        assertThat(revoke()).isEmpty();
+        world.machines().forEach(Machine::losePower);
+        cluster.start("n4");
+        assertThat(world.runUntil(() -> accepts("n4"), 10_000)).isFalse();
     }
 
     @Test

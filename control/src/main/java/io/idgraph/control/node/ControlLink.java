@@ -55,14 +55,18 @@ public final class ControlLink {
     }
 
     /** Answers a peer's {@link Ask#CATCH_UP}. A disk that cannot be written does not hold up the answer. */
-    public CompletableFuture<?> catchUpWith(String peer, long version) {
+    public CompletableFuture<Boolean> catchUpWith(String peer, long version) {
         return copy.catalog().version() >= version ? copy.save() : fetch(peer).thenCompose(_ -> copy.save());
     }
 
-    /** Answers a peer's {@link Ask#DROP_KEY}. */
+    /** Answers a peer's {@link Ask#DROP_KEY}. It fails unless that is saved, since a restart would bring the key back. */
     public CompletableFuture<?> dropKey(String peer, long version, KeyHash hash) {
         copy.revoke(hash);
-        return catchUpWith(peer, version);
+        return catchUpWith(peer, version).thenAccept(isSaved -> {
+            if (!isSaved) {
+                throw new ServiceException(Failure.UNAVAILABLE, "the revocation could not be saved");
+            }
+        });
     }
 
     /** Gives the part of the reply that follows the update. */
