@@ -127,6 +127,20 @@ class MembershipTest {
     }
 
     @Test
+    void alsoIfItRestartsBeforeItHasJoined() {
+        cluster.up(4).ask("n0", admin -> admin.decommission("n3"));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        List.of("n0", "n2", "n3").forEach(node -> world.machine(node).kill());
+        world.machine("n3").drive().wipe();
+        cluster.start("n3");
+        world.runFor(10_000);
+        assertThat(world.machine("n3").drive().fileNames()).contains("directory");
+        world.machine("n3").kill();
+
+        cluster.up(4).awaitView("n0", 60_000, view -> replicasOn(view, "n3") == 3);
+    }
+
+    @Test
     void aFounderThatNeverStartsIsReplaced() {
         world.addMachine("n3");
         List.of("n0", "n1", "n3").forEach(cluster::start);

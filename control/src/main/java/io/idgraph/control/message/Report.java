@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param incarnation absent while the node cannot trust its disk
  * @param activeAtStart the version of the catalog that the node started with: 0 if that had it leaving or gone, and the
- *     highest there is if it lacked the node
+ *     highest there is if it lacked the node, or the disk had yet to join
  * @param healthy whether it can write, has every replica that it should, and is neither starting nor stopping
  * @param controlGeneration the control group's, as the node's copy of the catalog has it
  * @param recalled changes that the node knows of and the catalog has lost

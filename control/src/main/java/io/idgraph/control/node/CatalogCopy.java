@@ -46,6 +46,7 @@ public final class CatalogCopy {
     private final HeldNames heldNames = new HeldNames();
     private volatile Set<KeyHash> lostRevocations = Set.of();
     private volatile boolean outsider;
+    private boolean isNewcomer;
     private long edits;
     private long savedEdits;
     private boolean saveFailed;
@@ -56,7 +57,8 @@ public final class CatalogCopy {
         CatalogFile.Content saved = file.load();
         catalog = saved.catalog();
         NodeEntry own = catalog.node(network.localNode());
-        activeAtStart = own == null ? Long.MAX_VALUE : own.isActive() ? catalog.version() : 0;
+        isNewcomer = saved.isNewcomer();
+        activeAtStart = own == null || isNewcomer ? Long.MAX_VALUE : own.isActive() ? catalog.version() : 0;
         keep(saved.lost().stream());
         outsider = lacksSelf();
         saves = new PacedJob(platform.loop(), this::saveRestMillis, this::writeFile);
@@ -86,6 +88,15 @@ public final class CatalogCopy {
 
     long activeAtStart() {
         return activeAtStart;
+    }
+
+    /** Only a copy that is fresh from the leader shows that this disk has joined: a peer's may list the ID's last one. */
+    void leaderAnswered() {
+        if (isNewcomer && !lacksSelf()) {
+            isNewcomer = false;
+            edits++;
+            Futures.detach(save());
+        }
     }
 
     /** What this node knows and the catalog lacks. */
@@ -196,7 +207,7 @@ public final class CatalogCopy {
         if (written == savedEdits) {
             return CompletableFuture.completedFuture(null);
         }
-        return file.save(catalog, lost).handle((_, thrown) -> {
+        return file.save(new CatalogFile.Content(catalog, lost, isNewcomer)).handle((_, thrown) -> {
             if (thrown == null) {
                 savedEdits = written;
             } else if (!saveFailed) {

@@ -25,10 +25,13 @@ public final class CatalogFile {
 
     private final Disk disk;
 
-    /** @param lost the {@link LostChanges} that the control group has yet to take back */
-    record Content(Catalog catalog, List<Change> lost) {
+    /**
+     * @param lost the {@link LostChanges} that the control group has yet to take back
+     * @param isNewcomer whether the disk has yet to join, so that what the catalog says of its node is of another disk
+     */
+    record Content(Catalog catalog, List<Change> lost, boolean isNewcomer) {
         static Content empty() {
-            return new Content(new Catalog(), List.of());
+            return new Content(new Catalog(), List.of(), true);
         }
     }
 
@@ -59,9 +62,12 @@ public final class CatalogFile {
     }
 
     /** One at a time. */
-    CompletableFuture<Void> save(Catalog catalog, List<Change> lost) {
-        byte[] body =
-                catalog.writeTo(new ByteWriter()).list(lost, Change::writeTo).toBytes();
+    CompletableFuture<Void> save(Content saved) {
+        byte[] body = saved.catalog()
+                .writeTo(new ByteWriter())
+                .list(saved.lost(), Change::writeTo)
+                .bool(saved.isNewcomer())
+                .toBytes();
         ByteWriter content =
                 new ByteWriter().i32(Checksum.of(body, 0, body.length)).raw(body);
         // On a volume that is frozen, even opening a file blocks.
@@ -102,6 +108,6 @@ public final class CatalogFile {
             throw new MalformedException("its checksum is wrong");
         }
         Catalog catalog = Catalog.read(in);
-        return new Content(catalog, in.hasMore() ? in.list(Change::read) : List.of());
+        return new Content(catalog, in.hasMore() ? in.list(Change::read) : List.of(), in.hasMore() && in.bool());
     }
 }

@@ -148,6 +148,7 @@ public final class Heartbeats {
             }
             lastHeard = report;
             answeredMillis = loop.millis();
+            copy.leaderAnswered();
             news.leaderAnswered();
             replicas.foundGroups(copy.catalog());
             replicas.obey(copy.catalog(), reply.list(LeaderTransfer::read));

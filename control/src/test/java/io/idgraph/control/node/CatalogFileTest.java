@@ -16,14 +16,15 @@ class CatalogFileTest {
     private final World world = new World(1);
     private final Machine machine = world.addMachine("a");
     private final Catalog catalog = new Catalog();
+    private final CatalogFile.Content content = new CatalogFile.Content(catalog, List.of(), false);
 
     @Test
     void aPowerLossWhileSavingLeavesTheOldCopyOrTheNew() {
         var file = new CatalogFile(machine.start().disk());
         for (int delay = 0; delay < 40; delay++) {
-            world.await(file.save(catalog, List.of()), 1_000);
+            world.await(file.save(content), 1_000);
             catalog.apply(new Change.TenantAsked("t" + delay, 1, 1, 1));
-            file.save(catalog, List.of());
+            file.save(content);
             world.runFor(delay / 8);
             machine.losePower();
             file = new CatalogFile(machine.start().disk());
@@ -34,7 +35,7 @@ class CatalogFileTest {
     @Test
     void savingTouchesNoFileOnTheLoop() {
         var file = new CatalogFile(machine.start().disk());
-        CompletableFuture<Void> saved = file.save(catalog, List.of());
+        CompletableFuture<Void> saved = file.save(content);
         assertThat(machine.drive().fileNames()).isEmpty();
 
         world.await(saved, 1_000);
@@ -45,7 +46,7 @@ class CatalogFileTest {
     void aDamagedCopyIsNotBelieved() throws IOException {
         Disk disk = machine.start().disk();
         catalog.apply(new Change.TenantAsked("shop", 1, 1, 1));
-        world.await(new CatalogFile(disk).save(catalog, List.of()), 1_000);
+        world.await(new CatalogFile(disk).save(content), 1_000);
         disk.open("directory").write(12, new byte[] {'x'}, 0, 1);
 
         assertThat(new CatalogFile(disk).load().catalog().version()).isZero();
