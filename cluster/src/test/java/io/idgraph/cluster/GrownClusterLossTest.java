@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Losses in a cluster whose newer nodes have shards of their own. */
 class GrownClusterLossTest extends GrownClusterFixture {
+    private static final List<String> FOUNDERS = List.of("n0", "n1", "n2");
     private static final int MANY = 20;
     private static final long DAY_MILLIS = 86_400_000;
 
@@ -83,26 +84,69 @@ class GrownClusterLossTest extends GrownClusterFixture {
         assertThat(writeMany("last")).doesNotContainNull();
     }
 
+    @Test
+    void aRestoreWaitsForTheNodesThatItListsAndSoKeepsWhatHasMovedToThem() {
+        restoreWhileAListedSuccessorIsDown();
+        assertThat(view().problems().toString()).contains("Start n3, n4, n5, or run", "--gone n3,n4,n5");
+        assertThat(view().controlLeader()).isNull();
+
+        NEWCOMERS.forEach(cluster::start);
+        cluster.world.runFor(40_000);
+
+        assertThat(idOf(tenant, "cookie:after")).isNotNull();
+        write(tenant, "cookie:last");
+    }
+
+    @Test
+    void orUntilAllOfThemAreNamedAsGone() {
+        restoreWhileAListedSuccessorIsDown();
+        acceptLoss(List.of("n3"));
+        cluster.world.runFor(20_000);
+        assertThat(view().controlLeader()).isNull();
+
+        acceptLoss(NEWCOMERS);
+        cluster.world.runFor(30_000);
+
+        assertThat(idOf(tenant, "cookie:kept")).isNotNull();
+        write(tenant, "cookie:last");
+    }
+
+    private void restoreWhileAListedSuccessorIsDown() {
+        int successor = grow();
+        List<Drive.Image> backups = backUpFoundersWithHome();
+        cluster.moveHome(tenant, successor, List.of(successor));
+        write(tenant, "cookie:after");
+        restoreWithoutNewcomers(backups);
+    }
+
+    /** No shard that the tenant or the directory needs would wait for a newcomer. */
+    private List<Drive.Image> backUpFoundersWithHome() {
+        cluster.moveHome(tenant, tenant.home(), List.of(tenant.home()));
+        cluster.wish(new Change.ReplicasWanted(tenant.home(), FOUNDERS));
+        cluster.world.runFor(20_000);
+        assertThat(view().controlReplicas()).isEqualTo(FOUNDERS);
+        return backUp().subList(0, FOUNDERS.size());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void lateNodesThatKnewTheOthersUnderAFastClockDoNotStallTheirRestore(boolean areStillFast) {
         List<Drive.Image> backups = backUp();
         int successor = grow();
         cluster.moveHome(tenant, successor, List.of(successor));
-        List<String> founders = List.of("n0", "n1", "n2");
-        List<String> all = Stream.concat(founders.stream(), NEWCOMERS.stream()).toList();
+        List<String> all = Stream.concat(FOUNDERS.stream(), NEWCOMERS.stream()).toList();
         all.forEach(node -> cluster.world.machine(node).losePower());
         all.forEach(node -> cluster.world.machine(node).jumpWallClock(DAY_MILLIS));
         all.forEach(cluster::start);
         cluster.world.runFor(40_000);
         write(tenant, "cookie:fast");
-        (areStillFast ? founders : all)
+        (areStillFast ? FOUNDERS : all)
                 .forEach(node -> cluster.world.machine(node).jumpWallClock(-DAY_MILLIS));
         NEWCOMERS.forEach(node -> cluster.world.machine(node).losePower());
         restoreWithoutNewcomers(backups);
         if (!areStillFast) {
-            founders.forEach(node -> cluster.world.machine(node).kill());
-            founders.forEach(cluster::start);
+            FOUNDERS.forEach(node -> cluster.world.machine(node).kill());
+            FOUNDERS.forEach(cluster::start);
             cluster.world.runFor(10_000);
         }
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import io.idgraph.control.catalog.ShardEntry;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The control group, on n0 to n2, goes back while other nodes keep their disks. */
@@ -94,9 +95,7 @@ class ControlLossTest {
         Runnable restore = backUp(false);
         cluster.ask("n0", admin -> admin.revokeKey("shop", KEY.id()));
         NODES.subList(3, 6).forEach(node -> world.machine(node).kill());
-        restore.run();
-        FOUNDERS.forEach(cluster::start);
-        cluster.awaitView("n0", 30_000, view -> view.controlLeader() != null);
+        restoreUntilLed(restore);
         cluster.start("n3");
         assertThat(world.runUntil(() -> cluster.control("n3").directory().lossSeconds() > 0, 5_000))
                 .isTrue();
@@ -279,10 +278,21 @@ class ControlLossTest {
     }
 
     private void restoreAndReopen(Runnable restore) {
+        restoreUntilLed(restore);
+        world.runFor(5_000);
+    }
+
+    /** Nodes that are down are named as gone, for the control group alone. */
+    private void restoreUntilLed(Runnable restore) {
+        long deadline = world.millis() + 30_000;
         restore.run();
         FOUNDERS.forEach(cluster::start);
-        cluster.awaitView("n0", 30_000, view -> view.controlLeader() != null);
-        world.runFor(5_000);
+        List<String> down = NODES.stream().filter(node -> !world.machine(node).isRunning()).toList();
+        if (!down.isEmpty()) {
+            world.runFor(10_000);
+            FOUNDERS.forEach(node -> cluster.replicas(node).acceptLoss(List.of(ShardEntry.CONTROL_GROUP), down));
+        }
+        cluster.awaitView("n0", deadline - world.millis(), view -> view.controlLeader() != null);
     }
 
     private void assertKeyIsRefused() {

@@ -30,6 +30,11 @@ public interface Guide {
         return List.of();
     }
 
+    /** The nodes that a restore of this group waits for, until they answer or an operator names them as gone. */
+    default List<String> awaitedByRestoreOf(int group) {
+        return List.of();
+    }
+
     /** The time that most nodes agree on, if that is known. */
     default OptionalLong agreedMillis() {
         return OptionalLong.empty();

@@ -66,6 +66,12 @@ public final class CatalogGuide implements Guide {
         return heartbeats.isEveryNodeAccountedFor() ? List.of() : news.askUnheard();
     }
 
+    /** They may hold tenants that have moved since the backup. Shards wait for the control group. */
+    @Override
+    public List<String> awaitedByRestoreOf(int group) {
+        return group == ShardEntry.CONTROL_GROUP ? unheardNodes() : List.of();
+    }
+
     @Override
     public OptionalLong agreedMillis() {
         return clock.agreedMillis();

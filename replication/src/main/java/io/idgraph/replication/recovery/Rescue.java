@@ -41,7 +41,7 @@ public final class Rescue {
         this.earlierLeader = new EarlierLeader(context);
     }
 
-    /** Null unless the group is stalled and its best log is here, so that it is reported once. A restore is no stall. */
+    /** Null unless the group is stalled and its best log is here, so that it is reported once. */
     public @Nullable Stall stall() {
         if (waitingOrder != null) {
             return new Stall(
@@ -57,7 +57,8 @@ public final class Rescue {
     public void acceptLoss(Collection<String> gone) {
         if (reopening == null && admission.isLonely()) {
             Survivors survivors = survivors();
-            if (stallUnlessRestored(survivors) != null && survivors.canReopenWithout(gone)) {
+            Stall stall = stallUnlessRestored(survivors);
+            if (stall != null && gone.containsAll(stall.absent()) && survivors.canReopenWithout(gone)) {
                 reopen(survivors);
             }
         }
@@ -135,7 +136,8 @@ public final class Rescue {
             Survivors survivors = survivors();
             if (isRestored(survivors)
                     && stallOf(survivors) != null
-                    && context.guide().mayReopen(store.id())) {
+                    && context.guide().mayReopen(store.id())
+                    && context.guide().awaitedByRestoreOf(store.id()).isEmpty()) {
                 reopen(survivors);
             }
         }
@@ -162,8 +164,16 @@ public final class Rescue {
                 || (isAtReopening() && admission.isStuck() && survivors.areHalfRestored());
     }
 
+    /** A restore is a stall only if nodes outside the group still hold it up when its time has come. */
     private @Nullable Stall stallUnlessRestored(Survivors survivors) {
-        return isRestored(survivors) ? null : stallOf(survivors);
+        Stall stall = stallOf(survivors);
+        if (stall == null || !isRestored(survivors)) {
+            return stall;
+        }
+        List<String> awaited = context.guide().awaitedByRestoreOf(store.id());
+        return awaited.isEmpty() || !context.guide().mayReopen(store.id())
+                ? null
+                : new Stall(store.id(), stall.cause(), stall.best(), awaited, stall.forgetful(), stall.unproven());
     }
 
     /** The first of those that wait reports it, since the best log may be that of one which does not. */
