@@ -5,5 +5,10 @@
 - **Cause:** a reopening's generation follows the clock, and the restored disks know nothing of the earlier one.
 - **Fix:** the handshake turns such a node away, as it does after [unmarked snapshots](bug-leftover-replicas.md). That takes a reopened history with a control leader, a peer that it does not list, which has heard no control leader since its start, and a later generation of any group in that peer's directory.
 - **Cost:** two fields in the handshake. A node of a later history is turned away too if it starts beside an earlier, reopened one that still serves and does not list it.
-- **Still open:** a node that the backup lists, and a restored node that has no control leader at that moment, as when it restarts. Generations are all that orders two histories, so these look just like the usual case, in which the later one must win. Without the two conditions, a leftover node would stop the new nodes of a cluster that was restored with right clocks.
-- **Tests:** `LostHistoryTest.unlessWrongClocksHaveDatedTheAbandonedHistoryLater`. `evenByANodeThatIsItselfStarting` is expected to fail.
+- **Second fix,** for a node that the backup lists and for a restored node without a control leader: the directory remembers the control group's last 16 generations. A later history that has ours among them comes in as before.
+  Any other is a rival. Its nodes are turned away if ours has a control leader, and otherwise put off, and listed, until either side has one.
+  On real nodes a listed node undid the restore before this, and is now turned away, also when the others restart.
+- **Its cost:** a list in the directory and in the handshake. With right clocks, a leftover of an earlier restore joins only once the later one has a control leader. If that waits for the leftover, as after a power loss, it takes a `vouch` or emptying it.
+- **Still open:** abandoned nodes that elect a control leader of their own. They then look just like a later restore that a leftover meets, and only the clocks order the two.
+  Keeping rivals apart for good was rejected: with right clocks the leftovers would go on acknowledging writes in the shards that they hold, which would be lost in the end.
+- **Tests:** `LostHistoryTest.unlessWrongClocksHaveDatedTheAbandonedHistoryLater`, `evenByANodeThatIsItselfStarting` and `andEvenIfTheBackupListsIt`. `andEvenIfItsOwnHistoryHasAControlLeader` is expected to fail. The test of a leftover that meets a starting node of the later history demanded that it be let in at once, and now that it is not stopped and comes in once it has a leader.

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import io.idgraph.platform.PeerScreen;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster of three grows by n3, which then stays away while the others restart. */
@@ -84,18 +85,55 @@ class LostHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "neither node can tell which history is wanted", withExceptions = AssertionError.class)
     void evenByANodeThatIsItselfStarting() {
         byte[] late = growBetweenRestores(0, -HOUR_MILLIS);
         world.runFor(20_000);
         world.machine("n0").kill();
         cluster.start("n0");
 
+        assertThat(judge("n0", "n3", late).isFinal()).isFalse();
+        assertThat(world.runUntil(() -> judge("n0", "n3", late).isFinal(), 10_000)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the clocks order two histories that serve", withExceptions = AssertionError.class)
+    void andEvenIfItsOwnHistoryHasAControlLeader() {
+        Runnable restore = cluster.backUp(FOUNDERS, false);
+        restoreWithClocksOff(restore, 0);
+        world.runFor(20_000);
+        byte[] late = grow();
+        restoreWithClocksOff(restore, -HOUR_MILLIS);
+        world.runFor(20_000);
+
         assertThat(objectionOf("n0", late)).isNotNull();
     }
 
     @Test
-    void aNodeOfTheAbandonedHistoryKeepsOutNoNodeOfTheLaterOne() {
+    void aNodeThatMissedALaterReopeningOfItsOwnHistoryKeepsNobodyOut() {
+        restoreWithClocksOff(cluster.backUp(FOUNDERS, false), 0);
+        world.runFor(20_000);
+        grow();
+        restoreWithClocksOff(cluster.backUp(FOUNDERS, false), 0);
+        goOnWithoutTheFourth();
+        world.machine("n0").kill();
+        cluster.start("n0");
+        cluster.start("n3");
+
+        assertThat(judge("n3", "n0", descriptionOf("n0"))).isNull();
+    }
+
+    @Test
+    void andEvenIfTheBackupListsIt() {
+        cluster.up(4);
+        world.runFor(1_000);
+        byte[] late = growBetweenRestores(0, -HOUR_MILLIS);
+        goOnWithoutTheFourth();
+
+        assertThat(objectionOf("n0", late)).contains("clocks");
+    }
+
+    @Test
+    void aNodeOfTheAbandonedHistoryStopsNoNodeOfTheLaterOneAndGivesWayOnceThatServes() {
         growBetweenRestores(0, 0);
         world.runFor(20_000);
         world.addMachine("n4");
@@ -104,10 +142,11 @@ class LostHistoryTest {
         world.machine("n4").kill();
         cluster.start("n4");
         cluster.start("n3");
-        var description = new ByteWriter().add(cluster.control("n4").screen()::describeSelf);
+        world.network().isolate(List.of("n3"));
 
-        assertThat(cluster.control("n3").screen().objectionTo("n4", description.reader()))
-                .isNull();
+        assertThat(judge("n3", "n4", descriptionOf("n4")).isFinal()).isFalse();
+        world.runFor(5_000);
+        assertThat(judge("n3", "n4", descriptionOf("n4"))).isNull();
     }
 
     /** Returns what n3 would say of itself at a start after the second restore, which has only begun. */
@@ -124,6 +163,12 @@ class LostHistoryTest {
         world.runFor(90_000);
         restoreWithClocksOff(restore, secondSkewMillis - firstSkewMillis);
         return description;
+    }
+
+    private void goOnWithoutTheFourth() {
+        world.runFor(20_000);
+        cluster.ask("n0", admin -> admin.acceptLoss(List.of("n3")));
+        world.runFor(20_000);
     }
 
     private void restoreWithClocksOff(Runnable restore, long jumpMillis) {
@@ -161,12 +206,19 @@ class LostHistoryTest {
     }
 
     private byte[] descriptionOfNewcomer() {
-        return new ByteWriter()
-                .add(cluster.control("n3").screen()::describeSelf)
-                .toBytes();
+        return descriptionOf("n3");
+    }
+
+    private byte[] descriptionOf(String node) {
+        return new ByteWriter().add(cluster.control(node).screen()::describeSelf).toBytes();
     }
 
     private String objectionOf(String node, byte[] description) {
-        return cluster.control(node).screen().objectionTo("n3", new ByteReader(description));
+        PeerScreen.Objection objection = judge(node, "n3", description);
+        return objection == null ? null : objection.reason();
+    }
+
+    private PeerScreen.Objection judge(String node, String peer, byte[] description) {
+        return cluster.control(node).screen().objectionTo(peer, new ByteReader(description));
     }
 }

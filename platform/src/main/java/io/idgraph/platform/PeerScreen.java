@@ -9,7 +9,10 @@ public interface PeerScreen {
     /** What a peer's screen needs to know of this node, in a few bytes. */
     void describeSelf(ByteWriter out);
 
-    /** Why the peer must stop, or null if it may come in. */
+    /** Null if the peer may come in. */
     @Nullable
-    String objectionTo(String peer, ByteReader description);
+    Objection objectionTo(String peer, ByteReader description);
+
+    /** @param isFinal whether the peer must stop. Otherwise it may call again */
+    record Objection(String reason, boolean isFinal) {}
 }

@@ -30,6 +30,9 @@ public final class Catalog {
     public static final int TENANTS_MAX = 50_000;
     private static final int FORMAT = 3;
     private static final int CHANGES_KEPT = 16_384;
+    private static final int GENERATIONS_KEPT = 16;
+    private static final int JUST_RESUMED = 1;
+    private static final int HAS_EARLIER_GENERATIONS = 2;
 
     /** Up to release 0.3.0, the version's top bits counted the losses, and each had its own range of IDs. */
     private static final int LOSS_SHIFT = 40;
@@ -48,6 +51,7 @@ public final class Catalog {
     private final Map<Integer, Long> replacedSeeds = new TreeMap<>();
 
     private final Map<String, Long> retiredAt = new TreeMap<>();
+    private final List<Long> earlierGenerations = new ArrayList<>();
     private final Deque<Step> recent = new ArrayDeque<>();
     private int storedFormat = FORMAT;
     private long version;
@@ -75,7 +79,11 @@ public final class Catalog {
             catalog.cells.restore(in);
         }
         if (catalog.storedFormat > 2) {
-            catalog.justResumed = in.bool();
+            int flags = in.u8();
+            catalog.justResumed = (flags & JUST_RESUMED) != 0;
+            if ((flags & HAS_EARLIER_GENERATIONS) != 0) {
+                catalog.earlierGenerations.addAll(in.list(ByteReader::varint));
+            }
             catalog.lossSeconds = in.smallVarint();
             catalog.nextTenantId = in.smallVarint();
             catalog.nextShardId = in.smallVarint();
@@ -102,7 +110,9 @@ public final class Catalog {
         out.list(tenants.values(), TenantRecord::writeTo);
         keys.writeTo(out);
         cells.writeTo(out);
-        out.bool(justResumed).varint(lossSeconds).varint(nextTenantId).varint(nextShardId);
+        out.u8((justResumed ? JUST_RESUMED : 0) | HAS_EARLIER_GENERATIONS);
+        out.list(earlierGenerations, (generation, item) -> item.varint(generation));
+        out.varint(lossSeconds).varint(nextTenantId).varint(nextShardId);
         out.list(
                 replacedSeeds.entrySet(),
                 (tenant, item) -> item.varint(tenant.getKey()).i64(tenant.getValue()));
@@ -165,6 +175,11 @@ public final class Catalog {
     public long generationOf(int group) {
         ShardEntry entry = groups.get(group);
         return entry == null ? 0 : entry.generation();
+    }
+
+    /** The last few that the control group had in this history before its present one. */
+    public List<Long> earlierGenerations() {
+        return Collections.unmodifiableList(earlierGenerations);
     }
 
     public int activeNodeCount() {
@@ -256,7 +271,7 @@ public final class Catalog {
                 skipUsedShardIds();
             }
             case Change.CellAssigned(int cell, var members, var shards) -> cells.assign(cell, members, shards);
-            case Change.ReplicasSeen seen -> groups.computeIfPresent(seen.shard(), (_, old) -> old.with(seen));
+            case Change.ReplicasSeen seen -> see(seen);
             case Change.ReplicasWanted(int id, var wanted) ->
                 groups.computeIfPresent(id, (_, old) -> old.withWanted(wanted));
             case Change.TenantAsked asked -> ask(asked);
@@ -318,6 +333,17 @@ public final class Catalog {
     public void resumeAfterDoubt(int seconds, long random) {
         if (version > 0) {
             apply(Leaps.afterDoubt(version, seconds, random));
+        }
+    }
+
+    private void see(Change.ReplicasSeen seen) {
+        long before = generationOf(ShardEntry.CONTROL_GROUP);
+        groups.computeIfPresent(seen.shard(), (_, old) -> old.with(seen));
+        if (before != generationOf(ShardEntry.CONTROL_GROUP)) {
+            earlierGenerations.add(before);
+        }
+        if (earlierGenerations.size() > GENERATIONS_KEPT) {
+            earlierGenerations.removeFirst();
         }
     }
 

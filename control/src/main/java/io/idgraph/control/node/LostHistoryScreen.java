@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps out a member that the cluster has forgotten, if its replicas would not give way. Unmarked snapshots look like a
  * power loss, so their groups go on in the same generation, and the replicas of a node that they predate would run beside
- * them. After a reopening such a node may come in, unless wrong clocks have given its own history a later generation.
+ * them. After a reopening any node may come in, unless its history is a rival one that wrong clocks may have dated later.
  */
 public record LostHistoryScreen(String self, CatalogCopy copy, Heartbeats heartbeats) implements PeerScreen {
     @Override
@@ -23,39 +23,51 @@ public record LostHistoryScreen(String self, CatalogCopy copy, Heartbeats heartb
                 .varint(catalog.groups().stream()
                         .mapToLong(ShardEntry::generation)
                         .reduce(0, Math::max))
-                .bool(heartbeats.wasEverAnswered());
+                .bool(heartbeats.wasEverAnswered())
+                .list(catalog.earlierGenerations(), (generation, item) -> item.varint(generation));
     }
 
     @Override
-    public @Nullable String objectionTo(String peer, ByteReader description) {
+    public @Nullable Objection objectionTo(String peer, ByteReader description) {
         Catalog catalog = copy.catalog();
         ShardEntry control = catalog.group(ShardEntry.CONTROL_GROUP);
         if (control == null || !control.open()) {
             return null; // The generation is not recorded yet.
         }
-        if (!description.bool() || isKnown(peer)) {
-            return null;
-        }
+        boolean isForgotten = description.bool() && !isKnown(peer);
         long controlGeneration = description.varint();
         long lossSeconds = description.varint();
         long latestGeneration = description.varint();
         boolean hasServed = description.bool();
+        boolean descendsFromOurs = description.list(ByteReader::varint).contains(control.generation());
         // A copy that is merely behind cannot have a later loss than the peer's and yet lack the peer's joining.
         if (controlGeneration == control.generation()) {
-            return lossSeconds < catalog.lossSeconds()
-                    ? "the cluster has gone on from snapshots that are older than " + peer
-                            + ", whose data belongs to the part that was lost. Start it on an empty directory"
+            return isForgotten && lossSeconds < catalog.lossSeconds()
+                    ? new Objection(
+                            "the cluster has gone on from snapshots that are older than " + peer
+                                    + ", whose data belongs to the part that was lost. Start it on an empty directory",
+                            true)
                     : null;
         }
-        // Only a history that serves, against one that does not, can be sure that it is the one which is wanted.
-        return control.generation() > 0
-                        && latestGeneration > control.generation()
-                        && heartbeats.isAnswered()
-                        && !hasServed
-                ? "the cluster was restored without " + peer
-                        + ", whose data would replace the restored data, since the clocks have dated it later."
-                        + " Start it on an empty directory"
+        // A member's copy that is merely behind may have a shard that was reopened under a fast clock.
+        boolean wouldPrevail = (isForgotten ? latestGeneration : controlGeneration) > control.generation();
+        return control.generation() > 0 && wouldPrevail && !descendsFromOurs && !hasServed
+                ? objectionToRival(peer)
                 : null;
+    }
+
+    /** Only the clocks order two restores, so the one that has a control leader first is taken to be the wanted one. */
+    private Objection objectionToRival(String peer) {
+        return heartbeats.isAnswered()
+                ? new Objection(
+                        "the cluster was restored without " + peer
+                                + ", whose data would replace the restored data, since the clocks have dated it later."
+                                + " Start it on an empty directory",
+                        true)
+                : new Objection(
+                        "%s and %s have data of different restores, and wait for either's control group. If that does not end, stop the nodes whose data is not wanted, and start them on empty directories"
+                                .formatted(self, peer),
+                        false);
     }
 
     private boolean isKnown(String peer) {

@@ -7,7 +7,6 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -75,7 +74,7 @@ final class Gatekeeper {
         if (verdict.isWelcome()) {
             failures.clear(nameOf(peer));
         } else if (!verdict.equals(Verdict.LATER)) {
-            failed(nameOf(peer), verdict.kind().name().toLowerCase(Locale.ROOT), verdict.reason());
+            failed(nameOf(peer), verdict.problemKind(), verdict.reason());
         }
         return verdict;
     }
@@ -84,10 +83,10 @@ final class Gatekeeper {
         if (screen == null || peer.description() == null) {
             return Verdict.LATER;
         }
-        String objection = screen.objectionTo(peer.node(), new ByteReader(peer.description()));
+        PeerScreen.Objection objection = screen.objectionTo(peer.node(), new ByteReader(peer.description()));
         return objection == null
                 ? claims.judge(peer, connection, loop.millis())
-                : new Verdict(Verdict.Kind.LOST_HISTORY, objection);
+                : new Verdict(objection.isFinal() ? Verdict.Kind.LOST_HISTORY : Verdict.Kind.LATER, objection.reason());
     }
 
     private @Nullable String objectionTo(Hello peer, boolean isShunned) {

@@ -1,6 +1,7 @@
 package io.idgraph.platform.system;
 
 import io.idgraph.wire.ByteReader;
+import java.util.Locale;
 import io.idgraph.wire.ByteWriter;
 
 /** What one end of a connection decides, and tells the other, once it knows who that is. */
@@ -27,6 +28,11 @@ record Verdict(Kind kind, String reason) {
     Frame toFrame() {
         return new Frame(
                 Frame.VERDICT, new ByteWriter().constant(kind).string(reason).toBytes());
+    }
+
+    /** Only a doubt about the peer's history gives a reason for putting it off. */
+    String problemKind() {
+        return (kind == Kind.LATER ? Kind.LOST_HISTORY : kind).name().toLowerCase(Locale.ROOT);
     }
 
     boolean isWelcome() {

@@ -208,6 +208,19 @@ class GatekeeperTest {
     }
 
     @Test
+    void oneThatItOnlyPutsOffIsListedAndComesInLater() throws Exception {
+        TestNode a = member("a", PATIENT);
+        TestNode doubtful = member(TestNode.DOUBTFUL, PATIENT);
+
+        callUntil(doubtful, a, () -> troubleOf(a).contains("lost_history"));
+        assertThat(a.inbox).isEmpty();
+        a.hasDoubts = false;
+
+        assertReaches(doubtful, a);
+        assertThat(doubtful.network.turnedAway()).isNotDone();
+    }
+
+    @Test
     void aSilentNodeIsReplacedAndMayNotComeBack() throws Exception {
         TestNode a = member("a", IMPATIENT);
         TestNode silent = member("b", PATIENT);

@@ -39,6 +39,11 @@ final class TestNode implements AutoCloseable {
     /** The name of a node that every other's screen objects to. */
     static final String UNWANTED = "unwanted";
 
+    /** The name of a node that a screen puts off while it has doubts. */
+    static final String DOUBTFUL = "doubtful";
+
+    volatile boolean hasDoubts = true;
+
     record Received(String from, Lane lane, byte[] message) {}
 
     TestNode(ClusterMembership membership, int port, ClusterCredentials credentials, boolean tls, PeerTimeouts timeouts)
@@ -59,8 +64,12 @@ final class TestNode implements AutoCloseable {
                 }
 
                 @Override
-                public String objectionTo(String peer, ByteReader description) {
-                    return description.string().equals(UNWANTED) ? "it is unwanted" : null;
+                public Objection objectionTo(String peer, ByteReader description) {
+                    return switch (description.string()) {
+                        case UNWANTED -> new Objection("it is unwanted", true);
+                        case DOUBTFUL -> hasDoubts ? new Objection("it is doubtful", false) : null;
+                        default -> null;
+                    };
                 }
             });
         });
