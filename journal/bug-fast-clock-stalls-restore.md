@@ -7,5 +7,5 @@
 - **Fix:** such a number proves nothing, so the node only gives up its proof, as at a reboot. The peer's clock must agree that the run lies in the future,
   unless the process began on a restored copy. The clock of a machine that is resumed from a snapshot is behind too, and that disk must still count as old.
 - **Cost:** a flag in `Recall`. A disk that really went back from a run under a fast clock is treated as rebooted, so `vouch` would believe it.
-- **Limit:** the groups still wait under `--trust-disk`, which would skip the check of a rebooted disk. So they do if the late node's clock is still fast and the restored nodes have been restarted.
-- **Tests:** `GrownClusterLossTest.lateNodesThatKnewTheOthersUnderAFastClockDoNotStallTheirRestore`, `DiskEvidenceTest.rebootedDisksThatAPeerKnewUnderAFastClockAreNotTakenForOld` and the next.
+- **Still open:** the groups can still wait under `--trust-disk`, which would skip the check of a rebooted disk. So they do if the late node's clock is still fast and the restored nodes have been restarted.
+- **Tests:** `GrownClusterLossTest.lateNodesThatKnewTheOthersUnderAFastClockDoNotStallTheirRestore`, `DiskEvidenceTest.rebootedDisksThatAPeerKnewUnderAFastClockAreNotTakenForOld` and those after it. `norWhenTheDisksAreTrusted` and `norWhenThatPeersClockIsStillFast` are expected to fail.

@@ -10,5 +10,5 @@
   within 2 seconds, or for 30. If that gained nothing, it does not try again for 10 minutes. Pacing by the laggard's own rate was rejected: one slow machine would then slow every shard that it has.
 - **Its cost:** half the shard's writes meanwhile, and up to half a second for each proposal. On three real nodes at 40,000 events a second, one node was given a slowly rising share of a core. The others kept
   their rate while it was slow, ran at 20,000 for 15 seconds once it nearly kept pace, and it was then `up`. Every write got 200, within 0.42 seconds while paced.
-- **Limit:** a slower voter is not waited for. Nor is one that has yet to reach the entries of this leader's term, or of the last 8 minutes.
-- **Tests:** `LaggingReplicaTest`.
+- **Still open:** a slower voter is not waited for. Nor is one that has yet to reach the entries of this leader's term, or of the last 8 minutes.
+- **Tests:** `LaggingReplicaTest`. `andWhileTheyComeTwiceAsFast` is expected to fail.

@@ -134,7 +134,7 @@ class DiskEvidenceTest {
 
     @Test
     void rebootedDisksThatAPeerKnewUnderAFastClockAreNotTakenForOld() {
-        sendBAndCBackFromLaterRuns(DAY_MILLIS, false);
+        sendBAndCBackFromLaterRuns(1, ReplicationSettings.tiny(), DAY_MILLIS, false);
 
         List.of("a", "b", "c").forEach(cluster::start);
 
@@ -143,8 +143,25 @@ class DiskEvidenceTest {
     }
 
     @Test
+    void norWhenThatPeerComesLate() {
+        assertALatePeerStallsNothing(ReplicationSettings.tiny(), 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a trusted disk would skip the check, so it counts as old", withExceptions = AssertionError.class)
+    void norWhenTheDisksAreTrusted() {
+        assertALatePeerStallsNothing(TRUSTING, 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the peer's clock could tell, and it is wrong", withExceptions = AssertionError.class)
+    void norWhenThatPeersClockIsStillFast() {
+        assertALatePeerStallsNothing(ReplicationSettings.tiny(), DAY_MILLIS);
+    }
+
+    @Test
     void aMachineWhoseClockWentBackWithItIsStillTakenForOld() {
-        sendBAndCBackFromLaterRuns(0, true);
+        sendBAndCBackFromLaterRuns(1, ReplicationSettings.tiny(), 0, true);
 
         List.of("a", "b").forEach(cluster::start);
         cluster.world.runFor(10_000);
@@ -283,9 +300,24 @@ class DiskEvidenceTest {
                 .getLast();
     }
 
+    /** It takes several seeds, since a disk that is taken for old may heal before the other is. */
+    private void assertALatePeerStallsNothing(ReplicationSettings settings, long peerSkewMillis) {
+        for (int seed = 0; seed < 20; seed++) {
+        sendBAndCBackFromLaterRuns(seed, settings, DAY_MILLIS, false);
+        List.of("b", "c").forEach(cluster::start);
+        cluster.world.runFor(10_000);
+
+        cluster.machine("a").jumpWallClock(peerSkewMillis);
+        cluster.start("a");
+        cluster.world.runFor(20_000);
+
+        assertThat(cluster.stalls()).isEmpty();
+        }
+    }
+
     /** Their clocks go back a day with their disks. */
-    private void sendBAndCBackFromLaterRuns(long fastMillis, boolean keepsNotes) {
-        cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+    private void sendBAndCBackFromLaterRuns(long seed, ReplicationSettings settings, long fastMillis, boolean keepsNotes) {
+        cluster = TestCluster.ofThree(seed, settings);
         List<String> nodes = List.of("b", "c");
         Map<String, Drive.Image> snapshots = new HashMap<>();
         Map<String, byte[]> notes = new HashMap<>();

@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restarted replica that stores entries as they come, and is far from having applied them. */
@@ -52,9 +53,19 @@ class LaggingReplicaTest {
 
     @Test
     void aLaggardCatchesUpWhileWritesComeAsFastAsItAppliesThem() {
+        assertCatchesUp(500);
+    }
+
+    @Test
+    @ExpectedToFail(value = "waiting for it would let one machine slow all its shards", withExceptions = AssertionError.class)
+    void andWhileTheyComeTwiceAsFast() {
+        assertCatchesUp(1_000);
+    }
+
+    private static void assertCatchesUp(long millisPerValue) {
         TestCluster cluster = withLaggingB(1);
         writeTwiceASecond(cluster, 20);
-        cluster.ledger("b", 0).setMillisPerValue(500);
+        cluster.ledger("b", 0).setMillisPerValue(millisPerValue);
         cluster.ledger("b", 0).setBacklog(false);
 
         writeTwiceASecond(cluster, 90);
