@@ -8,6 +8,7 @@ import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.rpc.Failure;
 import io.idgraph.simulated.World;
 import java.util.Collections;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.idgraph.control.catalog.ShardEntry;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The control group, on n0 to n2, goes back while other nodes keep their disks. */
@@ -287,7 +287,8 @@ class ControlLossTest {
         long deadline = world.millis() + 30_000;
         restore.run();
         FOUNDERS.forEach(cluster::start);
-        List<String> down = NODES.stream().filter(node -> !world.machine(node).isRunning()).toList();
+        List<String> down =
+                NODES.stream().filter(node -> !world.machine(node).isRunning()).toList();
         if (!down.isEmpty()) {
             world.runFor(10_000);
             FOUNDERS.forEach(node -> cluster.replicas(node).acceptLoss(List.of(ShardEntry.CONTROL_GROUP), down));

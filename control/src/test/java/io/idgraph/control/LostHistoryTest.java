@@ -2,6 +2,7 @@ package io.idgraph.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.platform.PeerScreen;
 import io.idgraph.simulated.World;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -9,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.idgraph.platform.PeerScreen;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster of three grows by n3, which then stays away while the others restart. */
@@ -92,7 +92,8 @@ class LostHistoryTest {
         cluster.start("n0");
 
         assertThat(judge("n0", "n3", late).isFinal()).isFalse();
-        assertThat(world.runUntil(() -> judge("n0", "n3", late).isFinal(), 10_000)).isTrue();
+        assertThat(world.runUntil(() -> judge("n0", "n3", late).isFinal(), 10_000))
+                .isTrue();
     }
 
     @Test
@@ -210,7 +211,9 @@ class LostHistoryTest {
     }
 
     private byte[] descriptionOf(String node) {
-        return new ByteWriter().add(cluster.control(node).screen()::describeSelf).toBytes();
+        return new ByteWriter()
+                .add(cluster.control(node).screen()::describeSelf)
+                .toBytes();
     }
 
     private String objectionOf(String node, byte[] description) {

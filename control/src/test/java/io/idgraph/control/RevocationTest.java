@@ -7,6 +7,7 @@ import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.rpc.Failure;
+import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -15,7 +16,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.idgraph.simulated.Machine;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key is revoked while some nodes are out of reach. The control group is on n0 to n2. */

@@ -13,6 +13,6 @@ public interface PeerScreen {
     @Nullable
     Objection objectionTo(String peer, ByteReader description);
 
-    /** @param isFinal whether the peer must stop. Otherwise it may call again */
+    /** A peer that meets a final one must stop. Otherwise it may call again. */
     record Objection(String reason, boolean isFinal) {}
 }

@@ -148,7 +148,9 @@ class DiskEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a trusted disk would skip the check, so it counts as old", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a trusted disk would skip the check, so it counts as old",
+            withExceptions = AssertionError.class)
     void norWhenTheDisksAreTrusted() {
         assertALatePeerStallsNothing(TRUSTING, 0);
     }
@@ -303,20 +305,21 @@ class DiskEvidenceTest {
     /** It takes several seeds, since a disk that is taken for old may heal before the other is. */
     private void assertALatePeerStallsNothing(ReplicationSettings settings, long peerSkewMillis) {
         for (int seed = 0; seed < 20; seed++) {
-        sendBAndCBackFromLaterRuns(seed, settings, DAY_MILLIS, false);
-        List.of("b", "c").forEach(cluster::start);
-        cluster.world.runFor(10_000);
+            sendBAndCBackFromLaterRuns(seed, settings, DAY_MILLIS, false);
+            List.of("b", "c").forEach(cluster::start);
+            cluster.world.runFor(10_000);
 
-        cluster.machine("a").jumpWallClock(peerSkewMillis);
-        cluster.start("a");
-        cluster.world.runFor(20_000);
+            cluster.machine("a").jumpWallClock(peerSkewMillis);
+            cluster.start("a");
+            cluster.world.runFor(20_000);
 
-        assertThat(cluster.stalls()).isEmpty();
+            assertThat(cluster.stalls()).isEmpty();
         }
     }
 
     /** Their clocks go back a day with their disks. */
-    private void sendBAndCBackFromLaterRuns(long seed, ReplicationSettings settings, long fastMillis, boolean keepsNotes) {
+    private void sendBAndCBackFromLaterRuns(
+            long seed, ReplicationSettings settings, long fastMillis, boolean keepsNotes) {
         cluster = TestCluster.ofThree(seed, settings);
         List<String> nodes = List.of("b", "c");
         Map<String, Drive.Image> snapshots = new HashMap<>();

@@ -7,8 +7,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restarted replica that stores entries as they come, and is far from having applied them. */
 class LaggingReplicaTest {
@@ -57,7 +57,9 @@ class LaggingReplicaTest {
     }
 
     @Test
-    @ExpectedToFail(value = "waiting for it would let one machine slow all its shards", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "waiting for it would let one machine slow all its shards",
+            withExceptions = AssertionError.class)
     void andWhileTheyComeTwiceAsFast() {
         assertCatchesUp(1_000);
     }

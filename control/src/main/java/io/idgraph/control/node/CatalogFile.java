@@ -26,6 +26,8 @@ public final class CatalogFile {
     private final Disk disk;
 
     /**
+     * What the file holds.
+     *
      * @param lost the {@link LostChanges} that the control group has yet to take back
      * @param isNewcomer whether the disk has yet to join, so that what the catalog says of its node is of another disk
      */

@@ -1,8 +1,8 @@
 package io.idgraph.platform.system;
 
 import io.idgraph.wire.ByteReader;
-import java.util.Locale;
 import io.idgraph.wire.ByteWriter;
+import java.util.Locale;
 
 /** What one end of a connection decides, and tells the other, once it knows who that is. */
 record Verdict(Kind kind, String reason) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledOnOs(OS.LINUX)
 class MemoryNoteTest {
@@ -42,6 +43,20 @@ class MemoryNoteTest {
         try (Stream<Path> files = Files.walk(memory)) {
             assertThat(files.filter(Files::isRegularFile)).hasSize(1);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a path out of sight looks deleted", withExceptions = AssertionError.class)
+    void butNotThatOfARunningNodeWhoseDirectoryIsOutOfSight() throws IOException {
+        Path mounted = Files.createDirectory(data.resolve("mounted"));
+        replaceNote(memory, mounted, 1);
+        try (var _ = new MemoryNote(memory, mounted)) {
+            Path hidden = Files.move(mounted, data.resolve("hidden"));
+            replaceNote(memory, data, 2);
+            Files.move(hidden, mounted);
+        }
+
+        assertThat(replaceNote(memory, mounted, 3)).containsOnly(1);
     }
 
     @Test
