@@ -1,11 +1,11 @@
-# Late nodes stalled a restored cluster that had once run under a fast clock
+# Late nodes stalled a restored cluster that had once run under a fast clock (open)
 
 - **Found by** a model writing seeded tests of restores.
 - **It showed** when nodes that the backup lacks came back after the restore. The control group and the shards waited for `accept-loss`. Nothing was lost.
 - **Cause:** runs are numbered by the clock. The late nodes knew the restored ones by runs whose numbers lay in the future, and so took them to be later ones.
   Each restored node then marked its disk as old, and two old disks stall a group.
-- **Fix:** such a number proves nothing, so the node only gives up its proof, as at a reboot. The peer's clock must agree that the run lies in the future,
-  unless the process began on a restored copy. The clock of a machine that is resumed from a snapshot is behind too, and that disk must still count as old.
-- **Cost:** a flag in `Recall`. A disk that really went back from a run under a fast clock is treated as rebooted, so `vouch` would believe it.
-- **Still open:** the groups can still wait under `--trust-disk`, which would skip the check of a rebooted disk. So they do if the late node's clock is still fast and the restored nodes have been restarted.
-- **Tests:** `GrownClusterLossTest.lateNodesThatKnewTheOthersUnderAFastClockDoNotStallTheirRestore`, `DiskEvidenceTest.rebootedDisksThatAPeerKnewUnderAFastClockAreNotTakenForOld` and those after it. `norWhenTheDisksAreTrusted` and `norWhenThatPeersClockIsStillFast` are expected to fail.
+- **Failed attempt:** a node that a peer knew by a run from the future only gave up its proof, as at a reboot. That ended most such stalls. But runs stay in the future until real time passes them,
+  so a disk that then really went back with its note was believed. A model testing it on real nodes lost a second disk too, and 1,000 of 7,760 acknowledged events were gone with no command.
+  It was undone, with its test of a whole cluster, since a wait is better than a loss.
+- **Rejected:** excusing only a disk that has no such run itself. A snapshot from before the fast clock would still be believed.
+- **Tests:** `DiskEvidenceTest.rebootedDisksThatAPeerKnewUnderAFastClockAreNotTakenForOld` is expected to fail. `disksThatGoBackWithTheirNotesAreTakenForOldEvenAfterAFastClock` fails with that attempt.

@@ -15,7 +15,6 @@ import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,7 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GrownClusterLossTest extends GrownClusterFixture {
     private static final List<String> FOUNDERS = List.of("n0", "n1", "n2");
     private static final int MANY = 20;
-    private static final long DAY_MILLIS = 86_400_000;
 
     private final TenantEntry tenant = tenantWithHistory(1);
 
@@ -126,36 +124,6 @@ class GrownClusterLossTest extends GrownClusterFixture {
         cluster.world.runFor(20_000);
         assertThat(view().controlReplicas()).isEqualTo(FOUNDERS);
         return backUp().subList(0, FOUNDERS.size());
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void lateNodesThatKnewTheOthersUnderAFastClockDoNotStallTheirRestore(boolean areStillFast) {
-        List<Drive.Image> backups = backUp();
-        int successor = grow();
-        cluster.moveHome(tenant, successor, List.of(successor));
-        List<String> all = Stream.concat(FOUNDERS.stream(), NEWCOMERS.stream()).toList();
-        all.forEach(node -> cluster.world.machine(node).losePower());
-        all.forEach(node -> cluster.world.machine(node).jumpWallClock(DAY_MILLIS));
-        all.forEach(cluster::start);
-        cluster.world.runFor(40_000);
-        write(tenant, "cookie:fast");
-        (areStillFast ? FOUNDERS : all)
-                .forEach(node -> cluster.world.machine(node).jumpWallClock(-DAY_MILLIS));
-        NEWCOMERS.forEach(node -> cluster.world.machine(node).losePower());
-        restoreWithoutNewcomers(backups);
-        if (!areStillFast) {
-            FOUNDERS.forEach(node -> cluster.world.machine(node).kill());
-            FOUNDERS.forEach(cluster::start);
-            cluster.world.runFor(10_000);
-        }
-
-        NEWCOMERS.forEach(cluster::start);
-        cluster.world.runFor(60_000);
-
-        assertThat(view().problems().toString()).doesNotContain("stalled_shard");
-        write(tenant, "cookie:last");
-        assertThat(idOf(tenant, "cookie:fast")).isNotNull();
     }
 
     @Test

@@ -132,38 +132,33 @@ class DiskEvidenceTest {
         assertNoticesThatBWentBackWithItsNote();
     }
 
+    /** It takes several seeds, since a disk that is taken for old may heal before the other is. */
     @Test
+    @ExpectedToFail(value = "a run under a fast clock passes for a later one", withExceptions = AssertionError.class)
     void rebootedDisksThatAPeerKnewUnderAFastClockAreNotTakenForOld() {
-        sendBAndCBackFromLaterRuns(1, ReplicationSettings.tiny(), DAY_MILLIS, false);
+        for (int seed = 0; seed < 20; seed++) {
+            sendBAndCBackFromLaterRuns(seed, DAY_MILLIS, false);
 
-        List.of("a", "b", "c").forEach(cluster::start);
+            List.of("a", "b", "c").forEach(cluster::start);
+            cluster.world.runFor(20_000);
 
-        cluster.write(1);
-        cluster.awaitAgreement();
+            assertThat(cluster.stalls()).isEmpty();
+        }
     }
 
     @Test
-    void norWhenThatPeerComesLate() {
-        assertALatePeerStallsNothing(ReplicationSettings.tiny(), 0);
-    }
+    void disksThatGoBackWithTheirNotesAreTakenForOldEvenAfterAFastClock() {
+        sendBAndCBackFromLaterRuns(1, DAY_MILLIS, true);
 
-    @Test
-    @ExpectedToFail(
-            value = "a trusted disk would skip the check, so it counts as old",
-            withExceptions = AssertionError.class)
-    void norWhenTheDisksAreTrusted() {
-        assertALatePeerStallsNothing(TRUSTING, 0);
-    }
+        List.of("a", "b").forEach(cluster::start);
+        cluster.world.runFor(10_000);
 
-    @Test
-    @ExpectedToFail(value = "only the peer's clock could tell, and it is wrong", withExceptions = AssertionError.class)
-    void norWhenThatPeersClockIsStillFast() {
-        assertALatePeerStallsNothing(ReplicationSettings.tiny(), DAY_MILLIS);
+        assertThat(cluster.stalls()).extracting(Stall::cause).containsExactly(Stall.Cause.LOST_DISKS);
     }
 
     @Test
     void aMachineWhoseClockWentBackWithItIsStillTakenForOld() {
-        sendBAndCBackFromLaterRuns(1, ReplicationSettings.tiny(), 0, true);
+        sendBAndCBackFromLaterRuns(1, 0, true);
 
         List.of("a", "b").forEach(cluster::start);
         cluster.world.runFor(10_000);
@@ -302,25 +297,9 @@ class DiskEvidenceTest {
                 .getLast();
     }
 
-    /** It takes several seeds, since a disk that is taken for old may heal before the other is. */
-    private void assertALatePeerStallsNothing(ReplicationSettings settings, long peerSkewMillis) {
-        for (int seed = 0; seed < 20; seed++) {
-            sendBAndCBackFromLaterRuns(seed, settings, DAY_MILLIS, false);
-            List.of("b", "c").forEach(cluster::start);
-            cluster.world.runFor(10_000);
-
-            cluster.machine("a").jumpWallClock(peerSkewMillis);
-            cluster.start("a");
-            cluster.world.runFor(20_000);
-
-            assertThat(cluster.stalls()).isEmpty();
-        }
-    }
-
     /** Their clocks go back a day with their disks. */
-    private void sendBAndCBackFromLaterRuns(
-            long seed, ReplicationSettings settings, long fastMillis, boolean keepsNotes) {
-        cluster = TestCluster.ofThree(seed, settings);
+    private void sendBAndCBackFromLaterRuns(long seed, long fastMillis, boolean keepsNotes) {
+        cluster = TestCluster.ofThree(seed, ReplicationSettings.tiny());
         List<String> nodes = List.of("b", "c");
         Map<String, Drive.Image> snapshots = new HashMap<>();
         Map<String, byte[]> notes = new HashMap<>();

@@ -53,7 +53,6 @@ public final class NodeStore {
     private boolean hasDamagedFiles;
     private long freeBytes;
     private boolean isFull;
-    private boolean beganAsCopy;
 
     public NodeStore(Platform platform, ReplicationSettings settings) {
         this.loop = platform.loop();
@@ -132,19 +131,9 @@ public final class NodeStore {
     }
 
     /** The node has had this run on another disk, or on a later state of this one. Every replica must start again. */
-    public void wentBackFrom(long ownRun, Trust level) {
+    public void wentBackFrom(long ownRun) {
         beginRun(false, ownRun);
-        distrust(level);
-    }
-
-    /** Whether this process found its disk to be a copy, or to have gone back. */
-    public boolean beganAsCopy() {
-        return beganAsCopy;
-    }
-
-    /** Whether the run's number comes from a clock that was well ahead of this one. */
-    public boolean isAheadOfClock(Run.Point point) {
-        return Runs.startMillisOf(point) > loop.wallMillis() + Runs.SKEW_MILLIS_MAX;
+        distrust(Trust.OLD);
     }
 
     /** The newest that this node has known of a peer, if any. */
@@ -275,7 +264,6 @@ public final class NodeStore {
         }
         // This shares the run's first frame, so it is durable before a new note can vouch for the disk.
         distrust(recovery.trust());
-        beganAsCopy = recovery.trust() == Trust.OLD;
         Trust worstTaken = settings.trustsDisk() ? Trust.UNPROVEN : Trust.PROVEN;
         beginRun(!recovery.chain().isEmpty() && !recovery.trust().isWorseThan(worstTaken), Run.NONE);
         log.afterSync(() -> recovery.strays().forEach(name -> setAside(name, recovery.trust() == Trust.LOST)));

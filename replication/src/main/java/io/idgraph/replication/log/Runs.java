@@ -11,8 +11,6 @@ import java.util.TreeMap;
 
 /** This node's {@linkplain Run runs} since it last started without proof, and the newest run of each peer. */
 final class Runs {
-    static final long SKEW_MILLIS_MAX = 1_000;
-
     private static final int OWN_KEPT = 256;
     private static final int RANDOM_BITS = 16;
 
@@ -35,10 +33,6 @@ final class Runs {
                 .clear();
         own.add(run.number());
         return run;
-    }
-
-    static long startMillisOf(Run.Point run) {
-        return run.number() >> RANDOM_BITS;
     }
 
     /** A start without proof makes up for every run before it, whichever disk that had. */

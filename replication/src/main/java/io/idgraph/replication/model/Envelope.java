@@ -116,7 +116,7 @@ public record Envelope(int group, Run run, Message message) {
             case Pledge m ->
                 out.constant(Kind.PLEDGE).varint(m.term()).bool(m.granted()).i64(m.nonce());
             case Progress _ -> out.constant(Kind.PROGRESS);
-            case Recall m -> m.run().write(out.constant(Kind.RECALL)).bool(m.isAheadOfClock());
+            case Recall m -> m.run().write(out.constant(Kind.RECALL));
             case Recalled m -> m.run().write(out.constant(Kind.RECALLED));
             case Pull m -> writePull(m, out.constant(Kind.PULL));
             case Pulled m -> {
@@ -175,7 +175,7 @@ public record Envelope(int group, Run run, Message message) {
             case PLEDGE_REQUEST -> new PledgeRequest(in.smallVarint(), EntryId.read(in));
             case PLEDGE -> new Pledge(in.smallVarint(), in.bool(), in.i64());
             case PROGRESS -> new Progress();
-            case RECALL -> new Recall(Run.Point.read(in), in.bool());
+            case RECALL -> new Recall(Run.Point.read(in));
             case RECALLED -> new Recalled(Run.Point.read(in));
             case PULL -> readPull(in);
             case PULLED ->

@@ -102,7 +102,7 @@ public sealed interface Message {
     record Progress() implements Message {}
 
     /** Asks a node to account for the newest {@link Run} that the sender has known of it. */
-    record Recall(Run.Point run, boolean isAheadOfClock) implements Message {}
+    record Recall(Run.Point run) implements Message {}
 
     /** The sender's disk has seen that run, or it has given up its proof. */
     record Recalled(Run.Point run) implements Message {}

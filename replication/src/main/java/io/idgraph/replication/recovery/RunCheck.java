@@ -7,7 +7,6 @@ import io.idgraph.replication.model.Message.Progress;
 import io.idgraph.replication.model.Message.Recall;
 import io.idgraph.replication.model.Message.Recalled;
 import io.idgraph.replication.model.Run;
-import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.node.NodeContext;
 import java.util.HashMap;
 import java.util.Map;
@@ -48,7 +47,7 @@ public final class RunCheck {
     /** Whether the message should go to its replica. */
     public boolean admits(String from, Envelope envelope) {
         if (envelope.message() instanceof Recall recall) {
-            recall(from, recall);
+            recall(from, recall.run());
             context.send(from, envelope.group(), new Recalled(recall.run()));
             return false;
         }
@@ -64,7 +63,7 @@ public final class RunCheck {
                 store.recordRunOf(from, run.point());
             }
         } else if (!wasOvertaken(from, run, known)) {
-            context.send(from, envelope.group(), new Recall(known, store.isAheadOfClock(known)));
+            context.send(from, envelope.group(), new Recall(known));
             return false;
         }
         return !(envelope.message() instanceof Recalled);
@@ -106,25 +105,11 @@ public final class RunCheck {
         return run.number() == known.number() && current != null && context.now() - current < PROGRESS_MILLIS;
     }
 
-    /**
-     * The number of a run under a fast clock does not show that it came after this one, so that costs only the proof,
-     * as a reboot does. A machine's clock may have gone back with it, so the peer's must agree, except after a restore.
-     */
-    private void recall(String peer, Recall recall) {
-        Run.Point run = recall.run();
-        if (store.accountsFor(run)) {
-            return;
-        }
-        boolean mayBeEarlier = (recall.isAheadOfClock() || store.beganAsCopy())
-                && store.isAheadOfClock(run)
-                && run.number() != store.run().number()
-                && !context.settings().trustsDisk();
-        if (mayBeEarlier) {
-            LOG.warn("{} has known this node under a fast clock, so its disk must be checked as after a reboot", peer);
-        } else {
+    private void recall(String peer, Run.Point run) {
+        if (!store.accountsFor(run)) {
             LOG.warn("{} has known this node on a newer disk, so this one is out of date", peer);
+            store.wentBackFrom(run.number());
+            onProofLost.run();
         }
-        store.wentBackFrom(run.number(), mayBeEarlier ? Trust.UNPROVEN : Trust.OLD);
-        onProofLost.run();
     }
 }
