@@ -7,4 +7,4 @@
 - **Rejected.** Reading the pair's record: a spread tenant's rules have only the records of the event's own pairs. Sparing every pair for which a piece waits, in both directions: a tablet that a further block leaves bare can bring a stranger's email. See `RejoinTest.soIsOneWhoTookHerTabletOnceItWasBare`.
 - **Result.** Of `HouseholdsTest`'s 2,000 households, those split by a block of the login, the email and both fell from 42, 17 and 116 to 38, 16 and 68. The merged ones are 31, 8 and 53, as before.
 - **What remains.** A login that still waits for a placeholder email does not get back a changed piece that has her own. A member with over about 450 held pairs lists none, so it takes any email for a rival. Both need a `release`.
-- **Tests.** `RejoinTest.herOwnLoginAndEmailAreNoRivals` and the four after it.
+- **Tests.** `RejoinTest.herOwnLoginAndEmailAreNoRivals` and the four after it. `norOneOfAPieceWithHerOwnEmailThatHasChanged` is expected to fail.

@@ -146,6 +146,20 @@ class RejoinTest extends BlockStory {
     }
 
     @Test
+    @ExpectedToFail(value = "her login waits for the placeholder", withExceptions = AssertionError.class)
+    void norOneOfAPieceWithHerOwnEmailThatHasChanged() {
+        tenant.apply(link(1, LOGIN, FRIEND), link(1, LOGIN, TABLET));
+        send(Op.BLOCK, FRIEND);
+        send(Op.RELEASE, EMAIL, TABLET);
+        send(Op.BLOCK, LOGIN);
+        tenant.apply(link(9, EMAIL, "cookie:new"));
+
+        rejoin(LOGIN);
+
+        assertThat(tenant.together(LOGIN, EMAIL)).isTrue();
+    }
+
+    @Test
     void aGuestWhoTookThatBrowserMeanwhileDoesNot() {
         tenant.apply(link(1, LOGIN, WORK, TABLET));
         send(Op.BLOCK, LOGIN);
