@@ -82,7 +82,7 @@ final class Feed implements ConsumerRebalanceListener {
             positions.takeStarts().forEach(backlog::readTo);
             pauseThoseThatMustWait();
             asMember(() -> send(poll(), results));
-        } while (results.size() - before >= recordsPerPoll && !backlog.isLong());
+        } while (results.size() - before >= KafkaSettings.RECORDS_PER_POLL && !backlog.isLong());
         CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> true)
                 .completeOnTimeout(false, patience, TimeUnit.MILLISECONDS)

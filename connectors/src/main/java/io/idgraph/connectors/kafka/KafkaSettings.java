@@ -27,7 +27,7 @@ public record KafkaSettings(
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
     /** Kafka's limits in bytes count compressed ones, so only this bounds what a poll unpacks. */
-    private static final int RECORDS_PER_POLL = 500;
+    static final int RECORDS_PER_POLL = 500;
 
     private static final String OFFSET_RESET = ConsumerConfig.AUTO_OFFSET_RESET_CONFIG;
 

@@ -42,7 +42,8 @@ class FeedTest {
     private void start(Map<String, String> properties) {
         var settings = new KafkaSettings(List.of(), ".*", "group", "refused", properties);
         kafka.resetsToLatest = "latest".equals(settings.consumer().get("auto.offset.reset"));
-        kafka.recordsPerPoll = (int) settings.consumer().get("max.poll.records");
+        kafka.recordsPerPoll =
+                Integer.parseInt(settings.consumer().get("max.poll.records").toString());
         var positions = new Positions(kafka, kafka, settings, () -> now);
         feed = new Feed(
                 kafka,
@@ -126,6 +127,16 @@ class FeedTest {
         kafka.denied.addAll(List.of("well", "down"));
 
         assertThatThrownBy(() -> steps(2)).isInstanceOf(TopicAuthorizationException.class);
+    }
+
+    @Test
+    void pollsThatAreSetSmallDoNotPutOffTheCommit() {
+        start(Map.of("max.poll.records", "1"));
+        kafka.produce(well, 1_000, "trickles");
+
+        steps(2);
+
+        assertThat(kafka.committed(well)).isBetween(1L, 2L);
     }
 
     @Test
