@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the phones that a file gives to two logins, and leaves them out of its rows that have none. The rules let no
@@ -68,7 +69,7 @@ public final class SharedPhones {
         List<String> unread = new ArrayList<>(row.unread());
         for (String phone : phonesOf(row).toList()) {
             if (shared.contains(keyOf(phone)) && switchboards.mayBeLinked(phone) && !switchboards.areAloneAmong(rest)) {
-                rest.remove(phone);
+                rest.removeIf(phone::equals);
                 unread.add(phone);
             }
         }
@@ -76,7 +77,15 @@ public final class SharedPhones {
                 row.line(),
                 new Event(event.op(), event.id(), event.ts(), rest, event.confirmed()),
                 unread,
-                row.office());
+                officeAmong(rest, row.office()));
+    }
+
+    private static @Nullable OfficeRow officeAmong(List<String> rest, @Nullable OfficeRow office) {
+        if (office == null) {
+            return null;
+        }
+        List<String> numbers = office.numbers().stream().filter(rest::contains).toList();
+        return numbers.isEmpty() ? null : new OfficeRow(office.email(), numbers);
     }
 
     private Optional<Long> loginOf(Row.Link row) {
@@ -86,11 +95,8 @@ public final class SharedPhones {
                 .map(login -> hash(withoutRegion.parse(login).packed()));
     }
 
-    /** But for an office's numbers, which are linked only with an email. */
     private static Stream<String> phonesOf(Row.Link row) {
-        OfficeRow office = row.office();
-        Event event = office == null ? row.event() : office.withoutNumbers(row.event());
-        return event.identifiers().stream().filter(SharedPhones::isPhone);
+        return row.event().identifiers().stream().filter(SharedPhones::isPhone).distinct();
     }
 
     private static boolean isPhone(String identifier) {

@@ -24,7 +24,8 @@ class SharedPhonesTest {
                 "login,email,phone/a,,#/NULL,,#/,i@x.org,#                 | []",
                 "login,email,phone/a,,#/b,,+12125552671/,i@x.org,#         | []",
                 "login,email,phone/a,,#/b,,#/,,#/,NULL,#                   | []",
-                "login,email,phone,mobile/a,a@x.org,#,/b,b@x.org,#,/,i@x.org,#, | []"
+                "login,email,phone,mobile,cookie/a,,,#,/b,,,#,/,i@x.org,#,,c1 | [4]",
+                "login,email,phone,mobile,cookie/a,a@x.org,#,,/b,b@x.org,#,,/,,,#,c1 | [4]"
             })
     void leavesAPhoneOfTwoLoginsOutOfTheRowsThatHaveNone(String file, String lines) throws IOException {
         var phones = new SharedPhones(rowsOf(file).header(), () -> new Normaliser("US"));
@@ -38,6 +39,8 @@ class SharedPhonesTest {
         for (Row row = rows.next(); row != null; row = rows.next()) {
             if (!row.equals(whole.next())) {
                 assertThat(((Row.Link) row).unread()).containsExactly("phone:+14155552671");
+                assertThat(((Row.Link) row).event().identifiers()).doesNotContain("phone:+14155552671");
+                assertThat(((Row.Link) row).office()).isNull();
                 changed.add(row.line());
             }
         }
