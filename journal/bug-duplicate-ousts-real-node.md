@@ -11,3 +11,7 @@
 - **Cost:** a list in the handshake. A replaced process that wakes at once exits up to 5 seconds later.
 - **Not a bug:** if no peer that the duplicate meets can reach the node, the duplicate is its replacement.
 - **Tests:** `GatekeeperTest.aProcessThatWasTurnedAwayOustsNobodyElsewhere` and `norDoesOneThatIsTurnedAwayLater`.
+
+**Still open: both can exit.** A model testing restores cut the node from one peer, and the duplicate from the other, for 13 seconds. Both exited in 2 of 2 runs,
+and in 0 of 6 with cuts of 4 to 9 seconds. It also happened once after a 4-second pause of the node. Nothing was lost. Each peer turns away a different process:
+`NodeIdClaims.contest` gives the ID back only if the verdict against the duplicate has reached the node first. No further fix has been tried.
