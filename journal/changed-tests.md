@@ -33,6 +33,10 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `LostHistoryTest`, the power loss | It no longer shows that three founders go on by themselves while a fourth node is away | They no longer do. The old test was not wrong: this is the price of [never running a shard twice](bug-leftover-replicas.md), and the changelog has it. `LateMemberTest` demands that the wait is explained, and ends with the node or a `vouch` |
 | The promise check's `repair` | It excuses a retry at any end whose cut pair could link again | It had demanded the retry that [gives a phone away](bug-repair-after-plain-unblock.md). The excuse has since grown to pairs that only a wait or a doubt holds. It also forbids that retry, at ends with up to 100 partners |
 | The promise check's `load` | A new step without faults brings the 429 that the floods had to bring | The floods stay under every limit, so theirs came by luck. Any that they get is still judged, but none need come during a fault |
+| `GrownClusterLossTest`, the late nodes after a fast clock | Both cases were deleted. No test of whole nodes shows that stall now | Its [fix](bug-fast-clock-stalls-restore.md) lost acknowledged events and was undone. The stall is in the README, and in the next row |
+| `DiskEvidenceTest`, the fast clock | It is expected to fail. It demands no stall on 20 seeds, but no longer a write and agreement, which a fix should put back | The same undoing. A new case demands that disks which go back with their notes are taken for old |
+| `ControlLossTest`, restores while nodes are down | It names those nodes as gone, so it no longer shows that the control group reopens by itself | A restore now waits for the nodes that it lists, as `GrownClusterLossTest` demands. The 30 seconds and the checks of keys are unchanged |
+| `LostHistoryTest`, the node of the abandoned history | It had to admit a node of the later one at once. It is now cut off, and has 5 seconds | An objection may now be provisional, and this one must be. The starting node's case lost its mark and demands a final objection in 10 seconds. Two histories that both serve are expected to fail |
 
 ## As strict, for a changed behaviour
 
@@ -69,6 +73,8 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `ReplayTest`, both models | Only the unreleased third edition changed |
 | `SegmentFormatTest`, the receipt in seconds; `CsvRowsTest`, the phone beside a mobile | Their old rows stated the rules that undid an unlink, and merged colleagues across files |
 | `GatekeeperTest` | It failed 2 runs in 10, when the report of an earlier refused peer came late. It now waits for the report of the peer that it called |
+| `FakeKafka`, `FeedTest`, `MemorySharesTest`, `LaggingReplicaTest`, `SweepCostTest` | Their last changes add cases and keep the old ones. Kept fetches and denied topics are off unless a test asks for them |
+| `HouseholdsTest` | Its limits on splits fell from 42, 17 and 116 to 38, 16 and 68 |
 
 ## Testers' scripts
 
