@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.graph.identifier.Normaliser;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedPhonesTest {
     @ParameterizedTest
@@ -45,6 +50,29 @@ class SharedPhonesTest {
             }
         }
         assertThat(changed).hasToString(lines);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-import-phone-in-two-forms.md")
+    void matchesTwoSpellingsWithoutTheRegion() throws IOException {
+        assertFirstRowLosesItsPhone("login,email,phone/,i@x.org,#/a,,#/b,,(415) 555-2671");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-import-phone-in-two-forms.md")
+    void matchesANumberWithItsHash() throws IOException, NoSuchAlgorithmException {
+        byte[] hash = MessageDigest.getInstance("SHA-256").digest("+14155552671".getBytes(UTF_8));
+        assertFirstRowLosesItsPhone("login,email,phone,phone_sha256/,i@x.org,#,/a,,#,/b,,,"
+                + HexFormat.of().formatHex(hash));
+    }
+
+    private static void assertFirstRowLosesItsPhone(String file) throws IOException {
+        var phones = new SharedPhones(rowsOf(file).header(), () -> new Normaliser(null));
+        phones.findIn(rowsOf(file));
+
+        assertThat(phones.leftOutOf(rowsOf(file)).next())
+                .isInstanceOfSatisfying(
+                        Row.Link.class, row -> assertThat(row.unread()).containsExactly("phone:+14155552671"));
     }
 
     private static CsvRows rowsOf(String file) throws IOException {

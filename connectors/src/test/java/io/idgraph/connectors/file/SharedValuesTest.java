@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedValuesTest {
     @ParameterizedTest
@@ -95,6 +96,13 @@ class SharedValuesTest {
     @CsvSource({"device, 9774d56d682e549c", "device, 6D92078A-8246-4BA4-AE5B-76104861E7DC", "device_id, kiosk"})
     void aSharedDeviceIsLeftToTheRules(String column, String id) throws IOException {
         assertThat(objections("login," + column + "/" + rows(30, i -> "u" + i + "," + id)))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-import-device-refused.md")
+    void passesADeviceThatHasHadFiveCookies() throws IOException {
+        assertThat(objections("cookie,device/" + rows(5, i -> "c" + i + ",a4c3f0850000")))
                 .isEmpty();
     }
 
