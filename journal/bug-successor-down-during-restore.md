@@ -9,3 +9,4 @@
 - **Cost:** one dead machine, even one without replicas, holds up the whole restore until that command. That is why the wait was first rejected.
 - What is lost was written after the backup, which is what a restore gives up.
 - **Tests:** `GrownClusterLossTest.aRestoreWaitsForTheNodesThatItListsAndSoKeepsWhatHasMovedToThem` and the next. `AcceptedLossTest.aSuccessorThatIsDownDuringARestoreKeepsItsWrites` is expected to fail. Those of `ControlLossTest` that restore with listed nodes down now name them as gone.
+- **A test that the wait changed:** `LateSuccessorTest.oneWhoseShardIsListedIsWaitedForAndSaysSo` restores with two listed nodes down, so its control group no longer reopened. It now demands that wait first, names the two as gone, and then makes its old assertions.

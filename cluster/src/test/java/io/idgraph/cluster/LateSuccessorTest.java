@@ -144,14 +144,22 @@ class LateSuccessorTest extends GrownClusterFixture {
     void oneWhoseShardIsListedIsWaitedForAndSaysSo() {
         List<Drive.Image> listing = backUp();
         TenantEntry successor = recoverOnto(List.of(newShard));
-        List.of("n4", "n5").forEach(node -> cluster.world.machine(node).kill());
+        List<String> down = List.of("n4", "n5");
+        down.forEach(node -> cluster.world.machine(node).kill());
         restoreFounders(listing);
+        cluster.world.runFor(30_000);
+        var batch = EventBatch.of(List.of(link(1, "cookie:early")));
+        assertThat(cluster.failureOf("n0", service -> service.write(restored, "", batch)))
+                .isEqualTo(Failure.UNAVAILABLE);
+        assertThat(view().problems().toString()).contains("Start n4, n5");
+
+        acceptLoss(down);
         cluster.world.runFor(50_000);
 
         assertThat(cluster.failureOf("n0", service -> service.tenant("t"))).isEqualTo(Failure.UNAVAILABLE);
         assertThat(view().problems().toString()).contains("tenant_waiting", "shard " + newShard);
 
-        List.of("n4", "n5").forEach(cluster::start);
+        down.forEach(cluster::start);
         cluster.world.runFor(20_000);
         assertNameLeadsTo(successor, "cookie:recovered0");
     }
