@@ -12,7 +12,9 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Drive;
+import io.idgraph.simulated.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tenant is recovered onto newer nodes, and a backup from before is restored while those keep their data. */
 class LateSuccessorTest extends GrownClusterFixture {
@@ -209,6 +212,57 @@ class LateSuccessorTest extends GrownClusterFixture {
         cluster.world.runFor(20_000);
 
         assertNameLeadsTo(restored, "cookie:kept");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the restored tenant is freed as replaced, though the restore has erased its successor",
+            withExceptions = AssertionError.class)
+    void aTenantStaysIfOnlyItsShardsAreRestoredFromBeforeItsRecovery() {
+        restoreNewcomersFromBeforeRecovery();
+        cluster.world.runFor(40_000);
+
+        assertThat(cluster.failureOf("n0", service -> service.tenant("t").thenCompose(service::describe)))
+                .isNotEqualTo(Failure.UNKNOWN_TENANT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nodes that kept their data still address the successor, which the restore has erased",
+            withExceptions = AssertionError.class)
+    void aRestoredTenantIsNeverUnknownToNodesThatKeptTheirData() {
+        recoverOnto(List.of(restored.home()));
+        IdentityService newer = cluster.service("n3");
+        var batch = EventBatch.of(List.of(link(1, "cookie:since")));
+        List<Failure> failures = new ArrayList<>();
+
+        restoreFounders(backups);
+        for (int step = 0; step < 3_000; step++) {
+            Futures.detach(newer.tenant("t")
+                    .thenCompose(tenant -> newer.write(tenant, "", batch))
+                    .whenComplete((_, thrown) -> {
+                        if (thrown != null) {
+                            failures.add(ServiceException.of(thrown).failure());
+                        }
+                    }));
+            cluster.world.runFor(10);
+        }
+
+        assertThat(failures).doesNotContain(Failure.UNKNOWN_TENANT);
+    }
+
+    private void restoreNewcomersFromBeforeRecovery() {
+        cluster.moveHome(restored, newShard, List.of(newShard));
+        cluster.world.runFor(5_000);
+        List<Machine> machines = NEWCOMERS.stream().map(cluster.world::machine).toList();
+        List<Drive.Image> before =
+                machines.stream().map(machine -> machine.drive().copy()).toList();
+        recoverOnto(List.of(newShard));
+        for (int i = 0; i < before.size(); i++) {
+            machines.get(i).kill();
+            machines.get(i).drive().restore(before.get(i), false);
+        }
+        NEWCOMERS.forEach(cluster::start);
     }
 
     private TenantEntry recoverOnto(List<Integer> slices) {
