@@ -15,3 +15,4 @@
 **Still open: both can exit.** A model testing restores cut the node from one peer, and the duplicate from the other, for 13 seconds. Both exited in 2 of 2 runs,
 and in 0 of 6 with cuts of 4 to 9 seconds. It also happened once after a 4-second pause of the node. Nothing was lost. Each peer turns away a different process:
 `NodeIdClaims.contest` gives the ID back only if the verdict against the duplicate has reached the node first. No further fix has been tried.
+`NodeIdClaimsTest.peersThatMetDifferentProcessesDoNotTurnBothAway` shows the two verdicts, and is expected to fail.

@@ -62,7 +62,7 @@ class HandshakeFuzzTest {
         return events.heard();
     }
 
-    private record Recorder(List<String> heard) implements Connection.Events {
+    record Recorder(List<String> heard) implements Connection.Events {
         @Override
         public boolean shuns(Hello claimed) {
             return false;
