@@ -6,4 +6,4 @@
 - **Fix.** [Its list of held partners says so](bug-rejoin-takes-her-own-for-a-rival.md). A reservation holds no pair between its own two profiles, since its own pair's next link would make the same merge. Once they are one profile it holds nothing.
 - **Cost.** If the first claim was a stranger's, any of his pairs with her profile now links after the rejoin, where only that one did. Nothing tells his claim from hers.
 - **Compared** in the promise check's model, without repair, on 30,000 random households with up to six blocks and some plain unblocks. This fix and that of the rivals together made 380 fewer splits and 13 more merges. Of the 17 that only they merge, 14 merge without the blocks too. The rivals' fix alone made no such merge as the other three in 40,000.
-- **Tests.** `WaitingPiecesTest.sheJoinsByAnotherPairToo` and the two after it.
+- **Tests.** `WaitingPiecesTest.sheJoinsByAnotherPairToo` and the two after it. The one before it shows the stranger's merge and is expected to fail.

@@ -178,6 +178,16 @@ class WaitingPiecesTest extends BlockStory {
     }
 
     @Test
+    @ExpectedToFail(value = "nothing tells his claim from hers", withExceptions = AssertionError.class)
+    void aStrangerWithTheFirstClaimDoesNotLinkByAnotherPair() {
+        signInWhileHerEmailIsBlocked("login:bob");
+
+        tenant.apply(link(51, "login:bob", PHONE));
+
+        assertThat(tenant.together("login:bob", EMAIL)).isFalse();
+    }
+
+    @Test
     void sheJoinsByAnotherPairToo() {
         signInWhileHerEmailIsBlocked(LOGIN);
         assertBobDoesNotGet(EMAIL);
