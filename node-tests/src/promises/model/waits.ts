@@ -72,8 +72,8 @@ export class Waits {
   /** For a pair with a weak end, between two profiles. */
   hold(edge: Edge, op: string): boolean {
     const sides = this.sidesOf(edge);
-    const between = this.heldBetween(edge);
     if (edge.wasLinked) {
+      const between = this.heldBetween(edge);
       const [, weaker] = edge.ends;
       const isHers = edge.partedAPerson || (this.graph.profileOf(weaker).members.length === 1 && !isBrowser(weaker));
       const reunited = [edge, ...between.filter(({ partedAPerson }) => partedAPerson)].flatMap(({ ends }) => ends);
@@ -83,8 +83,7 @@ export class Waits {
         .some(([{ awaits }, { has }]) => others.some((kind) => awaits.includes(kind) && has.includes(kind)));
     }
     const isRejoin = op === "retry" && edge.reason === "blocked";
-    const areReservedForEachOther = between.some(({ reserves }) => reserves);
-    return sides.some(takesAWaitingPiece) || (!areReservedForEachOther && !isRejoin && sides.some(meetsAReservation));
+    return sides.some(takesAWaitingPiece) || (!edge.reserves && !isRejoin && sides.some(meetsAReservation));
   }
 
   isFirstClaim(edge: Edge): boolean {

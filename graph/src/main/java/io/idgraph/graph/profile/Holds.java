@@ -94,12 +94,10 @@ public final class Holds {
         return cutEnds > 0 && any(pairs -> pairs.cuts() > 0 && anyOf(pairs.cutPartners(), such, false), ofMember);
     }
 
-    /** @param ifUnlisted the answer for a reserved member with too many held partners to list */
-    boolean isReservedFor(Predicate<Identifier> such, boolean ifUnlisted, IntPredicate ofMember) {
+    /** A reserved member with too many held partners to list may be reserved for anybody. */
+    boolean isReservedFor(Predicate<Identifier> such, IntPredicate ofMember) {
         return reservedEnds > 0
-                && any(
-                        pairs -> pairs.reservations() > 0 && anyOf(pairs.reservedPartners(), such, ifUnlisted),
-                        ofMember);
+                && any(pairs -> pairs.reservations() > 0 && anyOf(pairs.reservedPartners(), such, true), ofMember);
     }
 
     private static boolean anyOf(@Nullable List<Identifier> partners, Predicate<Identifier> such, boolean ifUnlisted) {

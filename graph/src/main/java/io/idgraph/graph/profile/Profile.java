@@ -199,11 +199,7 @@ public final class Profile implements LargeRecord, Tally {
 
     /** Whether a pair reserves it for some other profile. */
     public boolean hasReservation() {
-        return holds.isReservedFor(partner -> !has(partner), true, this::has);
-    }
-
-    public boolean isReservedFor(Profile other) {
-        return holds.isReservedFor(other::has, false, this::has);
+        return holds.isReservedFor(partner -> !has(partner), this::has);
     }
 
     private boolean has(Identifier identifier) {

@@ -31,7 +31,7 @@ public final class Waits {
         }
         boolean isRejoin = event.op() == Op.RETRY && before.reason() == HoldReason.BLOCKED;
         return keepApart(a.profile(), b.profile())
-                || (!before.reserves() && !isRejoin && comesTooLate(a.profile(), b.profile()));
+                || (!before.reserves() && !isRejoin && meetsAReservation(a.profile(), b.profile()));
     }
 
     /** Whether a wait holds every weak pair between these profiles that no block has cut. */
@@ -81,10 +81,6 @@ public final class Waits {
 
     private static boolean takesAWaitingPiece(Profile taker, Profile piece) {
         return waits(piece) && (hasLoginOrEmail(taker) || waits(taker));
-    }
-
-    private static boolean comesTooLate(Profile a, Profile b) {
-        return meetsAReservation(a, b) && !a.isReservedFor(b) && !b.isReservedFor(a);
     }
 
     private static boolean meetsAReservation(Profile a, Profile b) {

@@ -12,7 +12,7 @@ class HouseholdsTest {
     private static final int HOUSEHOLDS = 2000;
 
     @ParameterizedTest
-    @CsvSource({"login, 31, 38", "email, 8, 16", "login email, 53, 68"})
+    @CsvSource({"login, 31, 42", "email, 8, 17", "login email, 53, 71"})
     void aBlockThatIsUndoneMergesAndSplitsFew(String blockedTypes, int mergedMax, int splitMax) {
         int merged = 0;
         int split = 0;

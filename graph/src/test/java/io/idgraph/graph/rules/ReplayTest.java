@@ -71,8 +71,8 @@ class ReplayTest {
     @CsvSource({
         "SECOND, true, 1491345170",
         "SECOND, false, 3712126851",
-        "CURRENT, true, 1166794963",
-        "CURRENT, false, 3395192299"
+        "CURRENT, true, 2384335886",
+        "CURRENT, false, 264878999"
     })
     void confirmationsBlocksAndHubsGiveWhatTheirEditionFirstGave(Edition edition, boolean hashed, long expected) {
         Random random = new Random(1);

@@ -96,9 +96,8 @@ final class Waits {
                     .anyMatch(kind -> (a.awaits.contains(kind) && b.has.contains(kind))
                             || (!isHers && b.awaits.contains(kind) && a.has.contains(kind)));
         }
-        boolean areReservedForEachOther =
-                partners(reserving, isWith(pair.stronger())).anyMatch(isWith(pair.weaker()));
-        boolean isTooLate = !isRejoin && !areReservedForEachOther && (a.isReservedAgainst(b) || b.isReservedAgainst(a));
+        boolean isTooLate =
+                !isRejoin && !reserving.contains(pair) && (a.isReservedAgainst(b) || b.isReservedAgainst(a));
         return isTooLate || a.isTakenBy(b) || b.isTakenBy(a);
     }
 
