@@ -7,6 +7,8 @@ import type { Verdict } from "./verdict.js";
 const HUB_PARTNERS = 20;
 /** With more, an identifier's held partners may outgrow the list by which repair finds its cut pairs. */
 const PARTNERS_LISTED_MIN = 100;
+/** Nor can it ask for its pairs with more identifiers than this whose blocks were lifted. */
+const LIFTED_LISTED_MAX = 256;
 const RETRY_ID_PREFIX = "auto-retry-";
 
 /** The position at which the search for an automatic retry read the tenant. */
@@ -27,6 +29,7 @@ export class RepairJudge {
   private readonly awaitingBlock = new Set<string>();
   private readonly awaitingRetry = new Set<Edge>();
   private readonly pardoned = new Set<string>();
+  private readonly everBlocked = new Set<string>();
   /** The last is the next whose search begins. */
   private readonly comingRetries: EventEntry[];
 
@@ -45,10 +48,7 @@ export class RepairJudge {
     const searchIsAhead = (retry: EventEntry) => searchedAt(retry) >= position;
     for (let retry = this.comingRetries.at(-1); retry && !searchIsAhead(retry); retry = this.comingRetries.at(-1)) {
       this.comingRetries.pop();
-      const listed = retry.identifiers.filter(
-        (end) => (this.partners.get(keyOf(end))?.size ?? 0) <= PARTNERS_LISTED_MIN,
-      );
-      const kept = listed.filter((end) => this.isKeptForRejoin(this.model.shown(end)));
+      const kept = retry.identifiers.filter((end) => this.isKeptForRejoin(this.model.shown(end)));
       this.verdict.same("repair", `ends that the retry at ${retry.position} took from a rejoin`, kept, []);
     }
   }
@@ -60,6 +60,9 @@ export class RepairJudge {
     const isLifted = (identifier: string) => !this.model.blocked.has(keyOf(identifier));
     for (const identifier of entry.op === "unblock" ? entry.identifiers.filter(isLifted) : []) {
       this.pardoned.add(keyOf(identifier));
+    }
+    for (const identifier of entry.op === "block" ? entry.identifiers : []) {
+      this.everBlocked.add(keyOf(identifier));
     }
     for (const { ends } of outcome.tried) {
       this.meet(keyOf(ends[0]), keyOf(ends[1]));
@@ -79,7 +82,7 @@ export class RepairJudge {
         edge.state !== "held" ||
         edge.reason === "blocked" ||
         this.awaitsConfirmation(edge) ||
-        edge.ends.some((end) => this.isKeptForRejoin(end)) ||
+        edge.ends.some((end) => this.isKeptForRejoin(end) || this.mayHideACutPair(keyOf(end))) ||
         this.model.obstacle(edge)
       ) {
         this.awaitingRetry.delete(edge);
@@ -109,6 +112,14 @@ export class RepairJudge {
       .edgesAt([end], "held")
       .filter((cut) => cut.wasLinked && cut.reason === "blocked" && !this.model.limit(cut))
       .some(({ ends: [, weaker] }) => !isPerson || kindOf(weaker) === kindOf(end));
+  }
+
+  private mayHideACutPair(end: string): boolean {
+    if ((this.partners.get(end)?.size ?? 0) <= PARTNERS_LISTED_MIN) {
+      return false;
+    }
+    const lifted = [...this.everBlocked].filter((identifier) => !this.model.blocked.has(identifier));
+    return lifted.includes(end) || lifted.length > LIFTED_LISTED_MAX;
   }
 
   private judgeAutomatic({ op, identifiers, position }: EventEntry): void {

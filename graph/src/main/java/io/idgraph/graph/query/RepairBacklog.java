@@ -1,6 +1,7 @@
 package io.idgraph.graph.query;
 
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairQueue;
@@ -15,7 +16,7 @@ import java.util.List;
  * The head of what a home has waiting for automatic repair.
  *
  * @param blockedHubs the busiest blocked identifiers. Their pairs may be most of all held pairs, and cannot link
- * @param hasEverUnblocked if not, no pair that a block cut can link
+ * @param lifted identifiers whose blocks were lifted. A pair that a block cut can link only if one is among its ends
  */
 public record RepairBacklog(
         Policy policy,
@@ -24,13 +25,16 @@ public record RepairBacklog(
         List<Piece> pieces,
         Sweep sweep,
         List<Identifier> blockedHubs,
-        boolean hasEverUnblocked) {
+        List<Identifier> lifted) {
 
+    private static final int LIFTED_LISTED_MAX = 256;
     private static final int SUSPECTS_PER_STEP = 64;
     static final int PIECES_PER_STEP = 256;
 
     static RepairBacklog of(Home home) {
         RepairQueue queue = home.repairs();
+        boolean hadEarlierEdition =
+                home.edition() != Edition.CURRENT || home.policy().editionSince() != 0;
         return new RepairBacklog(
                 home.policy(),
                 home.blocklist().suspects(SUSPECTS_PER_STEP),
@@ -41,7 +45,11 @@ public record RepairBacklog(
                         .map(TopList.Entry::identifier)
                         .filter(home.blocklist()::isBlocked)
                         .toList(),
-                home.blocklist().hasEverUnblocked());
+                home.blocklist().lifted(LIFTED_LISTED_MAX + 1, hadEarlierEdition));
+    }
+
+    public boolean listsAllLifted() {
+        return lifted.size() <= LIFTED_LISTED_MAX;
     }
 
     public static RepairBacklog read(ByteReader in) {
@@ -52,13 +60,13 @@ public record RepairBacklog(
                 in.list(Piece::read),
                 Sweep.read(in),
                 in.list(Identifier::read),
-                in.bool());
+                in.list(Identifier::read));
     }
 
     void writeTo(ByteWriter out) {
         policy.writeTo(out);
         out.list(suspects, Identifier::writeTo).varint(piecesDone).list(pieces, Piece::writeTo);
         sweep.writeTo(out);
-        out.list(blockedHubs, Identifier::writeTo).bool(hasEverUnblocked);
+        out.list(blockedHubs, Identifier::writeTo).list(lifted, Identifier::writeTo);
     }
 }

@@ -49,18 +49,12 @@ final class CutPairs {
         free = retries.stream()
                 .flatMap(hold -> Stream.of(hold.pair().a(), hold.pair().b()))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
-        endsToFind = new ArrayDeque<>(backlog.hasEverUnblocked() ? free : Set.of());
+        endsToFind = new ArrayDeque<>(backlog.lifted().isEmpty() ? Set.of() : free);
     }
 
-    /**
-     * Hands over the retries of which neither end is spoken for. The tenant must be still until then.
-     *
-     * @param linkable the step's own pairs, which count too, since an end may have too many to list
-     */
-    static void sift(
-            List<Hold> retries, List<Hold> linkable, Rounds rounds, RepairBacklog backlog, Consumer<List<Hold>> taker) {
+    /** Hands over the retries of which neither end may be spoken for. The tenant must be still until then. */
+    static void sift(List<Hold> retries, Rounds rounds, RepairBacklog backlog, Consumer<List<Hold>> taker) {
         CutPairs search = new CutPairs(rounds, backlog, retries);
-        search.noteLinkable(linkable);
         rounds.whenAnswered(
                 () -> taker.accept(retries.stream().filter(search::isFree).toList()));
         search.goOn();
@@ -132,9 +126,14 @@ final class CutPairs {
 
     private void takePartners(Identifier end, Finding<Map<Identifier, List<Identifier>>> finding) {
         Map<Identifier, List<Identifier>> partners = finding.detail();
-        List<Identifier> listed = partners == null ? List.of() : partners.getOrDefault(end, List.of());
-        if (!listed.isEmpty()) {
-            turns.add(new Partners(end, listed.iterator()));
+        List<Identifier> listed = partners == null ? List.of() : partners.get(end);
+        if (listed == null && (!backlog.listsAllLifted() || backlog.lifted().contains(end))) {
+            free.remove(end); // Any partner may have been cut from it, and none can be found.
+            return;
+        }
+        List<Identifier> toAsk = listed == null ? backlog.lifted() : listed;
+        if (!toAsk.isEmpty()) {
+            turns.add(new Partners(end, toAsk.iterator()));
         }
     }
 

@@ -84,7 +84,7 @@ final class RetryCandidates {
     private void leaveWhatWaitsForARejoin(List<Hold> holds, Consumer<List<Hold>> taker) {
         List<Hold> retries = new ArrayList<>(holds);
         retries.removeIf(hold -> hold.pair().reason() == HoldReason.BLOCKED || awaitsConfirmation(hold));
-        CutPairs.sift(retries, holds, rounds, backlog, taker);
+        CutPairs.sift(retries, rounds, backlog, taker);
     }
 
     private void handOver(List<Hold> holds, Consumer<SortedMap<Pair, Long>> taker) {

@@ -73,8 +73,17 @@ public final class Blocklist {
         return number != IdentifierList.ABSENT && blocked.get(number);
     }
 
-    public boolean hasEverUnblocked() {
-        return !everUnblocked.isEmpty();
+    /**
+     * The first few identifiers that were blocked and are not now.
+     *
+     * @param withUndated whether to count those that were unblocked in advance, as a block of an earlier edition looks
+     */
+    public List<Identifier> lifted(int most, boolean withUndated) {
+        return everUnblocked.stream()
+                .filter(number -> !blocked.get(number) && (withUndated || blockPositions.getLong(number) != 0))
+                .limit(most)
+                .mapToObj(number -> identifiers.get(number).canonical())
+                .toList();
     }
 
     boolean hasSuspects() {

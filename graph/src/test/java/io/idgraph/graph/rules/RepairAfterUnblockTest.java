@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.repair.RepairSearch;
 import io.idgraph.graph.repair.Repairs;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Automatic repair gives nobody what a rejoin could still bring back. */
 class RepairAfterUnblockTest extends BlockStory {
@@ -21,9 +23,51 @@ class RepairAfterUnblockTest extends BlockStory {
     }
 
     @Test
-    @ExpectedToFail(value = "so many held partners are not listed", withExceptions = AssertionError.class)
     void norIfItsBlockHeldAThousandPairs() {
         assertHerSplitLeavesHisPhone(1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300})
+    void norIfTheBlockWasOfHisEmailAndThePhoneHasAThousandOtherHeldPairs(int blocksLiftedEarlier) {
+        IntStream.range(0, blocksLiftedEarlier).forEach(i -> blockAndUnblock("device:other" + i));
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
+        holdAThousandPairsWithThePhone();
+        send(Op.BLOCK, FRIEND);
+        tenant.repair();
+        send(Op.UNBLOCK, FRIEND);
+
+        splitHerProfile();
+
+        assertThat(tenant.repair()).isEmpty();
+    }
+
+    @Test
+    void soManyHeldPairsDoNotStopRepairWhereNoBlockHasCutAnything() {
+        blockAndUnblock("device:other");
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
+        holdAThousandPairsWithThePhone();
+
+        send(Op.UNLINK, FRIEND, PHONE);
+        tenant.repair();
+
+        assertThat(tenant.together(LOGIN, PHONE)).isTrue();
+    }
+
+    @Test
+    void aBlockOfAnEarlierReleaseCountsToo() {
+        tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
+        holdAThousandPairsWithThePhone();
+        send(Op.BLOCK, PHONE);
+        tenant.repair();
+        send(Op.UNBLOCK, PHONE);
+        tenant.home.changePolicy(PolicyChange.upgrade(40));
+
+        splitHerProfile();
+        tenant.repair();
+
+        assertThat(tenant.together(LOGIN, PHONE)).isFalse();
     }
 
     @Test
@@ -119,14 +163,31 @@ class RepairAfterUnblockTest extends BlockStory {
         assertThat(step.result().events().events()).isEmpty();
     }
 
+    private void blockAndUnblock(String identifier) {
+        send(Op.BLOCK, identifier);
+        send(Op.UNBLOCK, identifier);
+    }
+
+    private void holdAThousandPairsWithThePhone() {
+        send(Op.UNBLOCK, PHONE);
+        for (int i = 0; i < 1000; i++) {
+            send(Op.BLOCK, "cookie:blocked" + i);
+            tenant.apply(link(4, PHONE, "cookie:blocked" + i));
+        }
+    }
+
+    private void splitHerProfile() {
+        tenant.apply(link(4, LOGIN, "cookie:wrong"));
+        send(Op.UNLINK, LOGIN, "cookie:wrong");
+    }
+
     private void assertHerSplitLeavesHisPhone(int pairsHeldByItsBlock) {
         tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
         send(Op.BLOCK, PHONE);
         tenant.repair();
         IntStream.range(0, pairsHeldByItsBlock).forEach(i -> tenant.apply(link(4, PHONE, "cookie:meanwhile" + i)));
         send(Op.UNBLOCK, PHONE);
-        tenant.apply(link(4, LOGIN, "cookie:wrong"));
-        send(Op.UNLINK, LOGIN, "cookie:wrong");
+        splitHerProfile();
 
         tenant.repair();
 
