@@ -9,10 +9,10 @@ import io.idgraph.platform.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.UUID;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A data directory's {@linkplain Disk#note note}: a file in shared memory that ends with the directory's path. */
+/** A data directory's {@linkplain Disk#note note}: a file in shared memory that ends with its {@link Whereabouts}. */
 final class MemoryNote implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryNote.class);
 
@@ -33,11 +33,15 @@ final class MemoryNote implements AutoCloseable {
         try {
             Path notes = ownDirectory(sharedMemory);
             deleteOrphans(notes);
-            byte[] path = dataDirectory.toRealPath().toString().getBytes(UTF_8);
-            file = notes.resolve(UUID.nameUUIDFromBytes(path).toString());
+            Path path = dataDirectory.toRealPath();
+            byte[] whereabouts = Whereabouts.of(path);
+            file = notes.resolve(UUID.nameUUIDFromBytes(path.toString().getBytes(UTF_8)).toString());
             channel = OwnerOnly.open(file, CREATE, WRITE);
-            channel.write(ByteBuffer.wrap(path), Disk.NOTE_BYTES);
+            channel.write(ByteBuffer.wrap(whereabouts), Disk.NOTE_BYTES);
+            channel.truncate(Disk.NOTE_BYTES + whereabouts.length);
             note = Arrays.copyOf(Files.readAllBytes(file), Disk.NOTE_BYTES);
+            // Last, since closing any descriptor of a file frees the process's lock on it.
+            tryLock(channel);
         } catch (IOException e) {
             LOG.info("Cannot keep a note in {}, so each restart counts as a reboot: {}", sharedMemory, e.toString());
         }
@@ -83,18 +87,34 @@ final class MemoryNote implements AutoCloseable {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(notes)) {
             for (Path other : files) {
                 try {
-                    byte[] bytes = Files.readAllBytes(other);
-                    int pathBytes = bytes.length - Disk.NOTE_BYTES;
-                    if (pathBytes > 0
-                            && Files.notExists(Path.of(new String(bytes, Disk.NOTE_BYTES, pathBytes, UTF_8)))) {
-                        Files.delete(other);
-                    }
-                } catch (NoSuchFileException e) {
-                    LOG.debug("Another node deleted {} first", other, e);
+                    deleteIfOrphan(other);
+                } catch (IOException e) {
+                    LOG.debug("Cannot judge {}, which another node may have deleted first", other, e);
                 } catch (InvalidPathException e) {
                     LOG.debug("{} names a directory that this locale cannot spell", other, e);
                 }
             }
+        }
+    }
+
+    private static void deleteIfOrphan(Path note) throws IOException {
+        byte[] bytes = Files.readAllBytes(note);
+        if (bytes.length > Disk.NOTE_BYTES
+                && Whereabouts.isKnownToBeGone(Arrays.copyOfRange(bytes, Disk.NOTE_BYTES, bytes.length))) {
+            try (FileChannel orphan = FileChannel.open(note, WRITE)) {
+                if (tryLock(orphan)) {
+                    Files.delete(note);
+                }
+            }
+        }
+    }
+
+    /** A running node locks its note, which it needs even if its directory is moved away for a while. */
+    private static boolean tryLock(FileChannel note) throws IOException {
+        try {
+            return note.tryLock() != null;
+        } catch (OverlappingFileLockException heldByThisProcess) {
+            return false;
         }
     }
 }

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledOnOs(OS.LINUX)
 class MemoryNoteTest {
@@ -46,7 +45,6 @@ class MemoryNoteTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a path out of sight looks deleted", withExceptions = AssertionError.class)
     void butNotThatOfARunningNodeWhoseDirectoryIsOutOfSight() throws IOException {
         Path mounted = Files.createDirectory(data.resolve("mounted"));
         replaceNote(memory, mounted, 1);
@@ -57,6 +55,35 @@ class MemoryNoteTest {
         }
 
         assertThat(replaceNote(memory, mounted, 3)).containsOnly(1);
+    }
+
+    @Test
+    void norThatOfAStoppedOneWhoseVolumeIsNotMountedHere() throws IOException {
+        Path volume = data.resolve("volume");
+        Path directory = Files.createDirectories(volume.resolve("node"));
+        replaceNote(memory, directory, 1);
+
+        Path hidden = Files.move(volume, data.resolve("hidden"));
+        Files.createDirectory(volume);
+        replaceNote(memory, data, 2);
+        Files.delete(volume);
+        Files.move(hidden, volume);
+
+        assertThat(replaceNote(memory, directory, 3)).containsOnly(1);
+    }
+
+    @Test
+    void aDirectoryThatIsDeletedWithItsParentsLeavesNoNoteEither() throws IOException {
+        Path doomed = Files.createDirectories(data.resolve("cluster").resolve("node"));
+        replaceNote(memory, doomed, 1);
+        Files.delete(doomed);
+        Files.delete(data.resolve("cluster"));
+
+        replaceNote(memory, data, 2);
+
+        try (Stream<Path> files = Files.walk(memory)) {
+            assertThat(files.filter(Files::isRegularFile)).hasSize(1);
+        }
     }
 
     @Test
