@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.client.Event;
 import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.identifier.PhoneReading;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -23,15 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class SharedPhones {
     private static final int SIGHTINGS_MAX = 1 << 22;
 
-    /** A sighting is a phone's hash above these bits, and a login's in them. */
-    private static final int LOGIN_BITS = 16;
-
     private final List<Column> columns;
     private final Supplier<Normaliser> ofTenant;
     private final Normaliser withoutRegion = new Normaliser(null);
     private final Switchboards switchboards = new Switchboards();
-    private final Set<Long> shared = new HashSet<>();
-    private long[] sightings = new long[1 << 10];
+    private final Set<PhoneForm> shared = new HashSet<>();
+    private final Map<Integer, PhoneSightings> byCountry = new HashMap<>();
     private int count;
 
     /** The tenant's normaliser is asked for only if a phone lacks its country code. */
@@ -49,8 +49,8 @@ public final class SharedPhones {
     }
 
     public void findIn(Rows rows) throws IOException {
-        rows.forEachLinkBeforeAnyBreak(row ->
-                loginOf(row).ifPresent(login -> phonesOf(row).forEach(phone -> note(phone, login))));
+        rows.forEachLinkBeforeAnyBreak(row -> loginOf(row)
+                .ifPresent(login -> phonesGivenBy(row).flatMap(this::formsOf).forEach(form -> note(form, login))));
         compareSightings();
     }
 
@@ -68,7 +68,7 @@ public final class SharedPhones {
         List<String> rest = new ArrayList<>(event.identifiers());
         List<String> unread = new ArrayList<>(row.unread());
         for (String phone : phonesOf(row).toList()) {
-            if (shared.contains(keyOf(phone)) && switchboards.mayBeLinked(phone) && !switchboards.areAloneAmong(rest)) {
+            if (isShared(phone) && switchboards.mayBeLinked(phone) && !switchboards.areAloneAmong(rest)) {
                 rest.removeIf(phone::equals);
                 unread.add(phone);
             }
@@ -99,36 +99,58 @@ public final class SharedPhones {
         return row.event().identifiers().stream().filter(SharedPhones::isPhone).distinct();
     }
 
+    /** An office's number that is not linked still shows who has it. */
+    private static Stream<String> phonesGivenBy(Row.Link row) {
+        return Stream.concat(phonesOf(row), row.unread().stream().filter(SharedPhones::isPhone));
+    }
+
     private static boolean isPhone(String identifier) {
         return identifier.startsWith("phone:") || identifier.startsWith("phone_sha256:");
     }
 
-    private void note(String phone, long login) {
+    private void note(PhoneForm form, long login) {
         if (count == SIGHTINGS_MAX) {
             compareSightings();
-        } else if (count == sightings.length) {
-            sightings = Arrays.copyOf(sightings, 2 * count);
         }
-        sightings[count++] = (keyOf(phone) << LOGIN_BITS) | (login >>> (Long.SIZE - LOGIN_BITS));
+        byCountry.computeIfAbsent(form.country(), _ -> new PhoneSightings()).add(form.key(), login);
+        count++;
     }
 
     private void compareSightings() {
-        Arrays.sort(sightings, 0, count);
-        for (int i = 1; i < count; i++) {
-            long phone = sightings[i] >>> LOGIN_BITS;
-            if (sightings[i] != sightings[i - 1] && phone == sightings[i - 1] >>> LOGIN_BITS) {
-                shared.add(phone);
-            }
-        }
+        byCountry.values().forEach(PhoneSightings::sort);
+        byCountry.forEach(
+                (country, sightings) -> sightings.forEach((key, login) -> compare(new PhoneForm(country, key), login)));
+        byCountry.replaceAll((_, _) -> new PhoneSightings());
         count = 0;
     }
 
+    private void compare(PhoneForm form, long login) {
+        form.matchesIn(byCountry.keySet()).forEach(match -> {
+            PhoneSightings others = byCountry.get(match.country());
+            if (others != null && others.hasAnotherLogin(match.key(), login)) {
+                shared.add(form);
+                shared.add(match);
+            }
+        });
+    }
+
+    private boolean isShared(String phone) {
+        return formsOf(phone)
+                .flatMap(form -> form.matchesIn(byCountry.keySet()))
+                .anyMatch(shared::contains);
+    }
+
     /** One that cannot be read here may still be valid in a tenant whose region this key may not see. */
-    private long keyOf(String phone) {
+    private Stream<PhoneForm> formsOf(String phone) {
+        String value = phone.substring(phone.indexOf(':') + 1);
+        if (!phone.startsWith("phone:")) {
+            return Stream.of(PhoneForm.ofHash(value));
+        }
         byte[] text = phone.getBytes(UTF_8);
-        Normaliser normaliser = phone.matches("phone:[^+].*") ? ofTenant.get() : withoutRegion;
-        boolean isValid = normaliser.normalise(text, 0, text.length) == null;
-        return hash(isValid ? normaliser.packed() : phone.replaceAll("\\D", "").getBytes(UTF_8)) >>> LOGIN_BITS;
+        Normaliser normaliser = value.startsWith("+") ? withoutRegion : ofTenant.get();
+        return normaliser.normalise(text, 0, text.length) == null
+                ? Stream.of(PhoneForm.of(PhoneReading.ofNumber(PackedIdentifier.value(normaliser.packed(), 0))))
+                : PhoneReading.ofSpelling(value).map(PhoneForm::of);
     }
 
     private static long hash(byte[] bytes) {

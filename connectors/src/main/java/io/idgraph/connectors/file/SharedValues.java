@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.toCollection;
 
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.identifier.VendorTypes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,9 +36,13 @@ public final class SharedValues {
     private static final Pattern DEVICE_ID = Pattern.compile("device:(?=.*\\d)\\S{14,}");
 
     /** A household's tablet may have a short name too. */
-    private static final int PEOPLE_PER_MODEL_MIN = 5;
+    static final int PEOPLE_PER_MODEL_MIN = 5;
 
-    private record Cell(String type, String identifier, Evidence evidence) {}
+    private record Cell(String type, String identifier, Evidence evidence) {
+        String value() {
+            return identifier.substring(type.length() + 1);
+        }
+    }
 
     private record Sighting(String type, int person, long line) {}
 
@@ -45,6 +51,7 @@ public final class SharedValues {
     private final Normaliser normaliser = new Normaliser(null);
     private final Map<String, Evidence> evidence = new HashMap<>();
     private final SequencedMap<String, List<Sighting>> recent = new LinkedHashMap<>(16, 0.75f, true);
+    private final ShortDeviceIds shortIds = new ShortDeviceIds();
     private final List<String> objections = new ArrayList<>();
     private int sightings;
 
@@ -72,6 +79,9 @@ public final class SharedValues {
     /** One sentence for each such column. */
     public List<String> findIn(Rows rows) throws IOException {
         rows.forEachLinkBeforeAnyBreak(this::look);
+        if (unjudged.contains("device")) {
+            shortIds.objection().ifPresent(objections::add);
+        }
         return objections;
     }
 
@@ -109,13 +119,22 @@ public final class SharedValues {
         List<Sighting> rivals = seen.stream()
                 .filter(other -> other.type().equals(person.type()))
                 .toList();
-        int needed = value.type().equals("device")
-                ? PEOPLE_PER_MODEL_MIN
-                : person.evidence().neededAgainst(value.evidence());
+        int needed = person.evidence().neededAgainst(value.evidence());
+        if (value.type().equals("device")) {
+            needed = PEOPLE_PER_MODEL_MIN;
+            if (isBrowser(person) && ShortDeviceIds.mayBeOne(value.value())) {
+                needed = Evidence.WEAK.neededAgainst(Evidence.CUSTOM_ID);
+                shortIds.note(value.value(), rivals.size(), () -> objection(value, rivals));
+            }
+        }
         if (rivals.size() >= needed) {
             unjudged.remove(value.type());
             objections.add(objection(value, rivals));
         }
+    }
+
+    private static boolean isBrowser(Cell cell) {
+        return cell.type().equals("cookie") || VendorTypes.kindOf(cell.type()) == Kind.COOKIE;
     }
 
     private String objection(Cell value, List<Sighting> rivals) {
@@ -127,7 +146,7 @@ public final class SharedValues {
                         + " Leave it out with --ignore \"%1$s\", or link such rows with --accept \"%1$s\".")
                 .formatted(
                         nameOf(value.type()),
-                        value.identifier().substring(value.type().length() + 1),
+                        value.value(),
                         lines,
                         rivals.size() > LINES_SHOWN ? " and more" : "",
                         rivals.getFirst().type());

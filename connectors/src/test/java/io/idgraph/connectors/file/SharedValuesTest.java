@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedValuesTest {
     @ParameterizedTest
@@ -100,10 +99,42 @@ class SharedValuesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-import-device-refused.md")
     void passesADeviceThatHasHadFiveCookies() throws IOException {
         assertThat(objections("cookie,device/" + rows(5, i -> "c" + i + ",a4c3f0850000")))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cookie", "ga_client_id"})
+    void orWhoseIdIsLikeThoseOfManyThatHaveHadOne(String browser) throws IOException {
+        assertThat(objections(devicesAfter(browser, 12, "dev-1000"))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "login, 5, dev-1000",
+        "cookie, 30, dev-1000",
+        "cookie, 5, computer",
+        "cookie, 5, Pixel 8a",
+        "cookie, 5, iPhone14.2",
+        "cookie, 100, 020000000000"
+    })
+    void butNoValueThatStandsOutAmongThem(String person, int people, String value) throws IOException {
+        assertThat(objections(devicesAfter(person, people, value)))
+                .singleElement()
+                .asString()
+                .contains(value, "lines 2, 3, 4, 5, 6");
+    }
+
+    @Test
+    void norOneOfAFewDozenModels() throws IOException {
+        assertThat(objections("cookie,device/" + rows(80, i -> "c" + i + ",SM-A" + (100 + Math.max(i, 4)) + "F")))
+                .hasSize(1);
+    }
+
+    private static String devicesAfter(String person, int people, String value) {
+        return person + ",device/"
+                + rows(people + 200, i -> "p" + i + "," + (i < people ? value : "dev-" + (2000 + i)));
     }
 
     @Test

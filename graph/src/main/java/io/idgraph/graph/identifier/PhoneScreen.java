@@ -99,7 +99,7 @@ public final class PhoneScreen {
         return NUMBERS.findNumbers(digits, region, Leniency.VALID, 1).iterator().hasNext();
     }
 
-    private static int nationalStart(byte[] number, int start) {
+    static int nationalStart(byte[] number, int start) {
         int at = start + 1;
         for (int code = 0; at < start + 4 && !COUNTRY_CODES.get(code); at++) {
             code = code * 10 + number[at] - '0';

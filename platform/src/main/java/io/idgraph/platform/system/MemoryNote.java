@@ -35,7 +35,8 @@ final class MemoryNote implements AutoCloseable {
             deleteOrphans(notes);
             Path path = dataDirectory.toRealPath();
             byte[] whereabouts = Whereabouts.of(path);
-            file = notes.resolve(UUID.nameUUIDFromBytes(path.toString().getBytes(UTF_8)).toString());
+            file = notes.resolve(
+                    UUID.nameUUIDFromBytes(path.toString().getBytes(UTF_8)).toString());
             channel = OwnerOnly.open(file, CREATE, WRITE);
             channel.write(ByteBuffer.wrap(whereabouts), Disk.NOTE_BYTES);
             channel.truncate(Disk.NOTE_BYTES + whereabouts.length);
