@@ -1,7 +1,9 @@
-# A restored tenant is unknown for a moment (open)
+# A restored tenant was unknown for a moment
 
-- **Found by** a model testing restores on real nodes, in 3 of 3 runs, with no control.
-- **It shows** when a tenant is recovered after a backup, and its home and the control group are restored from that backup. For about a second, writes through nodes that kept their data get 404 `unknown_tenant`. A client may give such a write up instead of sending it again. A `PUT` in answer to the 404 did no harm.
-- **Likely cause:** those nodes still address the successor, which the restore has erased.
-- **No fix was tried:** it was found too late to test one.
-- **Test:** `LateSuccessorTest.aRestoredTenantIsNeverUnknownToNodesThatKeptTheirData` is expected to fail.
+- **Found by** a model testing restores on real nodes, in 3 of 3 runs.
+- **It showed** when a tenant was recovered after a backup, and its home and the control group were restored from that backup. For about a second, writes through nodes that had kept their data got 404 `unknown_tenant`. A client may give such a write up instead of sending it again.
+- **Cause:** those nodes still addressed the successor, which the restore had erased, and passed on one shard's word that it had no such tenant.
+- **The same mistake nearby:** a tenant whose home had moved since the backup was unknown in the same way.
+- **Fix:** a tenant that has moved or been recovered is unknown only if no shard has a home of it or of a former tenant, and the node's directory still leads to the shard that said so. Otherwise the answer is 503.
+- **Cost:** each such 404 asks every shard, and is a 503 while one is silent.
+- **Tests:** `LateSuccessorTest.aRestoredTenantIsNeverUnknownToNodesThatKeptTheirData` and `RestoredRecoveryTest.aTenantWhoseMoveTheRestoreHasUndoneIsNeverUnknown`.

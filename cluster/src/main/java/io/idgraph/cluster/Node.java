@@ -20,6 +20,7 @@ import io.idgraph.cluster.read.HistoryReads;
 import io.idgraph.cluster.read.HomeReads;
 import io.idgraph.cluster.read.Publisher;
 import io.idgraph.cluster.recovery.AgreementChecks;
+import io.idgraph.cluster.recovery.FormerTenants;
 import io.idgraph.cluster.recovery.LogReplay;
 import io.idgraph.cluster.recovery.RecordCopy;
 import io.idgraph.cluster.recovery.Salvages;
@@ -107,7 +108,7 @@ public final class Node {
         new RecordCopy(homes, shards).serve(calls);
         new SliceCopy(homes, shards).serve(calls);
         var setAside = new SetAsideTenants(homes, shards);
-        setAside.start();
+        new FormerTenants(homes, shards).start();
         new Predecessors(shards, sequencers).serve(calls);
         var contests = new NameContests(homes, shards);
         contests.start();

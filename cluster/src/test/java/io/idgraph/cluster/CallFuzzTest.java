@@ -215,7 +215,12 @@ class CallFuzzTest {
                         .writeTo(new LogEnd(1, 0, Policy.DEFAULT)
                                 .writeTo(new TenantRef(905, 7).writeTo(home.request()))));
         add(Method.KEEP_HOME, home.request());
-        add(Method.ASK_FREED, home.request());
+        add(Method.ASK_TAKEOVER, home.request().varint(spare.id()));
+        add(
+                Method.FINISH_STAND_IN,
+                new TenantRef(901, 7)
+                        .writeTo(new ByteWriter().varint(tenant.home()))
+                        .varint(1));
         add(Method.ASK_PREDECESSOR, home.request());
         add(Method.STOP_PREDECESSOR, home.request());
         add(Method.SURVEY_SLICE, home.request());

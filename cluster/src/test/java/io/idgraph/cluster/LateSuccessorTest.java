@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tenant is recovered onto newer nodes, and a backup from before is restored while those keep their data. */
 class LateSuccessorTest extends GrownClusterFixture {
@@ -215,9 +214,6 @@ class LateSuccessorTest extends GrownClusterFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the restored tenant is freed as replaced, though the restore has erased its successor",
-            withExceptions = AssertionError.class)
     void aTenantStaysIfOnlyItsShardsAreRestoredFromBeforeItsRecovery() {
         restoreNewcomersFromBeforeRecovery();
         cluster.world.runFor(40_000);
@@ -227,9 +223,6 @@ class LateSuccessorTest extends GrownClusterFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "nodes that kept their data still address the successor, which the restore has erased",
-            withExceptions = AssertionError.class)
     void aRestoredTenantIsNeverUnknownToNodesThatKeptTheirData() {
         recoverOnto(List.of(restored.home()));
         IdentityService newer = cluster.service("n3");

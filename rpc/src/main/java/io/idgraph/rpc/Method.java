@@ -49,7 +49,8 @@ public enum Method {
     KEEP_HOME,
     ASK_PREDECESSOR,
     STOP_PREDECESSOR,
-    ASK_FREED;
+    ASK_TAKEOVER,
+    FINISH_STAND_IN;
 
     /** Whether a lookup may be waiting for it. */
     boolean isExpress() {

@@ -9,6 +9,7 @@ import io.idgraph.cluster.recovery.RecordCopy;
 import io.idgraph.cluster.recovery.Remains;
 import io.idgraph.cluster.recovery.Salvages;
 import io.idgraph.cluster.recovery.StandInProgress;
+import io.idgraph.cluster.recovery.Takeover;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.CopiedSlice;
 import io.idgraph.cluster.state.Leap;
@@ -62,6 +63,7 @@ record Recovery(
             TenantEntry tenant, Loss loss, @Nullable PolicyChange policyIfLost, long deadline) {
         long pauseAt = loop.millis() + REPLAY_MILLIS_PER_CALL;
         return requireSetAside(tenant, loss, deadline)
+                .thenCompose(_ -> requireNotRecovered(tenant, deadline))
                 .thenCompose(_ -> chooseWay(tenant, loss, deadline))
                 .thenCompose(way -> router.toLeader(
                                 tenant, Method.STOP_HOME, (out, _) -> out.i64(tenant.seed()), deadline)
@@ -70,6 +72,24 @@ record Recovery(
                                 .ensureStandIn(tenant, loss == Loss.ALL, deadline)
                                 .thenCompose(
                                         standIn -> way.apply(new Run(this, tenant, standIn, end, pauseAt, deadline)))));
+    }
+
+    /** A directory that has gone back may list as a stand-in what has taken writes since, and starting afresh would end it. */
+    private CompletableFuture<Void> requireNotRecovered(TenantEntry tenant, long deadline) {
+        TenantEntry standIn = directory.standInFor(tenant);
+        if (standIn == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return Takeover.ask(groups, standIn, tenant, deadline)
+                .thenCompose(takeover -> !takeover.hasHappened()
+                        ? CompletableFuture.completedFuture(null)
+                        : directory
+                                .replace(tenant, standIn, tenant.wantedShards(), deadline)
+                                .thenRun(() -> {
+                                    throw new ServiceException(
+                                            Failure.CONFLICT,
+                                            "the tenant had been recovered already, and has its name back");
+                                }));
     }
 
     /** The log is best, since the stand-in then has it too, and none of a failed command's causes in its records. */
@@ -86,8 +106,11 @@ record Recovery(
                     if (!isWhole && loss == Loss.SOME) {
                         return run -> run.salvage(remains);
                     }
-                    // A replay that has begun may be past the part that has expired.
-                    if (!isWhole && directory.standInFor(tenant) == null) {
+                    // A replay that has begun may be past the part that has expired, but only a home knows where it
+                    // ends.
+                    if (!isWhole
+                            && (directory.standInFor(tenant) == null
+                                    || remains.startsOfLog().isEmpty())) {
                         throw logIsNotWhole();
                     }
                     return run -> run.replay(List.of());
@@ -287,19 +310,23 @@ record Recovery(
         private CompletableFuture<RecoveryProgress> takeOver(StandInProgress reached) {
             // A copy lies where the tenant did, and would else be gathered on its home.
             List<Integer> shards = reached.isCopy() ? tenant.wantedShards() : List.of(standIn.home());
-            return recovery.directory
-                    .replace(tenant, standIn, shards, deadline)
+            return recovery.groups
+                    .toLeader(
+                            standIn.home(), Method.FINISH_STAND_IN, toStandIn().varint(reached.position()), deadline)
+                    .thenCompose(_ -> recovery.directory.replace(tenant, standIn, shards, deadline))
                     .thenApply(_ -> new RecoveryProgress(true, reached.position(), end.position()));
         }
 
+        private ByteWriter toStandIn() {
+            return new TenantRef(standIn.id(), standIn.seed()).writeTo(new ByteWriter().varint(standIn.home()));
+        }
+
         private CompletableFuture<StandInProgress> send(long repairedBefore, List<HistoryRecord> records) {
-            ByteWriter request =
-                    new TenantRef(standIn.id(), standIn.seed()).writeTo(new ByteWriter().varint(standIn.home()));
             return recovery.groups
                     .toLeader(
                             standIn.home(),
                             Method.REPLAY_LOG,
-                            request.varint(repairedBefore).list(records, HistoryRecord::writeTo),
+                            toStandIn().varint(repairedBefore).list(records, HistoryRecord::writeTo),
                             deadline)
                     .thenApply(StandInProgress::read)
                     .exceptionallyCompose(Recovery::explain);

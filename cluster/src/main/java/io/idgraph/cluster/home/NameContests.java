@@ -4,6 +4,7 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.home.Predecessors.State;
 import io.idgraph.cluster.recovery.Remains;
 import io.idgraph.cluster.recovery.Standings;
+import io.idgraph.cluster.recovery.Takeover;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.state.Address;
@@ -138,14 +139,14 @@ public final class NameContests {
             search = new Standings(context, predecessor, EpochHeader.NO_SHARD);
         }
 
-        /** A successor that is listed as a stand-in may be unfinished, unless its shard has seen it take over. */
+        /** A successor that is listed as a stand-in may be unfinished. */
         CompletableFuture<Void> run() {
             TenantEntry standIn = context.directory().standInFor(predecessor);
             if (standIn == null || standIn.id() != successor.id()) {
                 return compare();
             }
-            return ask(standIn.home(), Method.ASK_FREED, predecessor)
-                    .thenCompose(isFreed -> isFreed.bool() ? compare() : leaveOpen());
+            return Takeover.ask(context.groups(), standIn, predecessor, context.deadline())
+                    .thenCompose(takeover -> takeover.isStandInFinished() ? compare() : leaveOpen());
         }
 
         private CompletableFuture<Void> leaveOpen() {
@@ -185,9 +186,8 @@ public final class NameContests {
             var entry = new TenantEntry(successor.id(), successor.name(), successor.seed(), start, start, List.of());
             search = new Standings(context, entry, EpochHeader.NO_SHARD);
             return search.gather()
-                    .thenApply(found -> found.stream()
-                            .filter(home -> home.isInOffice() || home.isLeaving())
-                            .max(Comparator.comparing(Standing::isInOffice)));
+                    .thenApply(found ->
+                            found.stream().filter(Standing::hasHome).max(Comparator.comparing(Standing::isInOffice)));
         }
 
         private CompletableFuture<Void> decide(List<Standing> homes, List<State> states, Optional<Standing> found) {

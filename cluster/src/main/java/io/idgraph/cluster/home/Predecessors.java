@@ -28,13 +28,6 @@ public record Predecessors(Shards shards, Sequencers sequencers) {
             return withHome(shards.leader(address.shard()), address.tenant())
                     .thenApply(tenant -> new ByteWriter().constant(stateOf(tenant)));
         });
-        calls.serve(Method.ASK_FREED, (_, in) -> {
-            var address = Address.read(in);
-            return shards.leader(address.shard())
-                    .latestEvenIfSetAside(address.tenant())
-                    .thenApply(found -> new ByteWriter()
-                            .bool(found.filter(TenantReplica::isDropped).isPresent()));
-        });
         calls.serve(Method.STOP_PREDECESSOR, (_, in) -> {
             var address = Address.read(in);
             Shard shard = shards.leader(address.shard());

@@ -167,7 +167,8 @@ public final class Rivals {
 
     private static CompletableFuture<Standing> standingOn(Shard shard, int tenant) {
         return shard.latestEvenIfSetAside(tenant)
-                .thenApply(found -> found.map(here -> here.ownership().standing(shard.id()))
+                .thenApply(found -> found.filter(here -> !here.isUnfinished())
+                        .map(here -> here.ownership().standing(shard.id()))
                         .orElse(Standing.without(shard.id(), 0, EpochHeader.NO_SHARD)));
     }
 }

@@ -131,13 +131,16 @@ public final class Sequencers {
         return entry != null && !entry.isStandIn();
     }
 
-    /** The gateway of a PUT does this too, but it may die once the policy is saved. */
+    /**
+     * The gateway of a PUT does this too, but it may die once the policy is saved. A restored directory may list the tenant
+     * as a stand-in again, and asking by that name would make another in its place.
+     */
     private void askForPartitions(TenantReplica tenant) {
         HomeReplica home = tenant.ownership().active();
         int partitions = home == null ? 1 : home.rules().policy().partitions();
         TenantEntry wish =
                 partitions > 1 ? context.directory().cachedTenant(tenant.ref().id()) : null;
-        if (wish != null) {
+        if (wish != null && !wish.isStandIn()) {
             Futures.detach(context.directory().ensureTenant(wish.name(), partitions, context.deadline()));
         }
     }

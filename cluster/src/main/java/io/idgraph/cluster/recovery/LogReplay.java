@@ -36,6 +36,13 @@ public record LogReplay(Shards shards, Capacity capacity) {
                         TenantRef.read(in),
                         in.varint(),
                         in.list(HistoryRecord::read)));
+        calls.serve(Method.ASK_TAKEOVER, (_, in) -> {
+            var standIn = Address.read(in);
+            return Takeover.answer(shards.leader(standIn.shard()), standIn.tenant(), in.smallVarint());
+        });
+        calls.serve(
+                Method.FINISH_STAND_IN,
+                (_, in) -> finish(shards.leader(in.smallVarint()), TenantRef.read(in), in.varint()));
     }
 
     /** No write is acknowledged after this, even if a new release could run the tenant again. */
@@ -89,8 +96,21 @@ public record LogReplay(Shards shards, Capacity capacity) {
     }
 
     static CompletableFuture<?> propose(Shard shard, TenantRef standIn, long after, HistoryRecord record) {
-        return shard.propose(Command.of(
-                Command.Kind.REPLAY, standIn, new ByteWriter().varint(after).add(record::writeTo)));
+        List<CompletableFuture<?>> proposed = new ArrayList<>();
+        if (after == 0) {
+            proposed.add(shard.propose(Command.of(Command.Kind.BEGIN_STAND_IN, standIn, new ByteWriter(0))));
+        }
+        proposed.add(shard.propose(Command.of(
+                Command.Kind.REPLAY, standIn, new ByteWriter().varint(after).add(record::writeTo))));
+        return Futures.all(proposed);
+    }
+
+    private static CompletableFuture<ByteWriter> finish(Shard shard, TenantRef standIn, long end) {
+        return progressOf(shard, standIn)
+                .thenCompose(reached -> reached.position() < end
+                        ? ServiceException.failed(Failure.UNAVAILABLE, "the recovered tenant's shard has gone back")
+                        : shard.propose(Command.of(Command.Kind.FINISH_STAND_IN, standIn, new ByteWriter(0))))
+                .thenApply(_ -> new ByteWriter());
     }
 
     static void requireRoom(Capacity capacity, Shard shard, TenantRef standIn) {

@@ -132,6 +132,10 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         /** An {@link EpochHeader}, and how many of the epochs after it a lost history has used. */
         SKIP_EPOCHS,
         /** The shard has a new leader. It is never proposed, but may wait in a checkpoint. */
-        NEW_LEADER
+        NEW_LEADER,
+        /** Comes before a stand-in's first {@link #REPLAY}. It does not wait its turn. */
+        BEGIN_STAND_IN,
+        /** Comes before a stand-in takes the name. It does not wait its turn. */
+        FINISH_STAND_IN
     }
 }

@@ -160,7 +160,8 @@ final class CommandRunner {
             case GIVE_WAY -> giveWay(body.varint(), Standing.read(body));
             case FORGET_EPOCHS -> ownership.require().recent().forgetThrough(body.varint());
             case REPLAY -> replay(body.varint(), HistoryRecord.read(body), budget);
-            case SET_ASIDE, DROP -> throw new MalformedException("a command that is never queued");
+            case SET_ASIDE, DROP, BEGIN_STAND_IN, FINISH_STAND_IN ->
+                throw new MalformedException("a command that is never queued");
         }
     }
 

@@ -117,17 +117,17 @@ public final class Shard implements StateMachine {
         return setAside.values();
     }
 
-    /** Null also if it is set aside. */
+    /** Null also if it is set aside or unfinished. */
     public @Nullable TenantReplica tenant(int tenantId) {
         TenantReplica tenant = tenants.get(tenantId);
-        return tenant == null || tenant.whySetAside() != null ? null : tenant;
+        return tenant == null || tenant.whySetAside() != null || tenant.isUnfinished() ? null : tenant;
     }
 
     /** For calls that any replica may answer. One that has not heard of the tenant is merely behind. */
     public TenantReplica requireTenant(int tenantId) {
         requireNotSetAside(tenantId);
         TenantReplica tenant = tenants.get(tenantId);
-        if (tenant != null) {
+        if (tenant != null && !tenant.isUnfinished()) {
             return tenant;
         }
         throw ServiceException.tryOtherNode();
@@ -169,6 +169,10 @@ public final class Shard implements StateMachine {
     public CompletableFuture<TenantReplica> latest(int tenantId) {
         return GroupCalls.requireLeader(group).readBarrier().thenCompose(_ -> {
             TenantReplica tenant = knownTenant(tenantId);
+            if (tenant.isUnfinished()) {
+                throw new ServiceException(
+                        Failure.UNAVAILABLE, "the tenant's shard has gone back to the middle of its recovery");
+            }
             return tenant.untilCaughtUp().thenApply(_ -> tenant);
         });
     }

@@ -62,6 +62,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     /** Whether the shard's log says so. Otherwise a command has failed here, and a later start may get past it. */
     private boolean setAsideForGood;
 
+    private StandInStage stage = StandInStage.NONE;
     private boolean isBehind;
     private long bytes = UNCOUNTED;
     private long uncountedWork;
@@ -111,6 +112,15 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     public boolean isDropped() {
         return REPLACED.equals(whySetAside);
+    }
+
+    public StandInStage stage() {
+        return stage;
+    }
+
+    /** If so it is nobody's home, whatever the directory says. Setting it aside leaves that to the operator. */
+    public boolean isUnfinished() {
+        return stage == StandInStage.UNFINISHED && !setAsideForGood;
     }
 
     public ServiceException setAsideFailure() {
@@ -185,6 +195,10 @@ public final class TenantReplica implements WorkScheduler.Worker {
         }
         if (setAsideForGood && !command.concernsSetAside()) {
             return CompletableFuture.failedFuture(setAsideFailure());
+        }
+        stage = stage.after(command.kind());
+        if (command.kind() == Command.Kind.BEGIN_STAND_IN || command.kind() == Command.Kind.FINISH_STAND_IN) {
+            return CompletableFuture.completedFuture(List.of());
         }
         Job job = jobs.add(command, logFreshAt);
         scheduler.wake(this);
@@ -264,6 +278,9 @@ public final class TenantReplica implements WorkScheduler.Worker {
         if (setAsideForGood) {
             parts.add(Part.SET_ASIDE.label(Snapshots.of(new ByteWriter().string(Objects.requireNonNull(whySetAside)))));
         }
+        if (stage != StandInStage.NONE) {
+            parts.add(Part.STAGE.label(Snapshots.of(new ByteWriter().constant(stage))));
+        }
         for (Job job : jobs.all()) {
             var command = new ByteWriter(job.command().byteSize());
             job.command().writeTo(command);
@@ -293,6 +310,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
             case RUNNING -> runner.readProgress(in);
             case COMMAND -> jobs.add(Command.read(in), Long.MIN_VALUE);
             case SET_ASIDE -> setAsideForGood(in.string());
+            case STAGE -> stage = in.constant(StandInStage.values());
         }
     }
 
@@ -370,7 +388,8 @@ public final class TenantReplica implements WorkScheduler.Worker {
         COMMAND,
         SET_ASIDE,
         ARRIVED,
-        UNAPPLIED;
+        UNAPPLIED,
+        STAGE;
 
         Snapshot label(Snapshot part) {
             return Snapshots.labelled(new ByteWriter(1).constant(this), part);

@@ -19,7 +19,7 @@ public record Standing(
     private static final long NO_HOME = -1;
 
     /** Acknowledged entries decide, and those that follow a loss have the highest positions. */
-    private static final Comparator<Standing> BY_RANK = Comparator.comparingLong(Standing::position)
+    public static final Comparator<Standing> BY_RANK = Comparator.comparingLong(Standing::position)
             .thenComparingLong(Standing::lastMove)
             .thenComparingInt(Standing::shard);
 
@@ -44,6 +44,11 @@ public record Standing(
                 .varint(successor)
                 .list(slices, (slice, to) -> to.varint(slice))
                 .list(formerHomes, FormerHome::writeTo);
+    }
+
+    /** Whether the home is here, if only until its successor has it. */
+    public boolean hasHome() {
+        return position != NO_HOME;
     }
 
     public boolean isInOffice() {

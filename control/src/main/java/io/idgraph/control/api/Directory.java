@@ -27,6 +27,12 @@ public interface Directory {
     /** Whether the control group has ever lost the shard, though it may be listed again. It is then newer than a restore. */
     CompletableFuture<Boolean> wasShardLost(int shard, long deadline);
 
+    /** Completes once this node has every change that the control group had made before the call. */
+    CompletableFuture<Void> refresh(long deadline);
+
+    /** Those that may hold tenants. */
+    List<Integer> shards();
+
     /** The nodes believed to hold a group's replicas. Empty if unknown. */
     List<String> nodesOf(int group);
 
@@ -48,7 +54,7 @@ public interface Directory {
     /** The stand-in takes the tenant's name, and so its keys. Completes once every reachable node knows. */
     CompletableFuture<Void> replace(TenantEntry tenant, TenantEntry standIn, List<Integer> wantedShards, long deadline);
 
-    /** Whether a later tenant has taken this one's place, so that its records may be freed. */
+    /** Whether a later tenant has taken this one's place, so that its records may be freed once that one holds them. */
     boolean isReplaced(int id, long seed);
 
     Successions successions();

@@ -33,6 +33,7 @@ public final class Catalog {
     private static final int GENERATIONS_KEPT = 16;
     private static final int JUST_RESUMED = 1;
     private static final int HAS_EARLIER_GENERATIONS = 2;
+    private static final int HAS_FORMER_TENANTS = 4;
 
     /** Up to release 0.3.0, the version's top bits counted the losses, and each had its own range of IDs. */
     private static final int LOSS_SHIFT = 40;
@@ -47,8 +48,10 @@ public final class Catalog {
     private final ApiKeys keys = new ApiKeys();
     private final Cells cells = new Cells();
 
-    /** The IDs of the tenants and stand-ins that others have replaced, with their seeds. */
-    private final Map<Integer, Long> replacedSeeds = new TreeMap<>();
+    /** The tenants and stand-ins that others have replaced. */
+    private final EndedTenants replaced = new EndedTenants();
+
+    private final EndedTenants former = new EndedTenants();
 
     private final Map<String, Long> retiredAt = new TreeMap<>();
     private final List<Long> earlierGenerations = new ArrayList<>();
@@ -87,8 +90,11 @@ public final class Catalog {
             catalog.lossSeconds = in.smallVarint();
             catalog.nextTenantId = in.smallVarint();
             catalog.nextShardId = in.smallVarint();
-            in.list(item -> catalog.replacedSeeds.put(item.smallVarint(), item.i64()));
+            catalog.replaced.restore(in);
             in.list(item -> catalog.retiredAt.put(item.string(), item.varint()));
+            if ((flags & HAS_FORMER_TENANTS) != 0) {
+                catalog.former.restore(in);
+            }
         } else {
             catalog.nextTenantId = catalog.idAfter(catalog.tenants);
             catalog.nextShardId = catalog.idAfter(catalog.groups);
@@ -110,14 +116,13 @@ public final class Catalog {
         out.list(tenants.values(), TenantRecord::writeTo);
         keys.writeTo(out);
         cells.writeTo(out);
-        out.u8((justResumed ? JUST_RESUMED : 0) | HAS_EARLIER_GENERATIONS);
+        out.u8((justResumed ? JUST_RESUMED : 0) | HAS_EARLIER_GENERATIONS | HAS_FORMER_TENANTS);
         out.list(earlierGenerations, (generation, item) -> item.varint(generation));
         out.varint(lossSeconds).varint(nextTenantId).varint(nextShardId);
+        replaced.writeTo(out);
         out.list(
-                replacedSeeds.entrySet(),
-                (tenant, item) -> item.varint(tenant.getKey()).i64(tenant.getValue()));
-        return out.list(
                 retiredAt.entrySet(), (node, item) -> item.string(node.getKey()).varint(node.getValue()));
+        return former.writeTo(out);
     }
 
     /** The format that it was read from. */
@@ -240,7 +245,12 @@ public final class Catalog {
 
     /** Whether another tenant or stand-in has taken this one's place. */
     public boolean isReplaced(int id, long seed) {
-        return Long.valueOf(seed).equals(replacedSeeds.get(id));
+        return replaced.contains(id, seed);
+    }
+
+    /** Those that once had a name which another has now. Unlike a stand-in, each may hold the only copy of its data. */
+    public EndedTenants formerTenants() {
+        return former;
     }
 
     public Cells cells() {
@@ -292,9 +302,11 @@ public final class Catalog {
             case Change.TenantRecalled recalled -> recall(recalled);
             case Change.TenantGivenUp(int tenant, long seed) -> {
                 if (!isUsed(tenant)) {
-                    replacedSeeds.put(tenant, seed);
+                    replaced.add(tenant, seed);
+                    former.add(tenant, seed);
                 }
             }
+            case Change.TenantReinstated(var tenant, int inPlaceOf) -> reinstate(tenant, inPlaceOf);
             case Change.Leapt leapt -> {
                 if (leapt.lossSeconds() > 0) {
                     lossSeconds = Math.toIntExact(Counters.secondsPast(lossSeconds, leapt.lossSeconds()));
@@ -365,7 +377,7 @@ public final class Catalog {
     }
 
     private boolean isUsed(int tenantId) {
-        return tenants.containsKey(tenantId) || replacedSeeds.containsKey(tenantId);
+        return tenants.containsKey(tenantId) || replaced.contains(tenantId);
     }
 
     /** A retired node's ID may be used again, but only with another disk. */
@@ -414,6 +426,7 @@ public final class Catalog {
         if (tenant != null && standIn != null && standIn.entry().id() == standInId) {
             TenantEntry made = standIn.entry();
             end(tenantId);
+            former.add(tenantId, made.seed());
             standInsByName.remove(made.name());
             var entry = new TenantEntry(
                     standInId, tenant.entry().name(), made.seed(), made.home(), made.home(), List.of(made.home()));
@@ -430,8 +443,29 @@ public final class Catalog {
                     end(standIn.entry().id()); // It has the predecessor's data, and would pass for the successor's.
                 }
             }
+            TenantEntry entry = recalled.tenant().entry();
+            if (recalled.isSuccession()) {
+                former.add(recalled.inPlaceOf(), entry.seed());
+            }
+            former.remove(entry.id());
             tenants.remove(recalled.inPlaceOf());
             put(recalled.tenant().wishingOnlyFor(groups.keySet()));
+        }
+    }
+
+    private void reinstate(TenantRecord tenant, int inPlaceOf) {
+        TenantEntry entry = tenant.entry();
+        TenantRecord namesake = tenant(entry.name());
+        if (namesake != null && namesake.entry().id() == inPlaceOf && former.contains(entry.id(), entry.seed())) {
+            TenantRecord standIn = standInsByName.remove(entry.name() + TenantEntry.STAND_IN_SUFFIX);
+            if (standIn != null) {
+                end(standIn.entry().id());
+            }
+            end(inPlaceOf);
+            former.add(inPlaceOf, entry.seed());
+            former.remove(entry.id());
+            replaced.remove(entry.id());
+            put(tenant.wishingOnlyFor(groups.keySet()));
         }
     }
 
@@ -447,7 +481,7 @@ public final class Catalog {
     private void end(int tenantId) {
         TenantRecord ended = tenants.remove(tenantId);
         if (ended != null) {
-            replacedSeeds.put(tenantId, ended.entry().seed());
+            replaced.add(tenantId, ended.entry().seed());
         }
     }
 

@@ -66,6 +66,9 @@ public sealed interface Change {
     /** A tenant that the control group had lost ends without being recalled, since a restored namesake goes on. */
     record TenantGivenUp(int tenant, long seed) implements Change {}
 
+    /** A former tenant takes its name back from one that its shards have lost. */
+    record TenantReinstated(TenantRecord tenant, int inPlaceOf) implements Change {}
+
     /** Moves the version forward, and the counters of IDs elsewhere. A number that is 0 changes nothing. */
     record Leapt(long version, int nextTenantId, int nextShardId, int lossSeconds) implements Change {}
 
@@ -97,6 +100,7 @@ public sealed interface Change {
             case 24 -> new TenantRecalled(TenantRecord.read(in), in.smallVarint());
             case 25 -> new Leapt(in.varint(), in.smallVarint(), in.smallVarint(), in.smallVarint());
             case 26 -> new TenantGivenUp(in.smallVarint(), in.i64());
+            case 27 -> new TenantReinstated(TenantRecord.read(in), in.smallVarint());
             default -> throw new MalformedException("unknown catalog change " + tag);
         };
     }
@@ -116,6 +120,8 @@ public sealed interface Change {
                 out.u8(24).add(tenant::writeTo).varint(inPlaceOf);
             case TenantGivenUp(int tenant, long seed) ->
                 out.u8(26).varint(tenant).i64(seed);
+            case TenantReinstated(var tenant, int inPlaceOf) ->
+                out.u8(27).add(tenant::writeTo).varint(inPlaceOf);
             case Leapt(long version, int nextTenantId, int nextShardId, int lossSeconds) ->
                 out.u8(25)
                         .varint(version)

@@ -54,6 +54,11 @@ public final class LostChanges {
             return 0;
         }
         int id = namesake.entry().id();
-        return id == tenant.entry().id() || old.isReplaced(id, tenant.entry().seed()) ? id : 0;
+        long seed = tenant.entry().seed();
+        return id == tenant.entry().id()
+                        || old.isReplaced(id, seed)
+                        || old.formerTenants().contains(id, seed)
+                ? id
+                : 0;
     }
 }

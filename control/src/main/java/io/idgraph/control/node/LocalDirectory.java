@@ -66,9 +66,17 @@ public final class LocalDirectory implements Directory {
     @Override
     public List<Integer> possibleFormerHomes(int tenant) {
         TenantRecord known = copy.catalog().tenant(tenant);
-        return known == null || known.homeMoves() == 0
-                ? List.of()
-                : copy.catalog().openShards().stream().map(ShardEntry::id).toList();
+        return known == null || known.homeMoves() == 0 ? List.of() : shards();
+    }
+
+    @Override
+    public List<Integer> shards() {
+        return copy.catalog().openShards().stream().map(ShardEntry::id).toList();
+    }
+
+    @Override
+    public CompletableFuture<Void> refresh(long deadline) {
+        return link.refresh(deadline);
     }
 
     @Override

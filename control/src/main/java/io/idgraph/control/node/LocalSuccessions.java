@@ -3,13 +3,15 @@ package io.idgraph.control.node;
 import io.idgraph.control.api.Successions;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The successions among what this node's copy of the catalog has lost. */
+/** The successions in this node's copy of the catalog, and among what that has lost. */
 record LocalSuccessions(CatalogCopy copy, ControlLink link) implements Successions {
     @Override
     public List<Succession> undecided() {
@@ -53,5 +55,36 @@ record LocalSuccessions(CatalogCopy copy, ControlLink link) implements Successio
         release(succession); // The predecessor need not wait for the control group.
         TenantEntry successor = succession.successor();
         return link.commit(deadline, new Change.TenantGivenUp(successor.id(), successor.seed()));
+    }
+
+    @Override
+    public List<Integer> formerTenantsOf(TenantEntry tenant) {
+        return copy.catalog().formerTenants().withSeed(tenant.seed());
+    }
+
+    @Override
+    public boolean isFormer(int id, long seed) {
+        return copy.catalog().formerTenants().contains(id, seed);
+    }
+
+    @Override
+    public @Nullable TenantEntry heirOf(long seed) {
+        return copy.catalog().tenants().stream()
+                .map(TenantRecord::entry)
+                .filter(tenant -> tenant.seed() == seed && !tenant.isStandIn())
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> reinstate(
+            int former, TenantEntry heir, int home, int homeMoves, List<Integer> slices, long deadline) {
+        TenantRecord listed = copy.catalog().tenant(heir.id());
+        if (listed == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var entry = new TenantEntry(former, heir.name(), heir.seed(), home, home, slices);
+        var tenant = new TenantRecord(entry, listed.partitions(), homeMoves);
+        return link.commit(deadline, new Change.TenantReinstated(tenant, heir.id()));
     }
 }

@@ -161,6 +161,26 @@ class CatalogTest {
     }
 
     @Test
+    void aFormerTenantIsReinstatedOnlyInPlaceOfTheOneThatHasItsName() {
+        EVERY_KIND.forEach(catalog::apply);
+        TenantRecord first = catalog.tenant(1);
+        catalog.apply(new Change.StandInAsked(1, 0));
+        catalog.apply(new Change.TenantReplaced(1, 2));
+        catalog.apply(new Change.StandInAsked(2, 0));
+        Catalog copy = Catalog.read(catalog.writeTo(new ByteWriter()).reader());
+
+        copy.apply(new Change.TenantReinstated(first, 3));
+        assertThat(copy.tenant(1)).isNull();
+        copy.apply(Change.read(new ByteWriter()
+                .add(new Change.TenantReinstated(first, 2)::writeTo)
+                .reader()));
+
+        assertThat(copy.tenants()).extracting(tenant -> tenant.entry().id()).containsExactly(1);
+        assertThat(copy.isReplaced(1, -1)).isFalse();
+        assertThat(copy.formerTenants().withSeed(-1)).containsExactly(2);
+    }
+
+    @Test
     void keysStopAtTheLimit() {
         IntStream.rangeClosed(0, ApiKeys.PER_TENANT_MAX).forEach(i -> catalog.apply(created("key " + i)));
         assertThat(catalog.keys().of("shop")).hasSize(ApiKeys.PER_TENANT_MAX);
