@@ -104,7 +104,7 @@ public final class Node {
         new HistoryReads(shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
         new AgreementChecks(homes, shards).start(calls);
-        new LogReplay(shards, capacity).serve(calls);
+        new LogReplay(homes, shards).serve(calls);
         new RecordCopy(homes, shards).serve(calls);
         new SliceCopy(homes, shards).serve(calls);
         var setAside = new SetAsideTenants(homes, shards);

@@ -20,10 +20,12 @@ import io.idgraph.simulated.Machine;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A spread tenant whose log has expired is recovered from its records, and goes on as a twin that never stopped. */
 class SpreadRecoveryTest {
@@ -55,10 +57,7 @@ class SpreadRecoveryTest {
         int slice = tenant.home() % 4 + 1;
         // Its followers hear nothing, so it still answers questions, and commits nothing until it has been stopped.
         cluster.starve(_ -> true, shard -> shard == slice);
-        var stop = new ByteWriter().u8(2).constant(Command.Kind.SET_ASIDE);
-        new TenantRef(tenant.id(), tenant.seed()).writeTo(stop).i32(1).string("");
-        String leader = cluster.node("n0").replicas().group(slice).leader();
-        Futures.detach(cluster.node(leader).replicas().group(slice).propose(stop.toBytes()));
+        proposeSetAside(slice);
         cluster.world.runFor(20);
         writeToBoth(tenant, 50);
         cluster.starve(_ -> false, _ -> false);
@@ -68,7 +67,7 @@ class SpreadRecoveryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {150, 230, 260, 400, 700})
+    @ValueSource(ints = {150, 230, 260, 400, 700, 701, 702, 703, 704})
     void itMayStopInTheMiddleOfAMove(int millis) {
         outgrowTheLog();
         int successor = tenant.home() % 4 + 1;
@@ -77,6 +76,55 @@ class SpreadRecoveryTest {
         stopOn(cluster.call("n0", service -> service.describe(tenant)).home());
 
         assertGoesOnLikeItsTwin(recover());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHomeThatStoppedOnItsWayToAnotherShardIsRecoveredThere(boolean arrives) {
+        outgrowTheLog();
+        var before = profilesOf(tenant);
+        int successor = IntStream.rangeClosed(1, 4)
+                .filter(shard -> !leaderOf(shard).equals(leaderOf(tenant.home())))
+                .findFirst()
+                .orElseThrow();
+        var hasLeft = new AtomicBoolean();
+        cluster.world.network().setFilter(sent -> {
+            boolean isTheHome = new SentCall(sent).isRequestFor(Method.ADOPT_HOME);
+            hasLeft.compareAndSet(false, isTheHome);
+            return arrives || !isTheHome;
+        });
+        cluster.wish(tenant, successor, tenant.wantedShards());
+        assertThat(cluster.world.runUntil(hasLeft::get, TestCluster.CALL_MILLIS))
+                .isTrue();
+        proposeSetAside(tenant.home());
+        cluster.world.runFor(100);
+        cluster.world.network().setFilter(_ -> true);
+        cluster.awaitSetAside(true);
+
+        TenantEntry recovered = recover();
+
+        assertThat(profilesOf(recovered)).isEqualTo(before);
+        assertGoesOnLikeItsTwin(recovered);
+    }
+
+    @Test
+    @ExpectedToFail("a shard on which the tenant is set aside refuses the home, which has stopped for good by then")
+    void aHomeThatMovesToASliceThatIsSetAsideIsRecovered() {
+        moveHomeToASliceThatIsSetAside();
+
+        assertGoesOnLikeItsTwin(recover());
+    }
+
+    @Test
+    void aHomeThatCannotArriveCanStillBeDiscarded() {
+        moveHomeToASliceThatIsSetAside();
+        proposeSetAside(tenant.home());
+        cluster.world.runFor(1_000);
+
+        cluster.recover(cluster.call("n1", service -> service.tenant("t")), true);
+
+        assertThat(profilesOf(cluster.call("n1", service -> service.tenant("t"))))
+                .containsOnlyNulls();
     }
 
     @Test
@@ -139,6 +187,25 @@ class SpreadRecoveryTest {
         return random.nextBoolean()
                 ? operator(Op.UNLINK, "u" + time, time, COOKIES[first], second)
                 : link(time - random.nextInt(1_000), COOKIES[first], second);
+    }
+
+    private void moveHomeToASliceThatIsSetAside() {
+        outgrowTheLog();
+        int successor = tenant.home() % 4 + 1;
+        proposeSetAside(successor);
+        cluster.awaitSetAside(true);
+        cluster.wish(tenant, successor, tenant.wantedShards());
+        cluster.world.runFor(3_000);
+    }
+
+    private void proposeSetAside(int shard) {
+        var stop = new ByteWriter().u8(2).constant(Command.Kind.SET_ASIDE);
+        new TenantRef(tenant.id(), tenant.seed()).writeTo(stop).i32(1).string("");
+        Futures.detach(cluster.node(leaderOf(shard)).replicas().group(shard).propose(stop.toBytes()));
+    }
+
+    private String leaderOf(int shard) {
+        return cluster.node("n0").replicas().group(shard).leader();
     }
 
     private void stopOn(int shard) {

@@ -4,6 +4,7 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.cluster.transfer.Chunk.Ends;
 import io.idgraph.cluster.transfer.Fragments;
+import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -16,6 +17,10 @@ public record ChunkSender(LeaderContext context, TenantRef tenant, int target, M
     public CompletableFuture<ByteReader> send(Fragments.Source arrays) {
         var cutter = new Fragments.Cutter(arrays, context.settings().chunkBytes());
         return sendFrom(cutter, context.loop().random().nextLong(), 0, Objects.requireNonNull(cutter.next()));
+    }
+
+    public CompletableFuture<ByteReader> sendAndClose(Snapshot arrays) {
+        return send(arrays::next).whenComplete((_, _) -> arrays.close());
     }
 
     private CompletableFuture<ByteReader> sendFrom(

@@ -7,7 +7,6 @@ import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.HomeReplica;
-import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
@@ -22,11 +21,9 @@ record Handover(LeaderContext context, Shard shard, TenantReplica tenant) {
 
     /** Sends the stopped home to its successor, and then frees it. Any later leader may do this again. */
     CompletableFuture<?> send(HomeReplica leaving) {
-        Snapshot chunks = leaving.snapshot();
         int move = leaving.moves();
         return new ChunkSender(context, tenant.ref(), tenant.ownership().successor(), Method.ADOPT_HOME, move)
-                .send(chunks::next)
-                .whenComplete((_, _) -> chunks.close())
+                .sendAndClose(leaving.snapshot())
                 .thenCompose(_ ->
                         shard.propose(Command.of(Command.Kind.FORGET, tenant.ref(), new ByteWriter().varint(move))));
     }

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.recovery;
 
 import io.idgraph.cluster.admission.Capacity;
+import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.Command;
@@ -23,7 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The shards' side of a recovery: the old home stops for good, and the stand-in's home runs the old log. */
-public record LogReplay(Shards shards, Capacity capacity) {
+public record LogReplay(LeaderContext context, Shards shards) {
     public void serve(Calls calls) {
         calls.serve(Method.STOP_HOME, (_, in) -> {
             var address = Address.read(in);
@@ -46,13 +47,20 @@ public record LogReplay(Shards shards, Capacity capacity) {
     }
 
     /** No write is acknowledged after this, even if a new release could run the tenant again. */
-    private static CompletableFuture<ByteWriter> stop(Shard shard, TenantRef ref) {
-        return shard.latestEvenIfSetAside(ref.id())
-                .thenCompose(tenant -> {
-                    tenant.ifPresent(LogReplay::leadOnToSuccessor);
-                    return shard.setAside(ref, "its recovery has begun and not ended");
-                })
-                .thenCompose(_ -> shard.latestEvenIfSetAside(ref.id()))
+    private CompletableFuture<ByteWriter> stop(Shard shard, TenantRef ref) {
+        var trail = new HomeTrail(context, shard);
+        return trail.endsHere(ref.id())
+                .thenApply(tenant -> homeOf(tenant).isPresent())
+                .thenCompose(hadHome -> shard.setAside(ref, "its recovery has begun and not ended")
+                        .thenCompose(_ -> trail.endsHere(ref.id()))
+                        .thenApply(tenant -> {
+                            // A handover was ahead in the log, so the way that the caller has chosen no longer holds.
+                            if (hadHome && homeOf(tenant).isEmpty()) {
+                                throw new ServiceException(
+                                        Failure.UNAVAILABLE, "the tenant is moving to another shard");
+                            }
+                            return tenant;
+                        }))
                 .thenApply(tenant -> new LogEnd(
                                 rulesOf(tenant).map(Home::position).orElse(0L),
                                 rulesOf(tenant)
@@ -62,20 +70,13 @@ public record LogReplay(Shards shards, Capacity capacity) {
                         .writeTo(new ByteWriter()));
     }
 
-    /** Throws the failure that says where the home has gone, if it has. */
-    static void leadOnToSuccessor(TenantReplica tenant) {
-        if (!tenant.isSetAsideForGood() && tenant.ownership().hasHandedOver()) {
-            tenant.ownership().require();
-        }
-    }
-
     /** Replies with the stand-in's progress. Records that it has already are skipped, so any may be sent twice. */
     private CompletableFuture<ByteWriter> replay(
             Shard shard, TenantRef standIn, long repairedBefore, List<HistoryRecord> records) {
         return progressOf(shard, standIn)
                 .thenCompose(reached -> {
                     if (records.stream().anyMatch(record -> LogEntry.eventsOf(record) != null)) {
-                        requireRoom(capacity, shard, standIn);
+                        requireRoom(context.capacity(), shard, standIn);
                     }
                     List<CompletableFuture<?>> replayed = new ArrayList<>();
                     if (repairedBefore > 0 && reached.position() > 0) {

@@ -11,7 +11,6 @@ import io.idgraph.cluster.state.CopiedTenant;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.TenantRef;
-import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
@@ -39,14 +38,11 @@ public record RecordCopy(LeaderContext context, Shards shards) {
     public void serve(Calls calls) {
         calls.serve(Method.ASK_COPYABLE, (_, in) -> {
             var address = Address.read(in);
-            Shard shard = shards.leader(address.shard());
-            return shard.latestEvenIfSetAside(address.tenant())
-                    .thenCompose(tenant -> {
-                        tenant.ifPresent(LogReplay::leadOnToSuccessor);
-                        return LogReplay.homeOf(tenant)
-                                .map(home -> survey(address, home))
-                                .orElse(CompletableFuture.completedFuture(Remains.withoutHome(address.shard())));
-                    })
+            return new HomeTrail(context, shards.leader(address.shard()))
+                    .endsHere(address.tenant())
+                    .thenCompose(tenant -> LogReplay.homeOf(tenant)
+                            .map(home -> survey(address, home))
+                            .orElse(CompletableFuture.completedFuture(Remains.withoutHome(address.shard()))))
                     .thenApply(answer -> answer.writeTo(new ByteWriter()));
         });
         calls.serve(Method.COPY_RECORDS, (_, in) -> {
@@ -152,10 +148,8 @@ public record RecordCopy(LeaderContext context, Shards shards) {
                                     .thenApply(_ -> CopiedSlice.COMPLETE);
                 }
             }
-            Snapshot home = old.homeOn(target);
             return new ChunkSender(context, standIn, target, Method.ADOPT_HOME, CopiedTenant.MOVE)
-                    .send(home::next)
-                    .whenComplete((_, _) -> home.close())
+                    .sendAndClose(old.homeOn(target))
                     .thenApply(_ -> CopiedSlice.COMPLETE);
         }
     }

@@ -38,18 +38,21 @@ public final class Standings {
         return awaited;
     }
 
+    static CompletableFuture<Standing> ask(LeaderContext context, int shard, int tenant) {
+        return context.groups()
+                .toLeader(shard, Method.ASK_STANDING, new Address(shard, tenant).request(), context.deadline())
+                .thenApply(Standing::read);
+    }
+
     private CompletableFuture<Void> follow(int shard) {
         if (shard == ownShard || shard == EpochHeader.NO_SHARD || found.containsKey(shard)) {
             return CompletableFuture.completedFuture(null);
         }
         awaited = OptionalInt.of(shard);
-        return context.groups()
-                .toLeader(shard, Method.ASK_STANDING, new Address(shard, tenant.id()).request(), context.deadline())
-                .thenApply(Standing::read)
-                .thenCompose(standing -> {
-                    awaited = OptionalInt.empty();
-                    found.put(shard, standing);
-                    return follow(standing.successor());
-                });
+        return ask(context, shard, tenant.id()).thenCompose(standing -> {
+            awaited = OptionalInt.empty();
+            found.put(shard, standing);
+            return follow(standing.successor());
+        });
     }
 }
