@@ -33,6 +33,25 @@ class LostHistoryTest {
     }
 
     @Test
+    void soIsOneWhoseIdTheyHaveAsDecommissionedThoughNotItsFormerDisk() {
+        cluster.up(4);
+        world.runFor(1_000);
+        byte[] former = descriptionOfNewcomer();
+        cluster.ask("n0", admin -> admin.decommission("n3"));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        world.runFor(30_000);
+        world.machine("n3").kill();
+        world.machine("n3").drive().wipe();
+
+        byte[] late = growAndThen(cluster.backUp(FOUNDERS, true));
+
+        assertThat(FOUNDERS).allSatisfy(node -> {
+            assertThat(objectionOf(node, late)).contains("empty directory");
+            assertThat(objectionOf(node, former)).isNull();
+        });
+    }
+
+    @Test
     void afterAMarkedRestoreItComesInAtAnyMoment() {
         Runnable restore = cluster.backUp(FOUNDERS, false);
         byte[] late = grow();

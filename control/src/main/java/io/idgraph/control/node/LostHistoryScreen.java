@@ -17,7 +17,7 @@ public record LostHistoryScreen(String self, CatalogCopy copy, Heartbeats heartb
     @Override
     public void describeSelf(ByteWriter out) {
         Catalog catalog = copy.catalog();
-        out.bool(catalog.node(self) != null && !catalog.isRetired(self))
+        out.varint(catalog.node(self) == null || catalog.isRetired(self) ? 0 : catalog.version())
                 .varint(catalog.generationOf(ShardEntry.CONTROL_GROUP))
                 .varint(catalog.lossSeconds())
                 .varint(catalog.groups().stream()
@@ -34,7 +34,8 @@ public record LostHistoryScreen(String self, CatalogCopy copy, Heartbeats heartb
         if (control == null || !control.open()) {
             return null; // The generation is not recorded yet.
         }
-        boolean isForgotten = description.bool() && !isKnown(peer);
+        long memberAtVersion = description.varint();
+        boolean isForgotten = memberAtVersion > 0 && !isKnown(peer, memberAtVersion);
         long controlGeneration = description.varint();
         long lossSeconds = description.varint();
         long latestGeneration = description.varint();
@@ -70,8 +71,11 @@ public record LostHistoryScreen(String self, CatalogCopy copy, Heartbeats heartb
                         false);
     }
 
-    private boolean isKnown(String peer) {
-        return copy.catalog().node(peer) != null
+    /** An ID that was decommissioned may have joined again in the part that was lost. */
+    private boolean isKnown(String peer, long memberAtVersion) {
+        Catalog catalog = copy.catalog();
+        boolean hasJoinedAgain = catalog.isRetired(peer) && memberAtVersion > catalog.retiredAt(peer);
+        return (catalog.node(peer) != null && !hasJoinedAgain)
                 || copy.lost().stream()
                         .anyMatch(change -> change instanceof Change.NodeJoined joined
                                 && joined.info().id().equals(peer));
