@@ -19,6 +19,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `LateSuccessorTest`, which moved from `control` to whole nodes | The name was watched for 20 seconds at 50 ms, not 30 at 10, and a read that failed counted as right. A check of the dropped successor would have passed on no parts at all | The old pace, and every read must succeed. The name may be unknown for a while, but never the restored tenant's. The parts must be there |
 | `SimulationTest` | After 60 seeds had missed a rare ambush, it could run up to 180, and 48 drills for 16, to meet every fault | It is as it was: 60 and 16 must do |
 | `RejoinTest`, split in four | No case was lost, but its rejoin no longer checked the position of a page of held pairs | It does |
+| `LostHistoryTest`, the node of the abandoned history | It had to admit a node of the later one at once, and was then given 5 seconds | At once again |
 | `SalvageTest`, the holds that a profile remembers | It would have passed if the loss had left no such link | It demands some |
 
 ## Weaker, and left so
@@ -36,7 +37,6 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `GrownClusterLossTest`, the late nodes after a fast clock | Both cases were deleted. No test of whole nodes shows that stall now | Its [fix](bug-fast-clock-stalls-restore.md) lost acknowledged events and was undone. The stall is in the README, and in the next row |
 | `DiskEvidenceTest`, the fast clock | It is expected to fail. It demands no stall on 20 seeds, but no longer a write and agreement, which a fix should put back | The same undoing. A new case demands that disks which go back with their notes are taken for old |
 | `ControlLossTest`, restores while nodes are down | It names those nodes as gone, so it no longer shows that the control group reopens by itself | A restore now waits for the nodes that it lists, as `GrownClusterLossTest` demands. The 30 seconds and the checks of keys are unchanged |
-| `LostHistoryTest`, the node of the abandoned history | It had to admit a node of the later one at once. It is now cut off, and has 5 seconds | An objection may now be provisional, and this one must be. The starting node's case lost its mark and demands a final objection in 10 seconds. Two histories that both serve are expected to fail |
 
 ## As strict, for a changed behaviour
 

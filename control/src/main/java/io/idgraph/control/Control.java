@@ -157,7 +157,7 @@ public final class Control {
     }
 
     public PeerScreen screen() {
-        return new LostHistoryScreen(self.id(), copy, heartbeats);
+        return new LostHistoryScreen(loop, self.id(), copy, heartbeats);
     }
 
     public Administration administration() {

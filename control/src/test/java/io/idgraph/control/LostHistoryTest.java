@@ -52,6 +52,18 @@ class LostHistoryTest {
     }
 
     @Test
+    void andOneThatJoinedAfterAReopeningWhichTheyPredateToo() {
+        Runnable snapshots = cluster.backUp(FOUNDERS, true);
+        restoreWithClocksOff(cluster.backUp(FOUNDERS, false), 0);
+        world.runFor(20_000);
+
+        byte[] late = growAndThen(snapshots);
+
+        assertThat(FOUNDERS)
+                .allSatisfy(node -> assertThat(objectionOf(node, late)).contains("snapshots"));
+    }
+
+    @Test
     void afterAMarkedRestoreItComesInAtAnyMoment() {
         Runnable restore = cluster.backUp(FOUNDERS, false);
         byte[] late = grow();
@@ -116,6 +128,40 @@ class LostHistoryTest {
     }
 
     @Test
+    void andAfterTheClocksHaveBeenPutRight() {
+        assertThat(objectionOf("n0", growBetweenRestoresAndCorrectClocks())).contains("clocks");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it then looks like a later restore", withExceptions = AssertionError.class)
+    void andAfterARestartOnTopOfThat() {
+        byte[] late = growBetweenRestoresAndCorrectClocks();
+        world.machine("n0").kill();
+        cluster.start("n0");
+        world.runFor(10_000);
+
+        assertThat(objectionOf("n0", late)).isNotNull();
+    }
+
+    @Test
+    void withRightClocksTheLaterRestoreComesInThoughTheEarlierHasStartedFirst() {
+        Runnable restore = cluster.backUp(FOUNDERS, false);
+        restoreWithClocksOff(restore, 0);
+        world.runFor(20_000);
+        Runnable earlier = cluster.backUp(FOUNDERS, true);
+        restoreWithClocksOff(restore, 0);
+        world.runFor(20_000);
+        world.machine("n0").kill();
+        cluster.start("n0");
+        byte[] later = descriptionOf("n0");
+
+        restoreWithClocksOff(earlier, 0);
+        world.runFor(20_000);
+
+        assertThat(judge("n1", "n0", later)).isNull();
+    }
+
+    @Test
     @ExpectedToFail(value = "only the clocks order two histories that serve", withExceptions = AssertionError.class)
     void andEvenIfItsOwnHistoryHasAControlLeader() {
         Runnable restore = cluster.backUp(FOUNDERS, false);
@@ -153,7 +199,7 @@ class LostHistoryTest {
     }
 
     @Test
-    void aNodeOfTheAbandonedHistoryStopsNoNodeOfTheLaterOneAndGivesWayOnceThatServes() {
+    void aNodeOfTheAbandonedHistoryStopsNoNodeOfTheLaterOne() {
         growBetweenRestores(0, 0);
         world.runFor(20_000);
         world.addMachine("n4");
@@ -164,7 +210,7 @@ class LostHistoryTest {
         cluster.start("n3");
         world.network().isolate(List.of("n3"));
 
-        assertThat(judge("n3", "n4", descriptionOf("n4")).isFinal()).isFalse();
+        assertThat(judge("n3", "n4", descriptionOf("n4"))).isNull();
         world.runFor(5_000);
         assertThat(judge("n3", "n4", descriptionOf("n4"))).isNull();
     }
@@ -183,6 +229,14 @@ class LostHistoryTest {
         world.runFor(90_000);
         restoreWithClocksOff(restore, secondSkewMillis - firstSkewMillis);
         return description;
+    }
+
+    private byte[] growBetweenRestoresAndCorrectClocks() {
+        byte[] late = growBetweenRestores(0, -HOUR_MILLIS);
+        world.runFor(20_000);
+        FOUNDERS.forEach(node -> world.machine(node).jumpWallClock(HOUR_MILLIS));
+        world.runFor(5_000);
+        return late;
     }
 
     private void goOnWithoutTheFourth() {

@@ -12,9 +12,11 @@ import io.idgraph.control.api.ShardLoad.TenantLoad;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.rpc.Failure;
+import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes come, go and fail. */
 class MembershipTest {
@@ -97,6 +99,28 @@ class MembershipTest {
         restore.run();
         List.of("n0", "n1", "n2", "n3").forEach(cluster::start);
         world.runFor(60_000);
+
+        assertThat(cluster.ask("n0", Administration::cluster).nodes()).hasSize(4);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the new disk passes for the one that it never named",
+            withExceptions = AssertionError.class)
+    void anIdWhoseFirstDiskNeverWorkedMayJoinAgain() {
+        cluster.up(3);
+        Drive drive = world.addMachine("n3").drive();
+        drive.failSyncs(1);
+        cluster.start("n3");
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 4);
+        cluster.ask("n0", admin -> admin.decommission("n3"));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        world.machine("n3").kill();
+        drive.mend();
+        drive.wipe();
+
+        cluster.start("n3");
+        world.runFor(20_000);
 
         assertThat(cluster.ask("n0", Administration::cluster).nodes()).hasSize(4);
     }

@@ -38,6 +38,7 @@ public final class CatalogCopy {
     private final CatalogFile file;
     private final PacedJob saves;
     private final long activeAtStart;
+    private final long controlGenerationAtStart;
     private volatile Catalog catalog;
     private List<ShardEntry> ownGroups = List.of();
     private long ownGroupsVersion;
@@ -59,6 +60,7 @@ public final class CatalogCopy {
         NodeEntry own = catalog.node(network.localNode());
         isNewcomer = saved.isNewcomer();
         activeAtStart = own == null || isNewcomer ? Long.MAX_VALUE : own.isActive() ? catalog.version() : 0;
+        controlGenerationAtStart = catalog.generationOf(ShardEntry.CONTROL_GROUP);
         keep(saved.lost().stream());
         outsider = lacksSelf();
         saves = new PacedJob(platform.loop(), this::saveRestMillis, this::writeFile);
@@ -88,6 +90,10 @@ public final class CatalogCopy {
 
     long activeAtStart() {
         return activeAtStart;
+    }
+
+    long controlGenerationAtStart() {
+        return controlGenerationAtStart;
     }
 
     /** Only a copy that is fresh from the leader shows that this disk has joined: a peer's may list the ID's last one. */

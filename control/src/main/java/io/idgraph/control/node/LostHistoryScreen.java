@@ -3,7 +3,9 @@ package io.idgraph.control.node;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.platform.Loop;
 import io.idgraph.platform.PeerScreen;
+import io.idgraph.replication.Counters;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps out a member that the cluster has forgotten, if its replicas would not give way. Unmarked snapshots look like a
  * power loss, so their groups go on in the same generation, and the replicas of a node that they predate would run beside
- * them. After a reopening any node may come in, unless its history is a rival one that wrong clocks may have dated later.
+ * them. After a reopening any node may come in, unless its history is a rival one that wrong clocks have dated later.
  */
-public record LostHistoryScreen(String self, CatalogCopy copy, Heartbeats heartbeats) implements PeerScreen {
+public record LostHistoryScreen(Loop loop, String self, CatalogCopy copy, Heartbeats heartbeats) implements PeerScreen {
     @Override
     public void describeSelf(ByteWriter out) {
         Catalog catalog = copy.catalog();
@@ -42,19 +44,24 @@ public record LostHistoryScreen(String self, CatalogCopy copy, Heartbeats heartb
         boolean hasServed = description.bool();
         boolean descendsFromOurs = description.list(ByteReader::varint).contains(control.generation());
         // A copy that is merely behind cannot have a later loss than the peer's and yet lack the peer's joining.
-        if (controlGeneration == control.generation()) {
-            return isForgotten && lossSeconds < catalog.lossSeconds()
-                    ? new Objection(
-                            "the cluster has gone on from snapshots that are older than " + peer
-                                    + ", whose data belongs to the part that was lost. Start it on an empty directory",
-                            true)
-                    : null;
+        if (isForgotten && controlGeneration >= control.generation() && lossSeconds < catalog.lossSeconds()) {
+            return new Objection(
+                    "the cluster has gone on from snapshots that are older than " + peer
+                            + ", whose data belongs to the part that was lost. Start it on an empty directory",
+                    true);
+        }
+        if (controlGeneration == control.generation() || control.generation() == 0 || descendsFromOurs || hasServed) {
+            return null;
         }
         // A member's copy that is merely behind may have a shard that was reopened under a fast clock.
-        boolean wouldPrevail = (isForgotten ? latestGeneration : controlGeneration) > control.generation();
-        return control.generation() > 0 && wouldPrevail && !descendsFromOurs && !hasServed
-                ? objectionToRival(peer)
-                : null;
+        long rival = isForgotten ? latestGeneration : controlGeneration;
+        return rival > control.generation() && isMisdated(rival, control) ? objectionToRival(peer) : null;
+    }
+
+    /** Whether a history that is dated later than ours lies in the future, or ours has begun since this node started. */
+    private boolean isMisdated(long rival, ShardEntry control) {
+        return rival > Counters.secondsSince2025(loop.wallMillis())
+                || control.generation() != copy.controlGenerationAtStart();
     }
 
     /** Only the clocks order two restores, so the one that has a control leader first is taken to be the wanted one. */
