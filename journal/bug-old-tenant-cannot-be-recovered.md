@@ -9,6 +9,6 @@
 - **Fix, when they disagree:** `--salvage` turns every shard's records back into events, newest shard first, and leaves out of an older profile the members that a newer one has. What they lack of [the end of the old log](bug-salvage-judges-log-anew.md) follows.
   Mending the records in place would have kept the IDs, but two histories can share handles and ages, and a profile's holds must match pairs on other shards. Events need none of that to be right.
   Without the rule about members, a device that had changed hands joined its seller and its buyer. On six real nodes of which three went back 2,000 events, 40,325 of 40,339 profiles came back as they were, or 39,738 if the home went back too, and none joined strangers.
-- **Cost of a salvage:** new IDs, other reasons for held pairs, and forgotten event IDs. It must be asked for, since it is not exact.
+- **Cost of a salvage:** new IDs and forgotten event IDs. It must be asked for, since it is not exact.
 - **What no fix can bring back.** A merge deletes a profile on one slice and writes its links on another. If only the first slice has that epoch, those links are on no disk, however old they are. The home's changes name the members that moved, but not which were linked with which. Links made up from that would outlast the retraction of the true ones, and so keep strangers merged. A link that the log's end repeats does come back.
-- **Tests:** `FailingEntryTest.aWholeTenantWhoseLogHasExpiredKeepsItsProfilesAndRetractions`, `RecoveryGapsTest`, `SpreadRecoveryTest` and `SalvageTest`, whose `anOldLinkOutlivesALostMerge` is expected to fail. The test that demanded a refusal for any spread tenant now demands it in `SalvageTest`, for one whose shards disagree.
+- **Tests:** `FailingEntryTest.aWholeTenantWhoseLogHasExpiredKeepsItsProfilesAndRetractions`, `RecoveryGapsTest`, `SpreadRecoveryTest` and `SalvageTest`, whose `anOldLinkOutlivesALostMerge` and `aProfileThatNoLostEntryTouchedKeepsItsId` are expected to fail. The test that demanded a refusal for any spread tenant now demands it in `SalvageTest`, for one whose shards disagree.

@@ -5,7 +5,7 @@
 - **Cause:** a waiting piece holds back every claim, since it cannot tell hers from a stranger's. The pair names no blocked identifier, so no rejoin tries it, and nothing records that it came first.
 - **Failed attempt:** queueing the piece for repair when a retry brings it back. That linked Ann's claim. But it just as well linked Bob's, if he was the one who signed in during the block, which is the merge that the wait is there to prevent.
 - **Fix:** the first such claim *reserves* both its ends, which count it. Their profiles refuse other people's weak pairs until it is linked or retracted. It is not linked by the rejoin, so a stranger's first claim gains nothing. A claim that brings the blocked type reserves nothing, since it would have been held without the block too.
-- **Cost:** a bit in the pair's record, and two bytes at each end. If the claim was a stranger's, neither of the two can gain a login or an email by a browser alone until it is retracted. A salvage [can lose it](bug-salvage-loses-reservation.md).
+- **Cost:** a bit in the pair's record, and two bytes at each end. If the claim was a stranger's, neither of the two can gain a login or an email by a browser alone until it is retracted. A salvage [once lost it](bug-salvage-loses-reservation.md).
 - **Compared** in 5,000 of `HouseholdsTest`'s households, with the fixes of [a block of both](bug-block-both-then-rejoin.md), [her new phone](bug-block-hands-person-to-stranger.md) and [an email's rejoin](bug-rejoin-leaves-split.md). These are the households that are merged, and split, only because of the block and rejoin:
 
   | Blocked | 0.3.0's rules, with today's repair | Before | After |

@@ -49,6 +49,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | The `kiosk` and `placeholder` storms | They excuse an email that is held as `unconfirmed`, after asking the node for that reason. They now run under the default policy |
 | `FeedsTest`, `HistoryTest` | Each tenant now keeps a share of its shard's history, so the quiet one must exceed its share before anything expires |
 | `DiskRuleTest`, `TimeLimitTest` | The scene is held still, by dropping rival candidates' requests or waiting for a leader that stays. The assertions are the same |
+| `SalvageTest.whatNoLostEntryTouchedIsKept` | A gift's pairs [now stay held](bug-salvage-remakes-block.md), and were retracted. It demands as many holds as before the loss, and that the gift stays apart when it is sent again |
 | `FailingEntryTest` | A tenant whose log has expired can now be recovered, so `SalvageTest` demands the old refusal, where shards disagree |
 | `CopiedClusterTest` | A copy must keep its cluster's ID, so the test no longer asks for another. It asks that the source is kept out, and is still expected to fail |
 | `ShatteredStarTest` | It estimated a write set's size, and was expected to fail. It now demands that the writes leave the heap |

@@ -43,6 +43,8 @@ class SalvageTest extends SalvageFixture {
                 .toList();
         List<ProfileView> before = profilesOf(tenant, logins);
         var policy = cluster.call("n0", service -> service.describe(tenant)).policy();
+        long heldBefore =
+                cluster.call("n0", service -> service.describe(tenant)).counts().held();
         goBackOver(homeGoesBack, () -> each(i -> link(3, "cookie:late" + i, "device:late" + i)));
 
         assertThat(cluster.failureOf("n1", service -> service.recover(tenant, false, null)))
@@ -60,8 +62,9 @@ class SalvageTest extends SalvageFixture {
         var info = cluster.call("n0", service -> service.describe(salvaged));
         assertThat(info.policy()).isEqualTo(policy);
         assertThat(info.counts().held())
-                .as("with the other login, and with the kiosk")
-                .isEqualTo(2 * PEOPLE);
+                .as("with the other login, with the kiosk, and the gift's two")
+                .isEqualTo(heldBefore)
+                .isEqualTo(4 * PEOPLE);
         var again = cluster.write(
                 "n0",
                 salvaged,
@@ -69,7 +72,9 @@ class SalvageTest extends SalvageFixture {
                 link(1, "email:gift7@example.org", "cookie:own7"),
                 link(9, "login:7", "device:kiosk7"));
         assertThat(IntStream.range(0, 3).mapToObj(again::status))
-                .containsExactly(Status.STALE, Status.STALE, Status.HELD);
+                .containsExactly(Status.STALE, Status.HELD, Status.HELD);
+        assertThat(together(salvaged, "email:gift%d@example.org", "cookie:own%d"))
+                .isZero();
         long late = IntStream.range(0, PEOPLE)
                 .filter(i -> idOf(salvaged, "cookie:late" + i) != null)
                 .count();
@@ -350,6 +355,15 @@ class SalvageTest extends SalvageFixture {
                         salvage(),
                         IntStream.range(0, PEOPLE).mapToObj(i -> "device:b" + i).toList()))
                 .doesNotContainNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a salvage makes every profile anew", withExceptions = AssertionError.class)
+    void aProfileThatNoLostEntryTouchedKeepsItsId() {
+        String id = idOf(tenant, "cookie:kept");
+        goBackOver(false, () -> each(i -> link(3, "cookie:late" + i)));
+
+        assertThat(idOf(salvage(), "cookie:kept")).isEqualTo(id);
     }
 
     @Test

@@ -5,12 +5,13 @@ import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A salvage makes each standing block again, which should then keep what it kept before. */
+/** After a salvage, a block keeps what it kept before. */
 class SalvagedBlocksTest extends SalvageFixture {
     private static final String EMAIL = "email:ann%d@example.org";
     private static final String PHONE = "phone:+141555526%02d";
@@ -19,9 +20,6 @@ class SalvagedBlocksTest extends SalvageFixture {
     private static final String OTHER_EMAIL = "email:dan%d@example.org";
 
     @Test
-    @ExpectedToFail(
-            value = "the remade block cuts no link, so it reserves nothing",
-            withExceptions = AssertionError.class)
     void aBlockThatCutOnlyABrowserStillReservesHerPhone() {
         linkAll(tenant, 1, EMAIL, "cookie:ann%d");
         blockEmails(2);
@@ -32,7 +30,6 @@ class SalvagedBlocksTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the piece looks just as the remade block left it", withExceptions = AssertionError.class)
     void aRejoinStillRefusesAPieceThatHasGainedAnotherEmail() {
         linkAll(tenant, 1, EMAIL, TABLET);
         linkAll(tenant, 2, OTHER_LOGIN, TABLET);
@@ -48,7 +45,6 @@ class SalvagedBlocksTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the block is remade before the log's links", withExceptions = AssertionError.class)
     void whatABlockCutFromARecentCustomerStillWaits() {
         goBackOver(false, () -> {
             linkAll(tenant, 1, EMAIL, PHONE, TABLET);
@@ -59,7 +55,6 @@ class SalvagedBlocksTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "only a standing block cuts its links again", withExceptions = AssertionError.class)
     void whatALiftedBlockHadCutStillWaits() {
         linkAll(tenant, 1, EMAIL, PHONE, TABLET);
         goBackOver(false, () -> {
@@ -68,6 +63,42 @@ class SalvagedBlocksTest extends SalvageFixture {
         });
 
         assertNoStrangerGetsHerPhone(salvage());
+    }
+
+    @Test
+    void alsoIfHerTabletHasAnotherHold() {
+        linkAll(tenant, 1, EMAIL, PHONE, TABLET);
+        linkAll(tenant, 1, OTHER_EMAIL, TABLET);
+        goBackOver(true, () -> blockEmails(2));
+        TenantEntry salvaged = salvage();
+        int herEmailIsKept = together(salvaged, EMAIL, PHONE);
+
+        linkAll(salvaged, 9, OTHER_LOGIN, TABLET);
+
+        assertThat(together(salvaged, OTHER_LOGIN, PHONE))
+                .as("only where no shard saw the block")
+                .isLessThanOrEqualTo(herEmailIsKept)
+                .isLessThan(PEOPLE);
+    }
+
+    @Test
+    void aRejoinStillBringsBackAPieceThatIsAsTheBlockLeftIt() {
+        linkAll(tenant, 1, EMAIL, TABLET);
+        linkAll(tenant, 2, OTHER_LOGIN, TABLET);
+        each(i -> new Event(
+                Op.LINK,
+                null,
+                3,
+                link(3, OTHER_LOGIN.formatted(i), OTHER_EMAIL.formatted(i)).identifiers(),
+                Flags.CONFIRMED));
+        blockEmails(4);
+        goBackOver(false, () -> each(i -> link(5, "cookie:late" + i)));
+        TenantEntry salvaged = salvage();
+
+        write(salvaged, PEOPLE, i -> operator(Op.UNBLOCK, "u", Long.MAX_VALUE / 2, EMAIL.formatted(i)));
+        write(salvaged, PEOPLE, i -> operator(Op.RETRY, "r", 1, EMAIL.formatted(i), TABLET.formatted(i)));
+
+        assertThat(together(salvaged, EMAIL, OTHER_EMAIL)).isEqualTo(PEOPLE);
     }
 
     private void assertNoStrangerGetsHerPhone(TenantEntry of) {

@@ -18,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The entries that a shard has lost must come out of a salvage as they did the first time. */
 @ParameterizedClass
@@ -196,7 +195,6 @@ class SalvagedOutcomesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail("the log does not say which holds reserve, and the wait that would show it is over")
     void alsoIfBothItAndTheRejoinWereLost() {
         aFirstSignInDuringABlockKeepsHerPlace(true, true);
     }

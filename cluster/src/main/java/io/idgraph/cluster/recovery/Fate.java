@@ -4,22 +4,19 @@ import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.query.Pair;
-import io.idgraph.graph.result.HeldPair;
-import io.idgraph.graph.result.HoldReason;
+import io.idgraph.graph.result.HoldTraits;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * What the old log says became of one event.
  *
  * @param isExact whether it left all its pairs linked, but for those that are held
  */
-record Fate(boolean isDuplicate, boolean isExact, Map<Pair, HoldReason> held) {
+record Fate(boolean isDuplicate, boolean isExact, Map<Pair, HoldTraits> held) {
     static final Fate UNKNOWN = new Fate(false, false, Map.of());
 
     static Map<Long, Fate> byPosition(List<HistoryRecord> log) {
@@ -34,19 +31,12 @@ record Fate(boolean isDuplicate, boolean isExact, Map<Pair, HoldReason> held) {
     }
 
     private static Fate of(Outcomes outcomes, int event) {
-        return new Fate(
-                outcomes.status(event) == Status.DUPLICATE,
-                !outcomes.metRetraction(event),
-                outcomes.held(event).stream()
-                        .collect(Collectors.toMap(pair -> Pair.canonical(pair.a(), pair.b()), HeldPair::reason)));
+        Map<Pair, HoldTraits> held = new HashMap<>();
+        outcomes.forEachHeld(event, (pair, traits) -> held.put(Pair.canonical(pair.a(), pair.b()), traits));
+        return new Fate(outcomes.status(event) == Status.DUPLICATE, !outcomes.metRetraction(event), held);
     }
 
-    /** The group itself, or if it has a held pair, each of its identifiers and each of its other pairs. */
-    List<List<Identifier>> withoutHeldPairs(List<Identifier> group) {
-        if (held.isEmpty()) {
-            return List.of(group);
-        }
-        Stream<List<Identifier>> pairs = Pairs.among(group).filter(pair -> !held.containsKey(Pairs.name(pair)));
-        return Stream.concat(group.stream().map(List::of), pairs).toList();
+    boolean holds(List<Identifier> pair) {
+        return !held.isEmpty() && held.containsKey(Pairs.name(pair));
     }
 }

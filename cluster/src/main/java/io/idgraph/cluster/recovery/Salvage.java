@@ -11,22 +11,21 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Policy;
-import io.idgraph.graph.state.PairRecord;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Makes a new log from the records of shards that stopped at different moments. Two moments are never joined: the newest
@@ -40,13 +39,16 @@ final class Salvage {
     /** The position is that of the last entry which it is known to show. */
     private record Source(int shard, Part part, long position) {}
 
+    /** Gives what to append for one event of a source, which is as of the position. */
+    private interface Sieve extends BiFunction<Event, Long, Stream<Event>> {}
+
     private final LeaderContext context;
     private final Salvages.Log log;
     private final int tenant;
     private final LogEnd end;
     private final Remains remains;
     private final SalvagedLog made;
-    private final SalvagedBlocks blocks;
+    private final SalvagedBlocks blocks = new SalvagedBlocks();
     private final Map<Integer, SliceSurvey> surveys = new TreeMap<>();
     private final List<Stage> stages = new ArrayList<>(List.of(this::plan));
 
@@ -69,7 +71,6 @@ final class Salvage {
         this.end = end;
         this.remains = remains;
         made = new SalvagedLog(context, shard, standIn, end.position());
-        blocks = new SalvagedBlocks(made);
     }
 
     boolean isInto(Shard shard, TenantRef standIn) {
@@ -112,40 +113,58 @@ final class Salvage {
         profiles.add(new Source(remains.home(), Part.GIANTS, end.position()));
         profiles.sort(Comparator.comparingLong(Source::position).reversed());
 
+        long newest = profiles.getFirst().position();
+        var old = new OldLog(request -> log.page(entry(), request, context.deadline()), end.position());
+        var holds = new SalvagedHolds(made, blocks);
+        List<Source> records = sources(Part.HOLDS);
+
         addPolicy(policies.linking());
-        addSources(List.of(new Source(remains.home(), Part.BLOCKS, end.position())));
-        addSources(sources(Part.RETRACTIONS));
-        addSources(profiles);
-        stages.add(() -> {
-            blocks.rememberLinksOfLifted();
-            return CompletableFuture.completedFuture(true);
+        addSources(List.of(new Source(remains.home(), Part.BLOCKS, end.position())), (event, _) -> {
+            blocks.add(event);
+            return Stream.of(event);
         });
-        addSources(sources(Part.PERSONAL_CUTS));
-        addSources(sources(Part.CUT_PARTNERS));
-        addEvents(blocks::blocks);
-        addSources(sources(Part.BLOCKED_PAIRS));
-        addSources(sources(Part.RESERVED_ENDS));
-        addPolicy(policies.guarding());
-        addSources(sources(Part.RESERVATIONS));
-        addPolicy(policies.linking());
-        addEvents(blocks::lifts);
-        addPolicy(policies.holding());
-        addSources(sources(Part.HOLDS));
+        stages.add(new TailBlocks(old, blocks, remains.allHaveLogTo())::readMore);
+        addSources(sources(Part.RETRACTIONS), (event, _) -> Stream.of(event));
+        for (Source source : profiles) {
+            addSources(List.of(source), (link, asOf) -> Stream.of(link).filter(_ -> stillLinks(link, asOf)));
+            stages.add(() -> {
+                made.endSource(source.position());
+                return CompletableFuture.completedFuture(true);
+            });
+        }
+        addSources(records, holds::ofRecord);
+        addSources(profiles.reversed(), holds::ofLink);
+        var tail = new LogTail(
+                old, made, new TailHolds(holds, newest == end.position()), policies, remains.allHaveLogTo());
         if (remains.allHaveLogTo() < end.position()) {
-            addPolicy(policies.linking());
-            var tail = new LogTail(
-                    request -> log.page(entry(), request, context.deadline()),
-                    made,
-                    policies,
-                    context.directory()::roughMillis,
-                    remains.allHaveLogTo(),
-                    end.position());
             stages.add(tail::replayMore);
         }
-        addSources(sources(Part.HELD_PARTNERS));
+        // These are exact, and what was worked out since may have replaced them.
+        addSources(
+                records.stream()
+                        .filter(source -> source.position() >= end.position())
+                        .toList(),
+                holds::ofRecord);
+        List<Source> lists = sources(Part.HELD_PARTNERS).reversed();
+        addSources(lists, (listed, asOf) -> holds.ofListedClaim(listed, asOf, asOf >= end.position()));
+        addSources(
+                lists,
+                (listed, asOf) -> asOf == newest && asOf == end.position() && tail.isWhole()
+                        ? holds.ofListedCut(listed, asOf, remains.allHaveLogTo())
+                        : holds.ofListed(listed, asOf));
+        addSources(
+                profiles.stream().filter(source -> source.position() < newest).toList(), holds::ofLinkThatIsListed);
         addPolicy(policies.own());
     }
 
+    /** Whether a profile's link, or its member, is neither given by a newer source nor cut by a later block. */
+    private boolean stillLinks(Event link, long asOf) {
+        List<Identifier> ends = link.identifiers();
+        return ends.stream().noneMatch(made::hasSourceOf)
+                && (ends.size() == 1 || blocks.thatCut(ends, asOf).isEmpty());
+    }
+
+    /** The oldest first. */
     private List<Source> sources(Part part) {
         return surveys.entrySet().stream()
                 .map(survey -> {
@@ -155,6 +174,7 @@ final class Salvage {
                             part,
                             Math.max(least, survey.getValue().position()));
                 })
+                .sorted(Comparator.comparingLong(Source::position))
                 .toList();
     }
 
@@ -162,28 +182,11 @@ final class Salvage {
         stages.add(() -> made.append(policy).thenApply(_ -> true));
     }
 
-    /** The events are worked out when their turn comes. */
-    private void addEvents(Supplier<List<Event>> events) {
-        Deque<Event> waiting = new ArrayDeque<>();
-        stages.add(() -> {
-            waiting.addAll(events.get());
-            return CompletableFuture.completedFuture(true);
-        });
-        stages.add(() -> {
-            List<Event> page =
-                    waiting.stream().limit(SalvagedEvents.EVENTS_PER_PAGE).toList();
-            return made.append(page).thenApply(_ -> {
-                page.forEach(_ -> waiting.remove());
-                return waiting.isEmpty();
-            });
-        });
+    private void addSources(List<Source> sources, Sieve sieve) {
+        sources.forEach(source -> stages.add(() -> readMore(source, sieve)));
     }
 
-    private void addSources(List<Source> sources) {
-        sources.forEach(source -> stages.add(() -> readMore(source)));
-    }
-
-    private CompletableFuture<Boolean> readMore(Source source) {
+    private CompletableFuture<Boolean> readMore(Source source, Sieve sieve) {
         ByteWriter request =
                 cursor.writeTo(new Address(source.shard(), tenant).request().constant(source.part()));
         return context.groups()
@@ -193,57 +196,14 @@ final class Salvage {
                     Cursor next = Cursor.read(reply);
                     EventBatch page = reply.optional(EventBatch::of);
                     List<Event> events = page == null ? List.of() : page.events();
-                    boolean isOfProfiles = source.part() == Part.PROFILES || source.part() == Part.GIANTS;
-                    return made.append(toAppend(source, events)).thenApply(_ -> {
+                    List<Event> kept = events.stream()
+                            .flatMap(event -> sieve.apply(event, source.position()))
+                            .toList();
+                    return made.append(kept).thenApply(_ -> {
                         cursor = next;
-                        if (isOfProfiles && next.isEnd()) {
-                            made.endSource(source.position());
-                        }
                         return next.isEnd();
                     });
                 });
-    }
-
-    private List<Event> toAppend(Source source, List<Event> page) {
-        return switch (source.part()) {
-            case BLOCKS -> {
-                blocks.add(page);
-                yield List.of();
-            }
-            case RETRACTIONS, RESERVED_ENDS -> page;
-            case PROFILES, GIANTS -> made.withoutEarlierSources(page, blocks::stands);
-            case PERSONAL_CUTS, BLOCKED_PAIRS ->
-                page.stream().map(blocks::linkIfListed).toList();
-            case CUT_PARTNERS ->
-                page.stream()
-                        .filter(event -> event.identifiers().stream().anyMatch(blocks::stands)
-                                && made.lacks(event.identifiers()))
-                        .toList();
-            case RESERVATIONS ->
-                page.stream()
-                        .filter(event -> made.meetsAWait(event, ownPolicy()))
-                        .toList();
-            case HOLDS ->
-                page.stream()
-                        .filter(event -> !made.isLinked(event.identifiers()))
-                        .map(made::holdOrRetract)
-                        .toList();
-            case HELD_PARTNERS ->
-                page.stream()
-                        .filter(event -> made.lacks(event.identifiers()) || outdatesARetraction(source, event))
-                        .toList();
-        };
-    }
-
-    /** An older shard may still have the pair as it was before the link that is held. */
-    private boolean outdatesARetraction(Source source, Event inPlaceOfHold) {
-        List<Identifier> pair = inPlaceOfHold.identifiers();
-        PairRecord record = made.recordOf(pair);
-        return made.hasSourceBefore(source.position())
-                && !record.isHeld()
-                && record.mark() < inPlaceOfHold.ts()
-                && !made.isRetractedInPlaceOfHold(pair)
-                && !made.isLinked(pair);
     }
 
     private Policy ownPolicy() {

@@ -9,25 +9,19 @@ import java.util.Map;
 record SalvagePolicies(Policy own) {
     /** For what was linked, and so has been judged already. */
     Policy linking() {
-        return interim(PolicyChange.PROFILE_SIZE_MAX, Map.of(), List.of());
+        return interim(Map.of(), List.of());
     }
 
     /** The same between profiles that may no longer be what they were. It still keeps known people apart. */
     Policy guarding() {
         Integer logins = own.limits().get("login");
-        return interim(
-                PolicyChange.PROFILE_SIZE_MAX, logins == null ? Map.of() : Map.of("login", logins), own.weakTypes());
+        return interim(logins == null ? Map.of() : Map.of("login", logins), own.weakTypes());
     }
 
-    /** For what was held and must stay so, whatever has been lost around it. */
-    Policy holding() {
-        return interim(1, Map.of(), List.of());
-    }
-
-    private Policy interim(int maxProfileSize, Map<String, Integer> limits, List<String> weakTypes) {
+    private Policy interim(Map<String, Integer> limits, List<String> weakTypes) {
         int partitionsUnlikeItsOwn = own.partitions() == 1 ? 2 : 1;
         return new Policy(
-                maxProfileSize,
+                PolicyChange.PROFILE_SIZE_MAX,
                 limits,
                 weakTypes,
                 false,

@@ -1,10 +1,8 @@
 package io.idgraph.cluster.recovery;
 
 import io.idgraph.graph.event.Event;
-import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
@@ -12,6 +10,7 @@ import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.UnlinkedPairs;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Trust;
+import io.idgraph.graph.rules.Statement;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
@@ -22,8 +21,8 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** One page of the events that would make a tenant's records again. */
@@ -39,20 +38,9 @@ final class SalvagedEvents {
         RETRACTIONS,
         PROFILES,
         GIANTS,
-        /** The held pairs that are in neither of the next two. */
         HOLDS,
-        /** Those that keep somebody waiting for a block that cut them. */
-        PERSONAL_CUTS,
-        /** The others that a block has held. */
-        BLOCKED_PAIRS,
         /** The held pairs as their ends' profiles list them, for those whose own records are lost. */
-        HELD_PARTNERS,
-        /** Those of {@link #HOLDS} that reserve their ends. */
-        RESERVATIONS,
-        /** Those ends, each alone, since their profiles may be lost. */
-        RESERVED_ENDS,
-        /** Of {@link #HELD_PARTNERS}, those that are sure to be {@link #PERSONAL_CUTS}. */
-        CUT_PARTNERS
+        HELD_PARTNERS
     }
 
     /** A page may end within a profile, and even among the pairs of one member. */
@@ -76,9 +64,6 @@ final class SalvagedEvents {
         }
     }
 
-    /** A member's list has no marks or reasons. No link that named it is newer than the time at which it was last seen. */
-    private record HeldList(Identifier member, long seen, UnlinkedPairs counts, List<Identifier> partners) {}
-
     private final List<Event> events = new ArrayList<>();
     private Cursor cursor;
 
@@ -98,16 +83,18 @@ final class SalvagedEvents {
         cursor = Cursor.at(Keys.END);
     }
 
-    /** They are dated now, so that no unblock which is sent again lifts one. */
+    /** They are dated now, so that no unblock which is sent again lifts one. A rejoin needs those that were lifted too. */
     void addBlocks(Blocklist list, long now) {
         Set<Identifier> suspects = Set.copyOf(list.suspects(list.size()));
         int number = cursor.member();
         for (; number < list.size() && !isFull(); number++) {
             Identifier listed = list.get(number);
-            if (list.isBlocked(listed)) {
-                addOperation(Op.BLOCK, now, List.of(listed));
-            } else if (!list.maySuspect(listed) && !suspects.contains(listed)) {
-                addOperation(Op.UNBLOCK, now, List.of(listed));
+            if (list.isBlocked(listed) || (!list.maySuspect(listed) && !suspects.contains(listed))) {
+                events.add(new Statement.OfBlock(list.lastBlockOf(listed), list.mayBeACustomers(listed))
+                        .about(listed, now));
+                if (!list.isBlocked(listed)) {
+                    addOperation(Op.UNBLOCK, now, List.of(listed));
+                }
             }
         }
         cursor = new Cursor(number < list.size() ? 0 : Keys.END, number, 0);
@@ -127,11 +114,7 @@ final class SalvagedEvents {
     }
 
     void addHeldPartners(Slice slice) {
-        walkProfiles(slice, profile -> addRestOfLists(profile, this::addHeldPartnersOf));
-    }
-
-    void addCutPartners(Slice slice) {
-        walkProfiles(slice, profile -> addRestOfLists(profile, this::addCutPartnersOf));
+        walkProfiles(slice, this::addRestOfLists);
     }
 
     private void walkProfiles(Slice slice, Predicate<Profile> addRest) {
@@ -174,7 +157,7 @@ final class SalvagedEvents {
         return true;
     }
 
-    private boolean addRestOfLists(Profile profile, Consumer<HeldList> add) {
+    private boolean addRestOfLists(Profile profile) {
         IdentifierList members = profile.members();
         for (int member = cursor.member(); profile.hasSeen() && member < members.slots(); member++) {
             if (isFull()) {
@@ -183,65 +166,44 @@ final class SalvagedEvents {
             }
             UnlinkedPairs unlinked =
                     members.isHole(member) ? null : profile.holds().of(member);
-            List<Identifier> partners = unlinked == null ? null : unlinked.heldPartners();
-            if (unlinked != null && partners != null) {
-                add.accept(new HeldList(members.get(member), profile.seen(member), unlinked, partners));
+            if (unlinked != null) {
+                addList(members.get(member), profile.seen(member), profile.version(), unlinked);
             }
         }
         return true;
     }
 
-    private void addHeldPartnersOf(HeldList list) {
-        list.partners().forEach(partner -> events.add(inPlaceOfHold(list.seen(), List.of(list.member(), partner))));
-    }
-
-    /** A list counts its cuts by the partner's type, and does not say which they are. */
-    private void addCutPartnersOf(HeldList list) {
-        for (Kind kind : List.of(Kind.LOGIN, Kind.EMAIL)) {
-            List<Identifier> ofKind = list.partners().stream()
-                    .filter(partner -> partner.countsAs() == kind)
-                    .toList();
-            if (ofKind.size() == list.counts().cut(kind)) {
-                ofKind.forEach(partner -> addLink(list.seen(), List.of(list.member(), partner), Flags.CONFIRMED));
-            }
+    /**
+     * A list has no marks, reasons or blocks. No link that named its member is newer than the time at which that was last
+     * seen. A profile's version is the position of the block that cut it, unless it has changed since.
+     */
+    private void addList(Identifier member, long seen, long version, UnlinkedPairs list) {
+        List<Identifier> cut = Objects.requireNonNullElse(list.cutPartners(), List.of());
+        List<Identifier> reserved = Objects.requireNonNullElse(list.reservedPartners(), List.of());
+        for (Identifier partner : Objects.requireNonNullElse(list.heldPartners(), List.<Identifier>of())) {
+            PairRecord record = cut.contains(partner)
+                    ? PairRecord.cut(seen, version, true)
+                    : PairRecord.NEVER_SEEN.heldAgain(
+                            HoldReason.SHARED, seen, Trust.PLAIN, 0, reserved.contains(partner));
+            events.add(new Statement.OfHold(record).about(List.of(member, partner)));
         }
     }
 
-    /** No event can bring a doubt back, and without it a repair would join a gift's recipient. So that pair is retracted. */
     private void addPair(List<Identifier> ends, PairRecord pair, Part part) {
-        boolean staysHeld = pair.isHeld() && !pair.isDoubted() && pair.reason() != HoldReason.UNCONFIRMED;
-        if (part != Part.RETRACTIONS) {
-            boolean reserves = staysHeld && pair.reserves() && partOfHeld(pair) == Part.HOLDS;
-            if ((staysHeld && part == partOfHeld(pair)) || (reserves && part == Part.RESERVATIONS)) {
-                // Else a confirmed link that is sent again would count as news, and try the pair.
-                boolean isConfirmed = pair.trust() == Trust.CONFIRMED || pair.wasLinked();
-                addLink(pair.mark(), ends, isConfirmed ? Flags.CONFIRMED : Flags.NONE);
-            } else if (reserves && part == Part.RESERVED_ENDS) {
-                ends.forEach(end -> addLink(pair.mark(), List.of(end)));
-            } else if (pair.isHeld() && !staysHeld && part == Part.HOLDS) {
-                events.add(inPlaceOfHold(pair.mark(), ends));
-            }
-        } else if (!pair.isHeld()) {
+        if (part == Part.HOLDS && pair.isHeld()) {
+            events.add(new Statement.OfHold(pair).about(ends));
+        } else if (part == Part.RETRACTIONS && !pair.isHeld()) {
             addOperation(Op.UNLINK, pair.mark(), ends);
-        } else if (pair.retractedAt() != Marks.NONE && pair.mark() != Marks.NONE) {
-            addOperation(Op.UNLINK, Math.min(pair.retractedAt(), pair.mark() - 1), ends);
         }
-    }
-
-    private static Part partOfHeld(PairRecord pair) {
-        if (pair.partedAPerson()) {
-            return Part.PERSONAL_CUTS;
-        }
-        return pair.reason() == HoldReason.BLOCKED ? Part.BLOCKED_PAIRS : Part.HOLDS;
     }
 
     private void addLink(long mark, List<Identifier> identifiers) {
-        addLink(mark, identifiers, Flags.NONE);
+        events.add(link(mark, identifiers));
     }
 
     /** A pair that was released before releases had times has no mark, and only a time above that links it. */
-    private void addLink(long mark, List<Identifier> identifiers, int flags) {
-        events.add(new Event(Op.LINK, null, Math.max(mark, Marks.NONE + 1), identifiers, flags));
+    static Event link(long mark, List<Identifier> identifiers) {
+        return new Event(Op.LINK, null, Math.max(mark, Marks.NONE + 1), identifiers);
     }
 
     private void addOperation(Op op, long ts, List<Identifier> identifiers) {

@@ -10,17 +10,13 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
-import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Marks;
-import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.rules.Rules;
-import io.idgraph.graph.rules.Waits;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.PairRecord;
@@ -28,11 +24,8 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ObjLongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +42,7 @@ final class SalvagedLog {
     private final NavigableMap<Long, Long> sourcePositions = new TreeMap<>();
 
     private long position;
+    private long endOfSources;
 
     SalvagedLog(LeaderContext context, Shard shard, TenantRef standIn, long oldEnd) {
         this.context = context;
@@ -68,6 +62,7 @@ final class SalvagedLog {
 
     void endSource(long oldPosition) {
         sourcePositions.putIfAbsent(home().rules().counts().identifiers(), oldPosition);
+        endOfSources = position;
     }
 
     /** The old position as of which a finished source gave the identifier's profile, or {@link #NO_SOURCE}. */
@@ -111,63 +106,22 @@ final class SalvagedLog {
         return retraction.next() && records().hasOp(Rules.opHash(keys(), retraction));
     }
 
-    /** Empty unless the pair is linked. */
-    OptionalLong markOfLink(Identifier one, Identifier other) {
-        Profile profile = profileOf(one);
-        if (profile == null || profile.members().indexOf(other) == IdentifierList.ABSENT) {
-            return OptionalLong.empty();
-        }
-        int edge = profile.edges()
-                .find(profile.members().indexOf(one), profile.members().indexOf(other));
-        return edge == Edges.ABSENT
-                ? OptionalLong.empty()
-                : OptionalLong.of(profile.edges().mark(edge));
-    }
-
     boolean isLinked(List<Identifier> pair) {
-        return markOfLink(pair.getFirst(), pair.getLast()).isPresent();
+        Profile profile = profileOf(pair.getFirst());
+        int other = profile == null ? IdentifierList.ABSENT : profile.members().indexOf(pair.getLast());
+        return profile != null
+                && other != IdentifierList.ABSENT
+                && profile.edges().find(profile.members().indexOf(pair.getFirst()), other) != Edges.ABSENT;
     }
 
-    boolean lacks(List<Identifier> pair) {
-        return !isLinked(pair) && !recordOf(pair).isStored();
+    /** Whether the identifier's profile came from a source as of this position, and has had the same members since. */
+    boolean isAsGiven(Identifier identifier, long oldPosition) {
+        Profile profile = profileOf(identifier);
+        return profile != null && profile.version() <= endOfSources && positionOf(identifier) == oldPosition;
     }
 
-    void forEachLink(Identifier end, ObjLongConsumer<Identifier> otherEndAndMark) {
-        Profile profile = profileOf(end);
-        if (profile == null) {
-            return;
-        }
-        int member = profile.members().indexOf(end);
-        Neighbours neighbours = profile.edges().neighbours();
-        for (int i = 0; i < neighbours.degree(member); i++) {
-            otherEndAndMark.accept(
-                    profile.members().get(neighbours.neighbour(member, i)),
-                    profile.edges().mark(neighbours.edge(member, i)));
-        }
-    }
-
-    /** No limit on size holds a pair within one profile, so such a pair is retracted. It must not be linked. */
-    Event holdOrRetract(Event link) {
-        Identifier one = link.identifiers().getFirst();
-        Identifier other = link.identifiers().getLast();
-        Profile profile = profileOf(one);
-        boolean wouldLink = profile != null && profile.members().indexOf(other) != IdentifierList.ABSENT;
-        return wouldLink ? SalvagedEvents.inPlaceOfHold(link.ts(), link.identifiers()) : link;
-    }
-
-    /** Whether a policy with these weak types is sure to hold the pair. Only then can it reserve its ends, as it first did. */
-    boolean meetsAWait(Event link, Policy policy) {
-        List<Identifier> pair = link.identifiers();
-        Profile one = profileOf(pair.getFirst());
-        Profile other = profileOf(pair.getLast());
-        var limits = new Limits(policy);
-        return link.op() == Op.LINK
-                && one != null
-                && other != null
-                && one.members().indexOf(pair.getLast()) == IdentifierList.ABSENT
-                && !recordOf(pair).wasLinked()
-                && pair.stream().anyMatch(end -> limits.isWeak(end.packed(), 0))
-                && Waits.keepApart(one, other);
+    boolean hasSourceOf(Identifier identifier) {
+        return positionOf(identifier) != NO_SOURCE;
     }
 
     boolean isBlocked(Identifier identifier) {
@@ -178,12 +132,8 @@ final class SalvagedLog {
         return shard.knownTenant(standIn.id()).keys();
     }
 
-    /** A link with an end that is to be blocked joins no two moments, and its cut keeps the other end waiting. */
-    List<Event> withoutEarlierSources(List<Event> events, Predicate<Identifier> isToBeBlocked) {
-        return events.stream()
-                .filter(event -> event.identifiers().stream()
-                        .allMatch(identifier -> positionOf(identifier) == NO_SOURCE || isToBeBlocked.test(identifier)))
-                .toList();
+    long position() {
+        return position;
     }
 
     CompletableFuture<Void> append(Policy policy) {

@@ -90,8 +90,6 @@ public final class Salvages {
             page.addNothingMore();
         } else if (part == Part.PROFILES) {
             page.addProfiles(tenant.get().slice().records());
-        } else if (part == Part.CUT_PARTNERS) {
-            page.addCutPartners(tenant.get().slice().records());
         } else if (part == Part.HELD_PARTNERS) {
             page.addHeldPartners(tenant.get().slice().records());
         } else {

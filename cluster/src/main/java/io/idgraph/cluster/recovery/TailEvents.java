@@ -5,11 +5,14 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.query.Pair;
 import io.idgraph.graph.result.Change;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +28,12 @@ final class TailEvents {
 
     private final SalvagedLog made;
     private final TailHolds holds;
-    private final long nowMillis;
     private final KnownGroups groups;
     private final List<Event> events = new ArrayList<>();
 
-    TailEvents(SalvagedLog made, TailHolds holds, long nowMillis) {
+    TailEvents(SalvagedLog made, TailHolds holds) {
         this.made = made;
         this.holds = holds;
-        this.nowMillis = nowMillis;
         groups = new KnownGroups(made);
     }
 
@@ -53,6 +54,10 @@ final class TailEvents {
                 || event.identifiers().stream().anyMatch(groups::isBeingCut)) {
             return false;
         }
+        if (event.op() == Op.UNLINK && event.is(Flags.STATED)) {
+            holds.noteStated(event);
+            return true;
+        }
         List<Change> known = changes == null ? List.of() : changes;
         boolean mayHaveSplit = changes == null || known.stream().anyMatch(one -> one.kind() == Change.Kind.SPLIT);
         if (event.op() == Op.UNLINK && !mayHaveSplit && isInPage(event)) {
@@ -60,16 +65,15 @@ final class TailEvents {
         }
         Predicate<Identifier> lacksIt = identifier -> made.positionOf(identifier) < position;
         switch (event.op()) {
-            case LINK, RELEASE, RETRY -> join(event, fate, known, lacksIt);
+            case LINK, RELEASE, RETRY -> join(event, position, fate, known, lacksIt);
             case UNLINK -> addCuts(retraction(event, lacksIt));
-            case BLOCK -> addCuts(mayHaveSplit ? liftedBlock(event, position, lacksIt) : Stream.of());
-            case UNBLOCK -> {}
+            case BLOCK, UNBLOCK -> {} // The block list is the last one already, and what they cut is never linked.
         }
         return true;
     }
 
-    private void join(Event event, Fate fate, List<Change> changes, Predicate<Identifier> lacksIt) {
-        holds.note(event, fate.held());
+    private void join(Event event, long position, Fate fate, List<Change> changes, Predicate<Identifier> lacksIt) {
+        holds.note(event, position, fate.held());
         boolean hasLinked = fate.isExact() || !changes.isEmpty();
         if (event.op() != Op.LINK && !hasLinked) {
             return; // It may have been a repeat.
@@ -83,15 +87,27 @@ final class TailEvents {
         Collection<List<Identifier>> profiles =
                 fate.isExact() ? List.of(event.identifiers()) : groups.after(event.identifiers(), changes);
         for (List<Identifier> profile : profiles) {
-            for (List<Identifier> linked :
-                    fate.withoutHeldPairs(profile.stream().filter(lacksIt).toList())) {
-                naming(model, op, linked).forEach(events::add);
-                if (hasLinked) {
-                    Pairs.among(linked).flatMap(holds::afterLinkOf).forEach(events::add);
+            Set<Pair> apart = new HashSet<>(fate.held().keySet());
+            Pairs.among(profile).forEach(pair -> {
+                if (!fate.holds(pair) && holds.noteIfCut(event, position, fate, pair)) {
+                    apart.add(Pairs.name(pair));
                 }
+            });
+            for (List<Identifier> linked :
+                    without(apart, profile.stream().filter(lacksIt).toList())) {
+                naming(model, op, linked).forEach(events::add);
                 groups.join(linked);
             }
         }
+    }
+
+    /** The group itself, or if some pairs stay apart, each of its identifiers and each of its other pairs. */
+    private static List<List<Identifier>> without(Set<Pair> apart, List<Identifier> group) {
+        if (apart.isEmpty()) {
+            return List.of(group);
+        }
+        Stream<List<Identifier>> pairs = Pairs.among(group).filter(pair -> !apart.contains(Pairs.name(pair)));
+        return Stream.concat(group.stream().map(List::of), pairs).toList();
     }
 
     private boolean isInPage(Event event) {
@@ -135,15 +151,6 @@ final class TailEvents {
                 .filter(seen -> seen > unlink.ts())
                 .map(seen -> SalvagedEvents.operation(Op.UNLINK, seen, pair))
                 .stream();
-    }
-
-    /** The block list is the last one already, so a block that was lifted leaves only its cut. */
-    private Stream<Event> liftedBlock(Event event, long position, Predicate<Identifier> lacksIt) {
-        List<Identifier> lifted = event.identifiers().stream()
-                .filter(identifier -> !made.isBlocked(identifier) && lacksIt.test(identifier))
-                .toList();
-        var dated = new Event(Op.BLOCK, "salvage-cut:" + position, nowMillis, lifted);
-        return Stream.of(Op.BLOCK, Op.UNBLOCK).flatMap(op -> naming(dated, op, lifted));
     }
 
     private static Stream<Event> naming(Event event, Op op, List<Identifier> identifiers) {

@@ -1,115 +1,141 @@
 package io.idgraph.cluster.recovery;
 
 import io.idgraph.graph.event.Event;
-import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.query.Pair;
 import io.idgraph.graph.result.HoldReason;
-import io.idgraph.graph.result.Trust;
+import io.idgraph.graph.result.HoldTraits;
+import io.idgraph.graph.rules.Statement;
 import io.idgraph.graph.state.PairRecord;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * The pairs that the old log's end held, or freed. Without its hold, a link that is sent again would be judged against
- * what is left. Holds are made after each page, since they need a policy of their own.
+ * The pairs that the old log's end held, or linked before a block cut them. Without its hold, a link that is sent again
+ * would be judged against what is left. They are stated after each page, when it is known which of them it left linked.
  */
 final class TailHolds {
-    /** The log does not say which pairs were in doubt, only which may have been. */
-    private record Hold(Event link, HoldReason reason, boolean mayBeInDoubt) {
-        /** The higher mark counts, and so does a confirmation by either. */
-        Hold and(Hold later) {
-            Hold newest = later.link.ts() < link.ts() ? this : later;
-            var both =
-                    new Event(Op.LINK, null, newest.link.ts(), link.identifiers(), link.flags() | later.link.flags());
-            return new Hold(both, newest.reason, newest.mayBeInDoubt);
+    /** What one page has done to a pair. */
+    private static final class Story {
+        final List<Identifier> pair;
+        final List<UnaryOperator<PairRecord>> steps = new ArrayList<>();
+        long mark = Marks.NONE;
+
+        Story(List<Identifier> pair) {
+            this.pair = pair;
         }
     }
 
+    private final SalvagedHolds holds;
     private final SalvagedLog made;
-    private final Map<Pair, Hold> ofPage = new LinkedHashMap<>();
-    /** Those that were retracted in place of a hold, and then in earnest. */
-    private final Set<Pair> denied = new HashSet<>();
+    /** Whether no shard is further than the log, which then has every later unlink too. */
+    private final boolean isLastWord;
 
-    TailHolds(SalvagedLog made) {
-        this.made = made;
+    private final Map<Pair, Story> ofPage = new LinkedHashMap<>();
+
+    TailHolds(SalvagedHolds holds, boolean isLastWord) {
+        this.isLastWord = isLastWord;
+        this.holds = holds;
+        made = holds.made();
     }
 
     int countInPage() {
         return ofPage.size();
     }
 
-    void note(Event event, Map<Pair, HoldReason> held) {
-        if (held.isEmpty() || event.op() == Op.RETRY) {
-            return; // A retry's pairs were held before, and its time is not their mark.
+    void note(Event event, long position, Map<Pair, HoldTraits> held) {
+        if (held.isEmpty()) {
+            return;
         }
-        boolean mayBeAGift =
-                !event.is(Flags.CONFIRMED) && held.keySet().stream().anyMatch(TailHolds::hasEmail);
         Pairs.among(event.identifiers()).forEach(pair -> {
-            Pair name = Pairs.name(pair);
-            HoldReason reason = held.get(name);
-            if (reason != null) {
-                boolean mayBeInDoubt = mayBeAGift && (hasEmail(name) || reason == HoldReason.BLOCKED);
-                var link = new Event(Op.LINK, null, event.ts(), pair, event.flags() & Flags.CONFIRMED);
-                ofPage.merge(name, new Hold(link, reason, mayBeInDoubt), Hold::and);
+            HoldTraits traits = held.get(Pairs.name(pair));
+            if (traits != null) {
+                add(pair, markOf(event), known -> afterHold(pair, known, traits, event, position));
             }
         });
     }
 
+    /** Notes the pair and returns true if a block has cut it since the event left it linked. */
+    boolean noteIfCut(Event event, long position, Fate fate, List<Identifier> pair) {
+        var block = holds.blocks().thatCut(pair, position);
+        if (block.isPresent()) {
+            add(pair, markOf(event), known -> {
+                long mark = markAfter(known, event);
+                return staysRetracted(known, mark, fate.isExact())
+                        ? known
+                        : holds.afterCut(pair, known, mark, position, block.getAsLong());
+            });
+        }
+        return block.isPresent();
+    }
+
+    /** For a hold that an earlier salvage has stated. */
+    void noteStated(Event stated) {
+        PairRecord record = Statement.OfHold.in(stated).record();
+        add(stated.identifiers(), record.mark(), known -> staysRetracted(known, record.mark(), true) ? known : record);
+    }
+
     /** What must precede an unlink of this pair, so that it keeps the mark of a hold that has not been made yet. */
     Stream<Event> beforeUnlinkOf(List<Identifier> pair) {
-        if (made.isRetractedInPlaceOfHold(pair)) {
-            denied.add(Pairs.name(pair));
-        }
         return Stream.ofNullable(ofPage.remove(Pairs.name(pair)))
-                .map(hold -> SalvagedEvents.operation(Op.UNLINK, hold.link().ts(), pair));
+                .map(story -> SalvagedEvents.operation(Op.UNLINK, story.mark, pair));
     }
 
-    /** What must follow a link that is known to have freed this pair. It need not have been newer than the hold. */
-    Stream<Event> afterLinkOf(List<Identifier> pair) {
-        return made.isRetractedInPlaceOfHold(pair) && !denied.contains(Pairs.name(pair))
-                ? Stream.of(
-                        SalvagedEvents.operation(Op.RELEASE, made.recordOf(pair).mark(), pair))
-                : Stream.empty();
-    }
-
-    /** Ends a page that has run. The events need a policy that lets no profile grow. */
+    /** Ends a page that has run. */
     List<Event> take() {
-        List<Event> events = ofPage.values().stream()
-                .filter(this::isLacking)
-                .map(this::eventFor)
-                .toList();
+        List<Event> events = new ArrayList<>();
+        for (Story story : ofPage.values()) {
+            if (!made.isLinked(story.pair)) {
+                PairRecord record = made.recordOf(story.pair);
+                for (UnaryOperator<PairRecord> step : story.steps) {
+                    record = step.apply(record);
+                }
+                holds.state(story.pair, record).forEach(events::add);
+            }
+        }
         ofPage.clear();
         return events;
     }
 
-    private boolean isLacking(Hold hold) {
-        List<Identifier> pair = hold.link().identifiers();
-        PairRecord record = made.recordOf(pair);
-        boolean lacksConfirmation =
-                hold.link().is(Flags.CONFIRMED) && record.isHeld() && record.trust() != Trust.CONFIRMED;
-        return !made.isLinked(pair) && (record.mark() < hold.link().ts() || lacksConfirmation);
+    private void add(List<Identifier> pair, long mark, UnaryOperator<PairRecord> step) {
+        Story story = ofPage.computeIfAbsent(Pairs.name(pair), _ -> new Story(pair));
+        story.mark = Math.max(story.mark, mark);
+        story.steps.add(step);
     }
 
-    /** No repair may try a pair that is in doubt or that a block has held, and no event brings those states back. */
-    private Event eventFor(Hold hold) {
-        List<Identifier> pair = hold.link().identifiers();
-        PairRecord record = made.recordOf(pair);
-        boolean outlivedItsBlock =
-                hold.reason() == HoldReason.BLOCKED && pair.stream().noneMatch(made::isBlocked);
-        return hold.reason() == HoldReason.UNCONFIRMED
-                        || (!record.isHeld() && (hold.mayBeInDoubt() || outlivedItsBlock))
-                ? SalvagedEvents.inPlaceOfHold(hold.link().ts(), pair)
-                : made.holdOrRetract(hold.link());
+    private PairRecord afterHold(
+            List<Identifier> pair, PairRecord known, HoldTraits traits, Event event, long position) {
+        long mark = markAfter(known, event);
+        if (staysRetracted(known, mark, true)) {
+            return known;
+        }
+        long block = 0;
+        if (traits.reason() == HoldReason.BLOCKED) {
+            block = holds.blocks().inTheWay(pair, position, known.block());
+        } else if (traits.wasLinked()) {
+            block = known.wasLinked() ? known.block() : holds.blocks().lastBefore(pair, position);
+        }
+        return known.heldAs(traits, mark, block);
     }
 
-    private static boolean hasEmail(Pair pair) {
-        return pair.a().countsAs() == Kind.EMAIL || pair.b().countsAs() == Kind.EMAIL;
+    /** A retraction's mark may have been guessed too high, so it yields to an event that is known to have got past it. */
+    private boolean staysRetracted(PairRecord known, long mark, boolean gotPast) {
+        return !(gotPast && isLastWord) && SalvagedHolds.isRetractedSince(known, mark);
+    }
+
+    /** Where the mark is lost, even a retry's time is the best guess. */
+    private static long markAfter(PairRecord known, Event event) {
+        return known.isStored() ? Math.max(known.mark(), markOf(event)) : event.ts();
+    }
+
+    /** A retry raises no mark. */
+    private static long markOf(Event event) {
+        return event.op() == Op.RETRY ? Marks.NONE + 1 : event.ts();
     }
 }

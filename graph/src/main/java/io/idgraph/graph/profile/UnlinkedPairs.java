@@ -123,14 +123,12 @@ public final class UnlinkedPairs {
     }
 
     /** The partners that {@link #reservations} counts, or null if there have been too many to list. */
-    @Nullable
-    List<Identifier> reservedPartners() {
+    public @Nullable List<Identifier> reservedPartners() {
         return heldPartners(0, reservations);
     }
 
     /** The same for {@link #cuts}. */
-    @Nullable
-    List<Identifier> cutPartners() {
+    public @Nullable List<Identifier> cutPartners() {
         return heldPartners(reservations, cuts());
     }
 

@@ -11,6 +11,7 @@ import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.HoldReason;
+import io.idgraph.graph.result.HoldTraits;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Home;
@@ -110,20 +111,21 @@ final class Linker {
         if (!tried && op == Op.LINK && ts > before.mark()) {
             pairs.write(a, b, before, before.afterUnsureLink(ts));
         }
-        HoldReason reason = tried ? tryPair(event, a, b, before, Math.max(ts, before.mark())) : before.reason();
-        if (reason != null) {
+        HoldTraits held = tried ? tryPair(event, a, b, before, Math.max(ts, before.mark())) : before.traits();
+        if (held != null) {
             int placeA = outcomes.placeOf(first, a.array, a.offset, a.length);
-            outcomes.noteHeld(placeA, outcomes.placeOf(second, b.array, b.offset, b.length), reason);
+            outcomes.noteHeld(placeA, outcomes.placeOf(second, b.array, b.offset, b.length), held);
             return Status.HELD;
         }
         return tried ? Status.APPLIED : Status.STALE;
     }
 
-    /** Links the pair and returns null, or holds it and returns why. */
-    private @Nullable HoldReason tryPair(EventCursor event, End a, End b, PairRecord before, long mark) {
+    /** Links the pair and returns null, or holds it and returns how. */
+    private @Nullable HoldTraits tryPair(EventCursor event, End a, End b, PairRecord before, long mark) {
         HoldReason reason = trial.reasonToHold(event, a, b, before);
-        if (reason != null) {
-            pairs.write(a, b, before, trial.held(event, a, b, before, reason, mark));
+        PairRecord held = reason == null ? null : trial.held(event, a, b, before, reason, mark);
+        if (held != null) {
+            pairs.write(a, b, before, held);
         } else {
             pairs.remove(a, b, before);
             if (!a.sharesProfileWith(b)) {
@@ -136,7 +138,7 @@ final class Linker {
             hubs.noteNewPartner(a, b.kind);
             hubs.noteNewPartner(b, a.kind);
         }
-        return reason;
+        return held == null ? null : held.traits();
     }
 
     /** The better owner's ID survives; apart from that, the smaller profile moves into the larger. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
@@ -142,7 +143,7 @@ public final class Rules {
     }
 
     private void applyInFull(EventCursor event, long[] identifierKeys) {
-        if (event.op() != Op.LINK && !remember(event)) {
+        if (event.op() != Op.LINK && !event.is(Flags.STATED) && !remember(event)) {
             outcomes.add(Status.DUPLICATE);
             return;
         }
@@ -167,6 +168,10 @@ public final class Rules {
             return;
         }
         prepare(decision, event.op());
+        if (event.is(Flags.STATED)) {
+            new Restater(decision).apply(event.event());
+            return;
+        }
         switch (event.op()) {
             case LINK, RELEASE, RETRY -> linker(decision).apply(event);
             case UNLINK -> cutter(decision).unlink(event.ts());
