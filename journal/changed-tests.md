@@ -32,7 +32,8 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `ArchitectureTest` | `cli` may use `graph` | A dry run of `import` spells identifiers with the node's own code. It makes no cycle |
 | The promise check's `rebalancing` | It went back to seven nodes, and then to 0.3.0's eight again | A rebuild waits for room, and its data needs seven live nodes. Its ballast is no longer slowed down, but the nodes are added a step earlier |
 | `LostHistoryTest`, the power loss | It no longer shows that three founders go on by themselves while a fourth node is away | They no longer do. The old test was not wrong: this is the price of [never running a shard twice](bug-leftover-replicas.md), and the changelog has it. `LateMemberTest` demands that the wait is explained, and ends with the node or a `vouch` |
-| The promise check's `repair` | It excuses a retry at any end whose cut pair could link again | It had demanded the retry that [gives a phone away](bug-repair-after-plain-unblock.md). The excuse has since grown to pairs that only a wait or a doubt holds. It also forbids that retry, at ends with up to 100 partners |
+| The promise check's `repair` | It excuses a retry at any end whose cut pair could link again | It had demanded the retry that [gives a phone away](bug-repair-after-plain-unblock.md). The excuse has since grown to pairs that only a wait or a doubt holds. It also forbids that retry. At an end with over 100 partners whose own block was lifted, it demands none |
+| `SegmentFormatTest.theFutureIsJudgedByTheVendorsTimeOfReceipt` | It demands that the time is ignored, where it had to be refused | A refusal [left nothing to know the event by](bug-refused-event-comes-again.md) |
 | The promise check's `load` | A new step without faults brings the 429 that the floods had to bring | The floods stay under every limit, so theirs came by luck. Any that they get is still judged, but none need come during a fault |
 | `GrownClusterLossTest`, the late nodes after a fast clock | Both cases were deleted. No test of whole nodes shows that stall now | Its [fix](bug-fast-clock-stalls-restore.md) lost acknowledged events and was undone. The stall is in the README, and in the next row |
 | `DiskEvidenceTest`, the fast clock | It is expected to fail. It demands no stall on 20 seeds, but no longer a write and agreement, which a fix should put back | The same undoing. A new case demands that disks which go back with their notes are taken for old |

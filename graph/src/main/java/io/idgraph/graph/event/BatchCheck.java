@@ -29,9 +29,14 @@ final class BatchCheck {
         int code = isLong ? header & EventBatch.COUNT_MASK : header >> EventBatch.OP_SHIFT & EventBatch.OP_MASK;
         require(code < OPS.length, "an event has an unknown op");
         Op op = OPS[code];
-        require(!isLong || (in.u8() & ~Flags.KNOWN) == 0, "an event has an unknown flag");
+        int flags = isLong ? in.u8() : Flags.NONE;
+        int known = Flags.KNOWN | (op == Op.LINK ? EventBatch.HAS_IGNORED_TS : 0);
+        require((flags & ~known) == 0, "an event has an unknown flag");
         int identifiers = isLong ? in.u8() : (header & EventBatch.COUNT_MASK) + 1;
         in.zigzag();
+        if ((flags & EventBatch.HAS_IGNORED_TS) != 0) {
+            in.zigzag();
+        }
         if ((header & EventBatch.HAS_ID) != 0) {
             PackedText.skipChecked(in.u8(), in);
         } else {

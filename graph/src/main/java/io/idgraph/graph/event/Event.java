@@ -5,9 +5,14 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One event as objects, for reading the log and for tests. Hot paths use {@link EventCursor}. */
-public record Event(Op op, @Nullable String id, long ts, List<Identifier> identifiers, int flags) {
+/**
+ * One event as objects, for reading the log and for tests. Hot paths use {@link EventCursor}.
+ *
+ * @param ignoredTs a link's own time, if that was too far ahead to be its {@code ts}; else {@link #NONE_IGNORED}
+ */
+public record Event(Op op, @Nullable String id, long ts, List<Identifier> identifiers, int flags, long ignoredTs) {
     public static final int IDENTIFIERS_MAX = 16;
+    public static final long NONE_IGNORED = Long.MIN_VALUE;
 
     /** How far the time of an event may be ahead of the clock that receives it. */
     public static final long AHEAD_MILLIS_MAX = Duration.ofHours(24).toMillis();
@@ -17,6 +22,10 @@ public record Event(Op op, @Nullable String id, long ts, List<Identifier> identi
 
     public Event(Op op, @Nullable String id, long ts, List<Identifier> identifiers) {
         this(op, id, ts, identifiers, Flags.NONE);
+    }
+
+    public Event(Op op, @Nullable String id, long ts, List<Identifier> identifiers, int flags) {
+        this(op, id, ts, identifiers, flags, NONE_IGNORED);
     }
 
     /** Whether it has this one of the {@link Flags}. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *          the events
  * event    a short header, one byte: 1 bit "has an ID", 3 bits op, 4 bits identifiers less one
  *          or a long one: 1 bit "has an ID", 3 ones, 4 bits op; a byte of {@link Flags}; identifiers, as a varint
- *          ts, as a zigzag varint
+ *          ts, as a zigzag varint; then a link's ignored time in the same way, if a bit beside the flags says so
  *          the ID if there is one: an encoding byte and {@link PackedText}
  *          the packed identifiers, in the order of {@code PackedIdentifier.compare}
  * </pre>
@@ -37,6 +37,7 @@ public final class EventBatch {
     static final int OP_MASK = 7;
     static final int COUNT_MASK = 15;
     static final int LONG_HEADER = OP_MASK << OP_SHIFT;
+    static final int HAS_IGNORED_TS = 0x40;
     static final int EVENTS_MAX = (1 << 23) - 1;
 
     private static final int HEADER_BYTES = Integer.BYTES;
@@ -177,11 +178,19 @@ public final class EventBatch {
             IdentifierSet set = new IdentifierSet();
             event.identifiers().forEach(identifier -> set.add(identifier.packed(), 0));
             byte[] id = Objects.requireNonNullElse(event.id(), "").getBytes(UTF_8);
-            return add(event.op(), event.flags(), id, 0, id.length, event.ts(), set);
+            return add(event.op(), event.flags(), id, 0, id.length, event.ts(), event.ignoredTs(), set);
         }
 
         /** Does not allocate. The ID is UTF-8; a length of 0 means there is none. */
-        public Builder add(Op op, int flags, byte[] id, int idStart, int idLength, long ts, IdentifierSet identifiers) {
+        public Builder add(
+                Op op,
+                int flags,
+                byte[] id,
+                int idStart,
+                int idLength,
+                long ts,
+                long ignoredTs,
+                IdentifierSet identifiers) {
             if (identifiers.overflowed() || identifiers.size() < op.fewestIdentifiers()) {
                 throw new IllegalArgumentException("wrong number of identifiers for " + op.text());
             }
@@ -189,12 +198,18 @@ public final class EventBatch {
                 throw new IllegalArgumentException("missing or overlong id for " + op.text());
             }
             int hasId = idLength > 0 ? HAS_ID : 0;
-            if (flags == Flags.NONE) {
+            int hasIgnoredTs = op == Op.LINK && ignoredTs != Event.NONE_IGNORED ? HAS_IGNORED_TS : 0;
+            if ((flags | hasIgnoredTs) == Flags.NONE) {
                 out.u8(hasId | op.ordinal() << OP_SHIFT | identifiers.size() - 1);
             } else {
-                out.u8(hasId | LONG_HEADER | op.ordinal()).u8(flags).varint(identifiers.size());
+                out.u8(hasId | LONG_HEADER | op.ordinal())
+                        .u8(flags | hasIgnoredTs)
+                        .varint(identifiers.size());
             }
             out.zigzag(ts);
+            if (hasIgnoredTs != 0) {
+                out.zigzag(ignoredTs);
+            }
             if (idLength > 0) {
                 int encodingAt = out.size();
                 int encoding = PackedText.write(id, idStart, idLength, out.u8(0));

@@ -3,6 +3,7 @@ package io.idgraph.graph.event;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.PackedText;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class EventCursor {
     private int flags;
     private int count;
     private long ts;
+    private long ignoredTs;
     private int idOffset;
 
     /** Leaves it without events, and lets go of the last batch. */
@@ -71,6 +73,13 @@ public final class EventCursor {
             zigzag |= (next & 0x7FL) << shift;
         }
         ts = zigzag >>> 1 ^ -(zigzag & 1);
+        ignoredTs = Event.NONE_IGNORED;
+        if ((flags & EventBatch.HAS_IGNORED_TS) != 0) {
+            flags &= ~EventBatch.HAS_IGNORED_TS;
+            ByteReader in = new ByteReader(bytes, at, end - at);
+            ignoredTs = in.zigzag();
+            at = in.position();
+        }
         idOffset = at;
         if (hasId) {
             at += 1 + PackedText.length(bytes[at], bytes, at + 1);
@@ -105,6 +114,11 @@ public final class EventCursor {
         return ts;
     }
 
+    /** See {@link Event#ignoredTs}. */
+    public long ignoredTs() {
+        return ignoredTs;
+    }
+
     /** Allocates. Only a link can be without one. */
     public @Nullable String id() {
         return hasId ? PackedText.read(array()[idOffset], array(), idOffset + 1) : null;
@@ -137,7 +151,7 @@ public final class EventCursor {
         for (int i = 0; i < identifierCount(); i++) {
             identifiers.add(identifier(i));
         }
-        return new Event(op(), id(), ts, identifiers, flags);
+        return new Event(op(), id(), ts, identifiers, flags, ignoredTs);
     }
 
     /** Where in {@link #array} the next event starts. */

@@ -26,6 +26,7 @@ final class Linker {
     private final PairStore pairs;
     private final Trial trial;
     private final HubWatch hubs;
+    private final IgnoredTimes ignoredTimes;
     private final Outcomes.Builder outcomes;
     private final Changes.Writer changes;
     private final Work work;
@@ -40,12 +41,14 @@ final class Linker {
         work = decision.work();
         trial = new Trial(decision);
         hubs = new HubWatch(home);
+        ignoredTimes = new IgnoredTimes(home);
     }
 
     /** Applies the event that is in the workspace. */
     void apply(EventCursor event) {
         for (int i = 0; event.op() != Op.RETRY && i < workspace.endCount(); i++) {
             see(workspace.end(i), seenTimeOf(event));
+            ignoredTimes.note(event, workspace.end(i));
         }
         boolean anyHeld = false;
         boolean anyStale = false;
@@ -107,8 +110,8 @@ final class Linker {
             return Status.APPLIED;
         }
         PairRecord before = pairs.read(a, b);
-        boolean tried = trial.isDue(event, before);
-        if (!tried && op == Op.LINK && ts > before.mark()) {
+        boolean tried = trial.isDue(event, a, b, before);
+        if (!tried && op == Op.LINK && ts > before.mark() && !before.isHeld()) {
             pairs.write(a, b, before, before.afterUnsureLink(ts));
         }
         HoldTraits held = tried ? tryPair(event, a, b, before, Math.max(ts, before.mark())) : before.traits();

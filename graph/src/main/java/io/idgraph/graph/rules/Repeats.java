@@ -24,9 +24,9 @@ public final class Repeats {
     private long packedMembers;
     private boolean marksRise;
 
-    /** An unsure link is none, since it raises marks and seen times to different heights. */
+    /** An unsure link is none, since it raises marks and seen times to different heights. Nor is one with a time to remember. */
     public static boolean mayBeOne(EventCursor event) {
-        return event.op() == Op.LINK && !event.is(Flags.UNSURE);
+        return event.op() == Op.LINK && !event.is(Flags.UNSURE) && event.ignoredTs() == Event.NONE_IGNORED;
     }
 
     /**

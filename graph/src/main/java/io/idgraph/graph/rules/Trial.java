@@ -22,6 +22,7 @@ final class Trial {
     private final Work work;
     private final BlockedBuyers blockedBuyers;
     private final Waits waits;
+    private final IgnoredTimes ignoredTimes;
 
     Trial(Decision decision) {
         home = decision.home();
@@ -29,6 +30,7 @@ final class Trial {
         work = decision.work();
         blockedBuyers = new BlockedBuyers(decision);
         waits = new Waits(home);
+        ignoredTimes = new IgnoredTimes(home);
     }
 
     /**
@@ -41,15 +43,18 @@ final class Trial {
     }
 
     /** Whether the event tries the pair. Nothing that is older than a retraction does, and no link does so twice. */
-    boolean isDue(EventCursor event, PairRecord pair) {
+    boolean isDue(EventCursor event, End a, End b, PairRecord pair) {
         return switch (event.op()) {
             case RETRY -> pair.isHeld();
             case RELEASE -> !isCurrent() || event.ts() >= pair.releasableFrom(upgradeTimeFor(event, home));
-            default ->
-                event.ts() > pair.mark()
-                        ? !event.is(Flags.UNSURE) || pair.isHeld() || !pair.isStored()
-                        : isLateConfirmation(event, pair);
+            default -> bringsNews(event, pair) && !(pair.isStored() && ignoredTimes.include(event.ts(), a, b));
         };
+    }
+
+    private boolean bringsNews(EventCursor link, PairRecord pair) {
+        return link.ts() > pair.mark()
+                ? !link.is(Flags.UNSURE) || pair.isHeld() || !pair.isStored()
+                : isLateConfirmation(link, pair);
     }
 
     @Nullable

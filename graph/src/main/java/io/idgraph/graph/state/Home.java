@@ -205,7 +205,7 @@ public final class Home implements AutoCloseable {
         return giantLine;
     }
 
-    /** Holds the profiles whose handles are {@link Slice#isGiant}, and nothing else. */
+    /** Holds the profiles whose handles are {@link Slice#isGiant}, and as ops the times that links had ignored. */
     public Slice giants() {
         return giants;
     }

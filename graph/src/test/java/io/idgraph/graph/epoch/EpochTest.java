@@ -97,6 +97,20 @@ class EpochTest {
     }
 
     @Test
+    void aRepeatWhoseTimeIsIgnoredIsRemembered() {
+        long ts = 1_700_000_000_000L;
+        start(1, new Keys(1));
+        spread.spreadOver(List.of(1, 2, 3));
+
+        submit(List.of(LocalTenant.link(ts, "login:a", "cookie:c")));
+        submit(List.of(LocalTenant.untimed(ts + 2, "login:a", "cookie:c")));
+        submit(List.of(LocalTenant.event(Op.UNLINK, "u", ts + 1, "login:a", "cookie:c")));
+        submit(List.of(LocalTenant.link(ts + 2, "login:a", "cookie:c")));
+
+        assertSameAsOneSlice("after the second delivery");
+    }
+
+    @Test
     void chainsThatGrowIntoGiantsAndBreakUpAgain() {
         int length = Profile.GIANT_ABOVE * 5 / 2;
         for (int seed = 0; seed < SEEDS / 20; seed++) {

@@ -3,6 +3,7 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
@@ -66,6 +67,11 @@ public final class LocalTenant {
 
     public static Event flagged(int flag, long ts, String... identifiers) {
         return new Event(Op.LINK, null, ts, link(ts, identifiers).identifiers(), flag);
+    }
+
+    /** As a link comes from a clock that is too fast for its time to count. */
+    public static Event untimed(long ignoredTs, String... identifiers) {
+        return new Event(Op.LINK, null, 0, link(0, identifiers).identifiers(), Flags.NONE, ignoredTs);
     }
 
     public static Event event(Op op, String id, long ts, String... identifiers) {

@@ -155,6 +155,9 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
                 if (event.is(Flags.UNSURE)) {
                     json.writeBooleanField("unsure", true);
                 }
+                if (event.ignoredTs() != Event.NONE_IGNORED) {
+                    json.writeNumberField("ignored_ts", event.ignoredTs());
+                }
                 if (event.is(Flags.RECEIVED)) {
                     json.writeBooleanField("received", true);
                 }

@@ -15,6 +15,7 @@ final class NativeFormat implements EventFormat {
     private static final byte[] IDENTIFIERS = "identifiers".getBytes(US_ASCII);
     private static final byte[] CONFIRMED = "confirmed".getBytes(US_ASCII);
     private static final byte[] UNSURE = "unsure".getBytes(US_ASCII);
+    private static final byte[] IGNORED_TS = "ignored_ts".getBytes(US_ASCII);
     private static final byte[] TRUE = "true".getBytes(US_ASCII);
     private static final Op[] OPS = Op.values();
     private static final byte[][] OP_NAMES =
@@ -49,6 +50,8 @@ final class NativeFormat implements EventFormat {
             } else if (json.textIs(UNSURE)) {
                 json.readRaw();
                 isUnsure = json.textIs(TRUE);
+            } else if (json.textIs(IGNORED_TS)) {
+                events.setIgnoredTs(Timestamps.read(json));
             } else {
                 json.skipValue();
             }

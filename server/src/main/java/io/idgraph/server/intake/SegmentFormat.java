@@ -147,10 +147,11 @@ final class SegmentFormat implements EventFormat {
                 inherit(envelope.fields());
             }
             events.setConfirmed(call == SegmentCall.IDENTIFY && ownEmails == 1);
-            if (ts == Timestamps.ABSENT) {
-                events.acceptUntimedLink();
-            } else if (time.wasInFutureAtReceipt()) {
+            if (time.isBeyondAnyClock(events.nowMillis())) {
                 events.refuse(RefusalReason.FUTURE_TS);
+            } else if (ts == Timestamps.ABSENT || time.isFromWrongClock(events.nowMillis())) {
+                events.setIgnoredTs(time.atLaterDelivery());
+                events.acceptUntimedLink();
             } else if (time.isUnsure(events.nowMillis()) || hasDateOfDigits()) {
                 events.acceptUnsureLink(ts);
             } else {

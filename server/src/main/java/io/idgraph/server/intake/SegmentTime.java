@@ -13,6 +13,7 @@ import java.time.Duration;
  *
  * <p>A fast clock looks less so at each later delivery, and a retry can cross any line between refusing and believing it.
  * So a wide band lies before that line, in which the time is kept but {@linkplain #isUnsure cannot outrank a retraction}.
+ * Beyond the band the event counts as without a time, and the one {@linkplain #atLaterDelivery that it may get} is remembered.
  *
  * @param receiptError how far the true time of receipt may be from receivedAt
  */
@@ -22,8 +23,11 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt, 
 
     private static final long FAST_CLOCK_MILLIS = Duration.ofHours(6).toMillis();
 
-    /** The time of a clock this fast is not even kept. */
+    /** The time of a clock this fast is not even a mark. */
     private static final long WRONG_CLOCK_MILLIS = Event.UNSURE_AHEAD_MILLIS_MAX;
+
+    /** More is a mistake of units, and no delivery will be so late. */
+    private static final long AHEAD_MILLIS_MAX = Duration.ofDays(36_525).toMillis();
 
     /** A receipt in seconds would put the event's own time decades in the future, unless that is in seconds too. */
     static SegmentTime of(long timestamp, long original, long sentAt, long receivedAt) {
@@ -33,6 +37,15 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt, 
     }
 
     long own() {
+        return choose(WRONG_CLOCK_MILLIS);
+    }
+
+    /** What {@link #own} gives once the time of receipt has caught up with the sender's clock. */
+    long atLaterDelivery() {
+        return choose(AHEAD_MILLIS_MAX);
+    }
+
+    private long choose(long deviceAheadMax) {
         if (!isTime(receivedAt)) {
             boolean isCorrected = receivedAt != ABSENT && original != ABSENT;
             return isCorrected || timestamp == ABSENT ? original : timestamp;
@@ -44,7 +57,7 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt, 
         // RudderStack fills a missing originalTimestamp, and Segment a missing timestamp, with the time of receipt.
         long device = isReceipt(original) ? ABSENT : original;
         long caller = isReceipt(timestamp) || isCorrected() ? ABSENT : timestamp;
-        if (isTime(device) && Math.max(device, sentAt) > receivedAt + WRONG_CLOCK_MILLIS) {
+        if (isTime(device) && Math.max(device, sentAt) > receivedAt + deviceAheadMax) {
             return caller;
         }
         if (isTime(device) && isTime(caller)) {
@@ -54,9 +67,12 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt, 
         return isTime(device) ? device : caller;
     }
 
-    /** By today's date the same archive would be refused in one import, and believed in the next. */
-    boolean wasInFutureAtReceipt() {
-        return isTime(receivedAt) && own() > receivedAt + WRONG_CLOCK_MILLIS;
+    boolean isFromWrongClock(long nowMillis) {
+        return own() > receipt(nowMillis) + WRONG_CLOCK_MILLIS;
+    }
+
+    boolean isBeyondAnyClock(long nowMillis) {
+        return own() > receipt(nowMillis) + AHEAD_MILLIS_MAX;
     }
 
     boolean isUnsure(long nowMillis) {
@@ -65,9 +81,13 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt, 
         if (receiptError > 0 && ts > receivedAt) {
             return true;
         }
-        long receipt = isTime(receivedAt) ? Math.min(receivedAt, nowMillis) : nowMillis;
         boolean isBySendersClock = ts == original || receivedAt == ABSENT;
-        return (isBySendersClock ? Math.max(ts, sentAt) : ts) > receipt + FAST_CLOCK_MILLIS;
+        return (isBySendersClock ? Math.max(ts, sentAt) : ts) > receipt(nowMillis) + FAST_CLOCK_MILLIS;
+    }
+
+    /** By today's date alone the same archive would be doubted in one import, and believed in the next. */
+    private long receipt(long nowMillis) {
+        return isTime(receivedAt) ? Math.min(receivedAt, nowMillis) : nowMillis;
     }
 
     /** Whether timestamp is the device's time, moved by the difference between the two clocks. */

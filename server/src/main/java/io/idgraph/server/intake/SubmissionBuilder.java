@@ -59,6 +59,7 @@ final class SubmissionBuilder {
     private boolean hasInvalid;
     private boolean idInvalid;
     private boolean confirmed;
+    private long ignoredTs = Event.NONE_IGNORED;
 
     /**
      * A value that is normalised once, for many links.
@@ -118,6 +119,12 @@ final class SubmissionBuilder {
         id.resize(0);
         idInvalid = false;
         confirmed = false;
+        ignoredTs = Event.NONE_IGNORED;
+    }
+
+    /** Keeps a link's time that does not count, so that a later delivery with it is known again. */
+    void setIgnoredTs(long ts) {
+        ignoredTs = ts == Timestamps.ABSENT ? Event.NONE_IGNORED : ts;
     }
 
     /** Says whether the sender vouches for the event's emails. It means something only for a link. */
@@ -263,7 +270,8 @@ final class SubmissionBuilder {
             int bytesBefore = batch.byteSize();
             boolean received = ts == Timestamps.ABSENT;
             int flags = received ? Flags.RECEIVED : confirmed && op == Op.LINK ? Flags.CONFIRMED : Flags.NONE;
-            batch.add(op, flags | moreFlags, id.array(), 0, id.size(), received ? nowMillis : ts, identifiers);
+            batch.add(
+                    op, flags | moreFlags, id.array(), 0, id.size(), received ? nowMillis : ts, ignoredTs, identifiers);
             hasUnlinks |= op == Op.UNLINK;
             checkSize(batch.byteSize());
             weigh(batch.byteSize() - bytesBefore);
@@ -351,7 +359,7 @@ final class SubmissionBuilder {
         if (op == Op.LINK && ts == Timestamps.ABSENT) {
             return RefusalReason.MISSING_TS;
         }
-        if (ts == Timestamps.INVALID) {
+        if (ts == Timestamps.INVALID || (op == Op.LINK && ignoredTs == Timestamps.INVALID)) {
             return RefusalReason.INVALID_TS;
         }
         // A retry's time changes nothing, and is usually its pair's mark, which an unsure link may have set.

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests as the SDKs shape them. */
 @ExtendWith(TestCluster.Shared.class)
@@ -351,9 +350,6 @@ class SegmentCallsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "nothing of such a time is stored, so the redelivery looks new",
-            withExceptions = AssertionError.class)
     void anEventFromAClockThatIsOverAMonthFastUndoesNoUnlinkWhenItComesThatMuchLater() {
         long now = System.currentTimeMillis();
         String event = "{userId:'a', anonymousId:'c', originalTimestamp:%d, sentAt:%1$d, receivedAt:%d}";
@@ -368,6 +364,24 @@ class SegmentCallsTest {
         cluster.admin().post(path, event.formatted(deviceTime, now));
 
         assertThat(sizeOfProfile()).as("size after the redelivery").isOne();
+    }
+
+    @Test
+    void theLogShowsSuchATimeAndACopyOfTheLogKnowsItToo() {
+        long deviceTime = System.currentTimeMillis() + Duration.ofDays(4000).toMillis();
+        cluster.client(key)
+                .post("/v1/batch", "{batch:[{userId:'a', anonymousId:'c', timestamp:%d}]}".formatted(deviceTime))
+                .ok();
+        JsonNode log = cluster.admin().get(tenant + "/log").ok();
+        assertThat(log.findValue("ignored_ts").longValue()).isEqualTo(deviceTime);
+
+        JsonNode answer = cluster.admin().post(tenant + "/events", """
+                        [{ts:0, ignored_ts:2, identifiers:['login:b','cookie:d']},
+                         {op:'unlink', id:'u', ts:1, identifiers:['login:b','cookie:d']},
+                         {ts:2, identifiers:['login:b','cookie:d']},
+                         {ts:3, identifiers:['login:b','cookie:d']}]""").ok();
+
+        assertThat(answer.findValuesAsText("status")).containsExactly("applied", "applied", "stale", "applied");
     }
 
     @Test

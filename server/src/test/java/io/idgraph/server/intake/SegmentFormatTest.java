@@ -276,6 +276,14 @@ class SegmentFormatTest {
     void theFutureIsJudgedByTheVendorsTimeOfReceipt() {
         Submission parsed = batch("""
                 {"batch":[{"userId":"u","timestamp":2592005001,"receivedAt":5000}]}""");
+        assertThat(only(parsed).ts()).isZero();
+        assertThat(only(parsed).ignoredTs()).isEqualTo(2592005001L);
+    }
+
+    @Test
+    void aTimeInMicrosecondsIsRefused() {
+        Submission parsed = batch("""
+                {"batch":[{"userId":"u","timestamp":1800000000000000}]}""");
         assertThat(parsed.remarks()).map(Remark::refusal).containsExactly(RefusalReason.FUTURE_TS);
     }
 
