@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key is revoked while some nodes are out of reach. The control group is on n0 to n2. */
 class RevocationTest {
@@ -95,6 +96,20 @@ class RevocationTest {
         world.network().heal();
         world.runFor(1_000);
         assertThat(cluster.failureOf("n3", admin -> admin.key(KEY))).isEqualTo(Failure.NOT_FOUND);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it trusts its copy until it hears that it has left", withExceptions = AssertionError.class)
+    void norDoesOneThatWasRetiredWhileItHung() {
+        start(1, 4);
+        world.machine("n3").pause();
+        cluster.ask("n0", admin -> admin.decommission("n3"));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        List<String> named = revoke();
+
+        world.machine("n3").resume();
+
+        assertThat(named.contains("n3") || !accepts("n3")).isTrue();
     }
 
     @Test
