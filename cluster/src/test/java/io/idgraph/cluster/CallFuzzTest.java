@@ -1,5 +1,6 @@
 package io.idgraph.cluster;
 
+import io.idgraph.control.message.Ask;
 import static io.idgraph.cluster.TestCluster.identifiers;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
@@ -197,6 +198,7 @@ class CallFuzzTest {
                 winner.writeTo(new TenantRef(902, 7)
                         .writeTo(new ByteWriter().varint(tenant.home()))
                         .varint(0)));
+        add(Method.CONTROL_CHANGE, Ask.DECOMMISSION.request(0).string("nobody"));
         add(Method.KEEP_EXPORT, new ByteWriter().varint(1).i64(1));
         add(Method.STOP_HOME, new Address(tenant.home(), spare.id()).request().i64(spare.seed()));
         add(

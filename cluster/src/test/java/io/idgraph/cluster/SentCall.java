@@ -10,7 +10,7 @@ import io.idgraph.wire.ByteWriter;
 /** A message on the simulated network, read as a call between nodes. */
 record SentCall(Message sent) {
     private static final byte ERROR = 2;
-    static final int HEADER_BYTES = 10;
+    static final int HEADER_BYTES = 26;
 
     boolean isCall() {
         return sent.lane() == Network.Lane.CALLS;

@@ -106,6 +106,7 @@ public final class Control {
         problems.addSource(() -> coordinator == null ? List.of() : coordinator.problems());
         problems.addSource(readiness::problems);
         calls.serve(Method.CONTROL, this::answer);
+        calls.serve(Method.CONTROL_CHANGE, this::answer);
     }
 
     /** An empty state machine for the control group. */

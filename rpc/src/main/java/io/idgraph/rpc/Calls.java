@@ -4,6 +4,7 @@ import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
+import io.idgraph.rpc.PeerClocks.Moment;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -13,9 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Requests and replies between nodes. A request may run more than once, so every handler must allow for that. */
+/**
+ * Requests and replies between nodes. A request may run more than once, so every handler must allow for that. One that
+ * {@linkplain Method#expires expires} does not begin once its call has timed out, however late it arrives.
+ */
 public final class Calls {
-    private static final int HEADER_BYTES_MAX = 16;
+    private static final int HEADER_BYTES_MAX = 32;
     private static final int RECENT_REQUESTS_MAX = 4_096;
     private static final Kind[] KINDS = Kind.values();
     private static final Method[] METHODS = Method.values();
@@ -24,7 +28,8 @@ public final class Calls {
     private final Loop loop;
     private final Network network;
     private final Beat beat;
-    private final Map<Method, Handler> handlers = new EnumMap<>(Method.class);
+    private final PeerClocks clocks;
+    private final Map<Method, TimedHandler> handlers = new EnumMap<>(Method.class);
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
     private final LongLinkedOpenHashSet recentRequests = new LongLinkedOpenHashSet();
     private long nextCallId;
@@ -35,11 +40,16 @@ public final class Calls {
         beat = platform.beat();
         // A random start keeps a late reply to this node's previous life from matching a new call.
         nextCallId = loop.random().nextLong();
+        clocks = new PeerClocks(loop, nextCallId);
         network.listen(Network.Lane.CALLS, this::receive);
         network.onUnreachable(this::abandon);
     }
 
     public void serve(Method method, Handler handler) {
+        serve(method, (from, request, _) -> handler.handle(from, request));
+    }
+
+    public void serve(Method method, TimedHandler handler) {
         handlers.put(method, handler);
     }
 
@@ -51,9 +61,12 @@ public final class Calls {
     public CompletableFuture<ByteReader> call(String node, Method method, ByteWriter request, long timeoutMillis) {
         long callId = nextCallId++;
         var reply = new CompletableFuture<ByteReader>();
-        pending.put(callId, new Pending(node, reply, loop.schedule(timeoutMillis, () -> giveUp(callId))));
+        long deadline = loop.millis() + timeoutMillis;
+        var call = new Pending(node, method, request, deadline, reply, loop.schedule(timeoutMillis, () -> giveUp(callId)));
+        pending.put(callId, call);
         if (node.equals(localNode())) {
-            loop.execute(() -> Futures.whenDone(run(method, node, request.reader()), (body, thrown) -> {
+            TimeLimit limit = method.expires() ? () -> deadline - loop.millis() : TimeLimit.NONE;
+            loop.execute(() -> Futures.whenDone(run(method, node, request.reader(), limit), (body, thrown) -> {
                 if (thrown == null) {
                     take(callId).complete(body.reader());
                 } else {
@@ -61,7 +74,7 @@ public final class Calls {
                 }
             }));
         } else {
-            send(node, method, Kind.REQUEST, callId, method.ordinal(), request);
+            sendRequest(callId, call);
         }
         return reply;
     }
@@ -95,11 +108,13 @@ public final class Calls {
         var in = new ByteReader(message);
         Kind kind = in.constant(KINDS);
         long callId = in.i64();
-        if (kind == Kind.REQUEST && isRepeat(callId)) {
-            return;
+        Moment moment = Moment.read(in);
+        if (kind != Kind.REQUEST) {
+            clocks.heard(from, moment);
         }
         switch (kind) {
-            case REQUEST -> answer(from, callId, in.constant(METHODS), in);
+            case REQUEST -> admit(from, callId, in.constant(METHODS), in, moment);
+            case LATE -> sendAgainIfInTime(callId);
             case REPLY -> {
                 in.skip(1);
                 take(callId).complete(in);
@@ -111,10 +126,33 @@ public final class Calls {
         }
     }
 
-    private void answer(String caller, long callId, Method method, ByteReader request) {
-        Futures.whenDone(run(method, caller, request), (body, thrown) -> {
+    private void admit(String caller, long callId, Method method, ByteReader request, Moment end) {
+        TimeLimit limit = method.expires() ? clocks.until(end) : TimeLimit.NONE;
+        if (limit.millisLeft() < 0 && !recentRequests.contains(callId)) {
+            send(caller, method, Kind.LATE, callId, clocks.now(), 0, new ByteWriter());
+        } else if (!isRepeat(callId)) {
+            answer(caller, callId, method, request, limit);
+        }
+    }
+
+    /** The request may only have seemed late, for want of the reading that its refusal has now brought. */
+    private void sendAgainIfInTime(long callId) {
+        Pending call = pending.get(callId);
+        if (call != null && clocks.leavesTime(call.deadline())) {
+            sendRequest(callId, call);
+        }
+    }
+
+    private void sendRequest(long callId, Pending call) {
+        Method method = call.method();
+        Moment end = method.expires() ? clocks.onClockOf(call.node(), call.deadline()) : Moment.UNKNOWN;
+        send(call.node(), method, Kind.REQUEST, callId, end, method.ordinal(), call.request());
+    }
+
+    private void answer(String caller, long callId, Method method, ByteReader request, TimeLimit limit) {
+        Futures.whenDone(run(method, caller, request, limit), (body, thrown) -> {
             if (thrown == null) {
-                send(caller, method, Kind.REPLY, callId, 0, body);
+                send(caller, method, Kind.REPLY, callId, clocks.now(), 0, body);
             } else {
                 var error = ServiceException.of(thrown);
                 send(
@@ -122,6 +160,7 @@ public final class Calls {
                         method,
                         Kind.ERROR,
                         callId,
+                        clocks.now(),
                         error.failure().ordinal(),
                         new ByteWriter().string(error.getMessage()));
             }
@@ -136,22 +175,23 @@ public final class Calls {
         return !recentRequests.add(callId);
     }
 
-    private CompletableFuture<ByteWriter> run(Method method, String from, ByteReader request) {
-        Handler handler = handlers.get(method);
+    private CompletableFuture<ByteWriter> run(Method method, String from, ByteReader request, TimeLimit limit) {
+        if (limit.millisLeft() < 0) {
+            return ServiceException.failed(Failure.UNAVAILABLE, "the call's time is over");
+        }
+        TimedHandler handler = handlers.get(method);
         if (handler == null) {
             return ServiceException.failed(Failure.TRY_OTHER_NODE, "");
         }
         try {
-            return handler.handle(from, request);
+            return handler.handle(from, request, limit);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
     }
 
-    private void send(String node, Method method, Kind kind, long callId, int code, ByteWriter body) {
-        byte[] message = new ByteWriter(HEADER_BYTES_MAX)
-                .constant(kind)
-                .i64(callId)
+    private void send(String node, Method method, Kind kind, long callId, Moment moment, int code, ByteWriter body) {
+        byte[] message = moment.writeTo(new ByteWriter(HEADER_BYTES_MAX).constant(kind).i64(callId))
                 .u8(code)
                 .followedBy(body.reader());
         if (method.keepsBeat()) {
@@ -168,11 +208,18 @@ public final class Calls {
         CompletableFuture<ByteWriter> handle(String fromNode, ByteReader request);
     }
 
+    /** The same, for work that may have to wait. There is a limit only if the method {@linkplain Method#expires expires}. */
+    public interface TimedHandler {
+        CompletableFuture<ByteWriter> handle(String fromNode, ByteReader request, TimeLimit limit);
+    }
+
+    /** A request names the moment at which it expires, and the others that at which they were sent. */
     private enum Kind {
         REQUEST,
         REPLY,
-        ERROR
+        ERROR,
+        LATE
     }
 
-    private record Pending(String node, CompletableFuture<ByteReader> reply, Loop.Timer timeout) {}
+    private record Pending(String node, Method method, ByteWriter request, long deadline, CompletableFuture<ByteReader> reply, Loop.Timer timeout) {}
 }

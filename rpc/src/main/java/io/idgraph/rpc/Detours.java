@@ -30,7 +30,7 @@ final class Detours {
         this.loop = loop;
         this.calls = calls;
         calls.serve(Method.PING, (_, _) -> CompletableFuture.completedFuture(new ByteWriter()));
-        calls.serve(Method.RELAY, (_, request) -> passOn(request));
+        calls.serve(Method.RELAY, (_, request, limit) -> passOn(request, limit));
     }
 
     /** Like {@link Calls#call}, by whichever way is known to work. */
@@ -75,10 +75,10 @@ final class Detours {
         return calls.call(relay, Method.RELAY, envelope, timeoutMillis);
     }
 
-    private CompletableFuture<ByteWriter> passOn(ByteReader envelope) {
+    private CompletableFuture<ByteWriter> passOn(ByteReader envelope, TimeLimit limit) {
         String node = envelope.string();
         Method method = envelope.constant(METHODS);
-        long timeoutMillis = envelope.zigzag();
+        long timeoutMillis = Math.min(envelope.zigzag(), limit.millisLeft());
         return calls.call(node, method, rest(envelope), timeoutMillis).thenApply(Detours::rest);
     }
 

@@ -50,7 +50,17 @@ public enum Method {
     ASK_PREDECESSOR,
     STOP_PREDECESSOR,
     ASK_TAKEOVER,
-    FINISH_STAND_IN;
+    FINISH_STAND_IN,
+    /** As {@link #CONTROL}, for a change that an operator has asked for. */
+    CONTROL_CHANGE;
+
+    /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
+    boolean expires() {
+        return switch (this) {
+            case WRITE_EVENTS, WRITE_MIXED, CHANGE_POLICY, CONTROL_CHANGE, STOP_HOME, RELAY -> true;
+            default -> false;
+        };
+    }
 
     /** Whether a lookup may be waiting for it. */
     boolean isExpress() {

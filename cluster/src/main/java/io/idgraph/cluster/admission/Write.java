@@ -1,5 +1,6 @@
 package io.idgraph.cluster.admission;
 
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
@@ -18,6 +19,7 @@ public final class Write {
     private final RequestPart request;
     private final String spelling;
     private final long arrivedAt;
+    private final TimeLimit limit;
     private final long weight;
     private final long growth;
     private final List<Outcomes> outcomes = new ArrayList<>();
@@ -26,6 +28,11 @@ public final class Write {
     private int saved;
 
     public Write(EventBatch batch, RequestPart request, String spelling, long arrivedAt) {
+        this(batch, request, spelling, arrivedAt, TimeLimit.NONE);
+    }
+
+    public Write(EventBatch batch, RequestPart request, String spelling, long arrivedAt, TimeLimit limit) {
+        this.limit = limit;
         this.request = request;
         this.batch = batch;
         this.spelling = spelling;
@@ -71,8 +78,13 @@ public final class Write {
         return result;
     }
 
-    boolean isUntouched() {
-        return taken == 0;
+    boolean hasExpired() {
+        return limit.millisLeft() < 0;
+    }
+
+    void giveUp() {
+        result.completeExceptionally(
+                new ServiceException(taken == 0 ? Failure.TRY_OTHER_NODE : Failure.UNAVAILABLE, ""));
     }
 
     boolean isAllTaken() {

@@ -84,6 +84,10 @@ public final class WriteQueue {
         int bytesLeft = bytesMax;
         long weightLeft = weightMax;
         for (Write write = next(); write != null && eventsLeft > 0 && bytesLeft > 0 && weightLeft > 0; write = next()) {
+            if (write.hasExpired()) {
+                write.giveUp();
+                continue;
+            }
             if (!write.spelling().equals(spelling)) {
                 write.result()
                         .completeExceptionally(new ServiceException(
@@ -123,8 +127,7 @@ public final class WriteQueue {
     private void failArrivedBefore(long time) {
         for (Lane lane : List.of(retractions, links)) {
             for (Write write = lane.head(); write != null && write.arrivedAt() < time; write = lane.head()) {
-                Failure failure = write.isUntouched() ? Failure.TRY_OTHER_NODE : Failure.UNAVAILABLE;
-                write.result().completeExceptionally(new ServiceException(failure, ""));
+                write.giveUp();
             }
         }
     }

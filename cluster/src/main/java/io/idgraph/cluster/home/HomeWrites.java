@@ -1,5 +1,6 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestPart;
@@ -39,25 +40,25 @@ public final class HomeWrites {
     }
 
     public void serve(Calls calls) {
-        calls.serve(Method.WRITE_EVENTS, (from, in) -> writeEvents(in, !from.equals(calls.localNode())));
+        calls.serve(Method.WRITE_EVENTS, (from, in, limit) -> writeEvents(in, !from.equals(calls.localNode()), limit));
         calls.serve(Method.CHANGE_POLICY, (_, in) -> changePolicy(in));
         calls.serve(Method.ADOPT_HOME, (_, in) -> adopt(in));
     }
 
-    private CompletableFuture<ByteWriter> writeEvents(ByteReader in, boolean fromPeer) {
+    private CompletableFuture<ByteWriter> writeEvents(ByteReader in, boolean fromPeer, TimeLimit limit) {
         var address = Address.read(in);
         Shard shard = shards.leader(address.shard());
         var id = RequestId.read(in);
         String spelling = in.string();
         var batch = EventBatch.of(in);
         return home(shard, address.tenant())
-                .thenCompose(tenant -> writeUnsaved(shard, tenant, id, batch, spelling, fromPeer))
+                .thenCompose(tenant -> writeUnsaved(shard, tenant, id, batch, spelling, fromPeer, limit))
                 .thenApply(outcomes -> new ByteWriter().add(outcomes::writeTo));
     }
 
     /** An earlier copy may have saved some or all of the events. If one is still on its way, the log voids the later. */
     private CompletableFuture<Outcomes> writeUnsaved(
-            Shard shard, TenantReplica tenant, RequestId id, EventBatch batch, String spelling, boolean fromPeer) {
+            Shard shard, TenantReplica tenant, RequestId id, EventBatch batch, String spelling, boolean fromPeer, TimeLimit limit) {
         Receipts receipts = tenant.ownership().require().receipts();
         int saved = receipts.savedEvents(id);
         if (saved == 0) {
@@ -70,7 +71,7 @@ public final class HomeWrites {
         }
         var request = new RequestPart(id, 0, batch.count());
         if (saved == 0) {
-            return sequencers.of(shard, tenant).write(batch, request, spelling);
+            return sequencers.of(shard, tenant).write(batch, request, spelling, limit);
         }
         Outcomes earlier = receipts.outcomes(id);
         if (earlier == null) {
@@ -81,7 +82,7 @@ public final class HomeWrites {
         }
         return sequencers
                 .of(shard, tenant)
-                .write(batch.slice(saved, batch.count()), request.slice(saved, batch.count()), spelling)
+                .write(batch.slice(saved, batch.count()), request.slice(saved, batch.count()), spelling, limit)
                 .thenApply(rest -> Outcomes.concat(List.of(earlier, rest)));
     }
 

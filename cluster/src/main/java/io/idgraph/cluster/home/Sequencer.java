@@ -1,5 +1,6 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.EpochSender;
@@ -136,8 +137,8 @@ public final class Sequencer {
         }
     }
 
-    CompletableFuture<Outcomes> write(EventBatch batch, RequestPart request, String spelling) {
-        var write = new Write(batch, request, spelling, context.loop().millis());
+    CompletableFuture<Outcomes> write(EventBatch batch, RequestPart request, String spelling, TimeLimit limit) {
+        var write = new Write(batch, request, spelling, context.loop().millis(), limit);
         requireRoomFor(batch, write.weight(), write.growth());
         queue.add(write);
         eagerTicks = EAGER_TICKS;

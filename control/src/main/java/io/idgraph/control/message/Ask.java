@@ -1,5 +1,6 @@
 package io.idgraph.control.message;
 
+import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteWriter;
 
 /**
@@ -33,6 +34,13 @@ public enum Ask {
     REVOKE_KEY,
     DECOMMISSION,
     VIEW;
+
+    public Method method() {
+        return switch (this) {
+            case RECOVER_TENANT, CREATE_KEY, REVOKE_KEY, DECOMMISSION -> Method.CONTROL_CHANGE;
+            default -> Method.CONTROL;
+        };
+    }
 
     public ByteWriter request(long knownVersion) {
         return new ByteWriter().constant(this).varint(knownVersion);

@@ -77,7 +77,7 @@ public final class ControlLink {
         ByteWriter request = ask.request(copy.catalog().version());
         body.accept(request);
         return groupCalls
-                .toLeader(ShardEntry.CONTROL_GROUP, Method.CONTROL, request, deadline)
+                .toLeader(ShardEntry.CONTROL_GROUP, ask.method(), request, deadline)
                 .thenApply(this::takeUpdate);
     }
 

@@ -15,6 +15,7 @@ public record SentCall(String caller, long id, @Nullable Method method, ByteRead
     private static final Method[] METHODS = Method.values();
     private static final int REQUEST = 0;
     private static final int REPLY = 1;
+    private static final int MOMENT_BYTES = 16;
 
     /** Null for any other message, and for a failure. */
     public static @Nullable SentCall of(Message message) {
@@ -24,6 +25,7 @@ public record SentCall(String caller, long id, @Nullable Method method, ByteRead
         }
         int kind = in.u8();
         long id = in.i64();
+        in.skip(MOMENT_BYTES);
         int method = in.u8();
         return switch (kind) {
             case REQUEST -> new SentCall(message.from(), id, METHODS[method], in);
