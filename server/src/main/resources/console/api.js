@@ -23,6 +23,8 @@
 
 /** A node answers within 8 seconds; the rest is for downloading a large profile. */
 const TIMEOUT_MS = 20_000;
+/** By then the nodes have given up a request that said when it was sent. */
+const EXPIRY_MS = 8000;
 const LARGEST_PAGE = "1000";
 
 export class ApiError extends Error {
@@ -198,15 +200,24 @@ export class TenantApi {
   }
 
   /**
-   * A request that lies in a paused node's socket must not undo what the operator then does at another node.
+   * A request that lies in a paused node's socket, or between two nodes, must not undo what the operator then does at
+   * another node. So it expires, and a failure that leaves it in doubt is shown only then.
    * @param {Event[]} events
    */
   async send(events) {
     const { now } = await this.#api.ownKey();
     const query = now === undefined ? "" : `?sent_at=${now}`;
-    /** @type {{results: [Result, ...Result[]]}} */
-    const { results } = await this.#api.call(`${this.#path}/events${query}`, events);
-    return results;
+    const expiry = performance.now() + EXPIRY_MS;
+    try {
+      /** @type {{results: [Result, ...Result[]]}} */
+      const { results } = await this.#api.call(`${this.#path}/events${query}`, events);
+      return results;
+    } catch (error) {
+      if (error instanceof ApiError && ["no_answer", "unavailable"].includes(error.code)) {
+        await new Promise((resolve) => setTimeout(resolve, expiry - performance.now()));
+      }
+      throw error;
+    }
   }
 
   /**

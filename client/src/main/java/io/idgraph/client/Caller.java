@@ -1,5 +1,10 @@
 package io.idgraph.client;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.OptionalLong;
+import java.util.Optional;
+import java.util.List;
+import java.util.Collections;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.net.http.HttpResponse.BodyHandler;
@@ -17,7 +22,8 @@ final class Caller {
     private static final long FIRST_BACKOFF_MILLIS = 25;
     private static final long BACKOFF_MILLIS_MAX = 2_000;
 
-    private static final Request NODE_TIME = Request.get("v1", "key");
+    /** A silent node must not use up the time of a call that can do without it. */
+    private static final Duration OTHER_NODES_WAIT = Duration.ofSeconds(2);
 
     /** By then the node has given up a call that said when it was sent. */
     private static final Duration EXPIRY = RoutedCall.NODE_WAIT.plusSeconds(1);
@@ -29,7 +35,14 @@ final class Caller {
     private final Semaphore slowUploads = new Semaphore(1, true);
 
     /** An interrupted caller does not wait for its attempt to expire, so the next call that expires does. */
-    private volatile Deadline expiryOfInterrupted = Deadline.in(Duration.ZERO);
+    private final AtomicReference<Deadline> expiryOfInterrupted = new AtomicReference<>(Deadline.in(Duration.ZERO));
+
+    private final AtomicReference<Deadline> lastExpiry = new AtomicReference<>(Deadline.in(Duration.ZERO));
+
+    /** Until when one of a call's attempts may still take effect. */
+    private static final class Doubt {
+        Deadline end = Deadline.in(Duration.ZERO);
+    }
 
     Caller(Http http, Router router, RetryPolicy policy) {
         this.http = http;
@@ -53,7 +66,41 @@ final class Caller {
         return call(new RoutedCall<>(router.toAnyNode(), request, Http.WHOLE, policy.deadline(null), null));
     }
 
+    /** It fails only once none of its attempts can come after whatever its caller does next. */
     <T> T call(RoutedCall<T> call) {
+        Doubt doubt = new Doubt();
+        try {
+            return repeat(call, doubt);
+        } catch (RuntimeException failure) {
+            awaitExpiry(doubt.end);
+            throw failure;
+        }
+    }
+
+    /** By then all attempts so far have expired. It is for calls that succeed, and yet leave some of their events in doubt. */
+    Deadline lastExpiry() {
+        return lastExpiry.get();
+    }
+
+    void awaitExpiry(Deadline expiry) {
+        try {
+            expiry.await();
+        } catch (IdgraphException interrupted) {
+            expiryOfInterrupted.accumulateAndGet(expiry, Deadline::orLater);
+            throw interrupted;
+        }
+    }
+
+    OptionalLong clusterTime() {
+        OptionalLong millis = NodeTime.millisIn(call(NodeTime.REQUEST));
+        return millis.isPresent()
+                ? millis
+                : timeOfAnother(router.toAnyNode(), Set.of(), policy.deadline(null))
+                        .map(NodeTime::millis)
+                        .orElse(millis);
+    }
+
+    private <T> T repeat(RoutedCall<T> call, Doubt doubt) {
         IdgraphException last = null;
         Set<URI> blamed = new HashSet<>();
         Duration upload = Duration.ZERO;
@@ -63,7 +110,7 @@ final class Caller {
             if (blamed.contains(node)) {
                 blamed.clear();
             }
-            Http.Answer<T> answer = cameSlowly ? attemptInTurn(node, call, upload) : attempt(node, call, upload);
+            Http.Answer<T> answer = cameSlowly ? attemptInTurn(node, call, upload, doubt) : attempt(node, call, upload, doubt);
             IdgraphException failure = answer.failure();
             if (failure == null) {
                 router.servedInPlaceOf(node, blamed);
@@ -94,7 +141,7 @@ final class Caller {
         }
     }
 
-    private <T> Http.Answer<T> attemptInTurn(URI node, RoutedCall<T> call, Duration upload) {
+    private <T> Http.Answer<T> attemptInTurn(URI node, RoutedCall<T> call, Duration upload, Doubt doubt) {
         try {
             if (!slowUploads.tryAcquire(call.deadline().nanosLeft(), TimeUnit.NANOSECONDS)) {
                 return Http.Answer.failed(Http.noAnswer(node, new TimeoutException()), Duration.ZERO);
@@ -103,52 +150,79 @@ final class Caller {
             throw IdgraphException.interrupted(e);
         }
         try {
-            return attempt(node, call, upload);
+            return attempt(node, call, upload, doubt);
         } finally {
             slowUploads.release();
         }
     }
 
-    private <T> Http.Answer<T> attempt(URI node, RoutedCall<T> call, Duration upload) {
+    private <T> Http.Answer<T> attempt(URI node, RoutedCall<T> call, Duration upload, Doubt doubt) {
         if (call.expires()) {
-            expiryOfInterrupted.await();
+            expiryOfInterrupted.get().await();
         }
         Deadline end = Deadline.in(policy.timeout())
                 .plus(upload)
                 .orSooner(call.deadline())
                 .plus(call.request().longPoll());
         return call.expires()
-                ? attemptExpiring(node, call, end)
-                : send(node, call.requestUntil(end).takingLonger(upload), call.handler(), end, call);
+                ? attemptExpiring(node, call, end, upload, doubt)
+                : send(node, call.requestUntil(end).takingLonger(upload), call, end);
     }
 
     /**
-     * An attempt can lie in a paused node's socket, and would undo later calls when the node wakes. So it names the
-     * cluster's time, and nothing follows it until it has either been answered or expired.
+     * An attempt can lie in a paused node's socket, or between two nodes, and would undo later calls when it arrives. So
+     * it names the cluster's time. Another attempt may follow events at once, since a second copy of them does nothing.
      */
-    private <T> Http.Answer<T> attemptExpiring(URI node, RoutedCall<T> call, Deadline end) {
-        Http.Answer<byte[]> time = send(node, NODE_TIME, Http.WHOLE, end, call);
-        if (time.failure() != null) {
-            return Http.Answer.failed(time.failure(), time.retryAfter());
+    private <T> Http.Answer<T> attemptExpiring(
+            URI first, RoutedCall<T> call, Deadline end, Duration upload, Doubt doubt) {
+        Http.Answer<byte[]> told = askTime(first, end);
+        if (told.failure() != null) {
+            return Http.Answer.failed(told.failure(), told.retryAfter());
         }
-        Deadline expiry = Deadline.in(EXPIRY);
-        JsonNode now =
-                Json.read(Objects.requireNonNull(time.body()), JsonNode.class).get("now");
-        try {
-            Http.Answer<T> answer = send(node, call.request().with("sent_at", now), call.handler(), end, call);
-            if (answer.failure() != null && answer.failure().mayStillArrive()) {
-                expiry.await();
-            }
-            return answer;
-        } catch (IdgraphException interrupted) {
-            expiryOfInterrupted = Deadline.in(EXPIRY);
-            throw interrupted;
+        NodeTime time = new NodeTime(first, NodeTime.millisIn(Objects.requireNonNull(told.body())));
+        if (time.millis().isEmpty()) {
+            time = timeOfAnother(call.way(), Set.of(first), end).orElse(time);
         }
+        // A long body is dated for when it will have arrived, or on a slow line it would always be too late.
+        Duration transfer = Collections.min(List.of(
+                Http.slowestTransferOf(call.request().body().length), Duration.ofNanos(Math.max(0, end.nanosLeft()))));
+        Request request = call.requestUntil(end).takingLonger(upload);
+        if (time.millis().isPresent()) {
+            request = request.with("sent_at", time.millis().getAsLong() + transfer.toMillis());
+        }
+        Deadline expiry = Deadline.in(EXPIRY).plus(transfer);
+        lastExpiry.accumulateAndGet(expiry, Deadline::orLater);
+        Deadline before = doubt.end;
+        doubt.end = before.orLater(expiry);
+        Http.Answer<T> answer = send(time.node(), request, call, end);
+        IdgraphException failure = answer.failure();
+        if (failure != null && !failure.leavesDoubt()) {
+            doubt.end = before;
+        } else if (failure != null && failure.mayStillArrive() && !request.postsEvents()) {
+            expiry.await();
+        }
+        return answer;
     }
 
-    private <T> Http.Answer<T> send(
-            URI node, Request request, BodyHandler<T> handler, Deadline end, RoutedCall<?> call) {
+    /** Empty if none has it. An operator must be able to act even then. */
+    private Optional<NodeTime> timeOfAnother(Router.Way way, Set<URI> without, Deadline end) {
+        Set<URI> asked = new HashSet<>(without);
+        for (URI node = way.pick(asked); !end.hasPassed() && asked.add(node); node = way.pick(asked)) {
+            byte[] answer = askTime(node, Deadline.in(OTHER_NODES_WAIT).orSooner(end)).body();
+            OptionalLong millis = answer == null ? OptionalLong.empty() : NodeTime.millisIn(answer);
+            if (millis.isPresent()) {
+                return Optional.of(new NodeTime(node, millis));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Http.Answer<byte[]> askTime(URI node, Deadline end) {
+        return send(node, NodeTime.REQUEST, new RoutedCall<>(router.toAnyNode(), NodeTime.REQUEST, Http.WHOLE, end, null), end);
+    }
+
+    private <T> Http.Answer<T> send(URI node, Request request, RoutedCall<T> call, Deadline end) {
         Download download = new Download(policy.timeout(), call.downloadDeadline());
-        return router.heard(node, http.send(node, request, handler, end, download, late -> router.heard(node, late)));
+        return router.heard(node, http.send(node, request, call.handler(), end, download, late -> router.heard(node, late)));
     }
 }

@@ -1,5 +1,7 @@
 package io.idgraph.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -24,11 +26,20 @@ public final class EventJson {
 
     public static final Result MALFORMED = Result.refused("malformed_json", "an event is one JSON object");
 
+    /** The last two begin the escapes of lower-case letters. */
+    private static final List<String> SIGNS_OF_DECISIONS =
+            List.of("\"unlink\"", "\"release\"", "\"retry\"", "\"block\"", "\"unblock\"", "\\u006", "\\u007");
+
     private EventJson() {}
 
     /** The bytes that a writer sends for it. */
     public static byte[] of(Event event) {
         return Json.write(event);
+    }
+
+    /** Whether any of the events may be other than a link. It errs only towards yes, and costs less than parsing. */
+    static boolean mayHaveDecisions(byte[] events) {
+        return SIGNS_OF_DECISIONS.stream().anyMatch(new String(events, ISO_8859_1)::contains);
     }
 
     /** A writer refuses anything else, as {@link #MALFORMED}. */
@@ -38,9 +49,9 @@ public final class EventJson {
 
     /**
      * The event as text that {@link #PARSERS} can read, since a node skips an unread field whatever its bytes are. What is
-     * not UTF-8, and escapes that may be surrogates, become other characters outside ASCII.
+     * not UTF-8, and escapes that are broken or may be surrogates, become other characters outside ASCII.
      */
     public static String structureOf(byte[] json) {
-        return new String(json, UTF_8).replaceAll("(?<=\\\\u)[dD]", "e");
+        return new String(json, UTF_8).replaceAll("(?<=\\\\u)[dD]", "e").replaceAll("(?<=\\\\)u(?!\\p{XDigit}{4})", "\uFFFD");
     }
 }

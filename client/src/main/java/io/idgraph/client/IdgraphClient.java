@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import java.util.OptionalLong;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.nio.file.Path;
@@ -75,7 +76,16 @@ public final class IdgraphClient {
 
     /** Makes any call of the API. Its path starts at the root, with {@code v1}. */
     public JsonNode call(Request request) {
-        return caller.call(request, JsonNode.class);
+        JsonNode answer = caller.call(request, JsonNode.class);
+        if (request.mayPostDecisions() && answer.findValuesAsText("status").contains("retry")) {
+            caller.awaitExpiry(caller.lastExpiry());
+        }
+        return answer;
+    }
+
+    /** The cluster's time in epoch milliseconds. Empty if no node that answers has clocks that agree. */
+    public OptionalLong time() {
+        return caller.clusterTime();
     }
 
     /** Settings of a client. */

@@ -61,6 +61,11 @@ public final class IdgraphException extends RuntimeException {
                 : status >= 500 && code.startsWith(Http.FOREIGN);
     }
 
+    /** The same, or a node has passed the request on and has had no answer itself. */
+    boolean leavesDoubt() {
+        return mayStillArrive() || code.equals("unavailable");
+    }
+
     /** Whether it is what another cluster's node, or another kind of server, would answer to a good call. */
     boolean mayBeAStrangers() {
         return status == 401

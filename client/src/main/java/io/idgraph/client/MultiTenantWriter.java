@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import java.util.Collection;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.ByteBuffer;
@@ -38,6 +39,13 @@ public final class MultiTenantWriter implements AutoCloseable {
                             caller.policy().deadline(null),
                             mayWait ? RoutedCall.NODE_WAIT : FIRST_ATTEMPT)))
                     .send(events);
+        }
+
+        @Override
+        public Deadline expiryOf(Collection<TenantBacklog.Pending> events) {
+            return events.stream().anyMatch(event -> EventJson.mayHaveDecisions(event.json()))
+                    ? caller.lastExpiry()
+                    : Deadline.in(Duration.ZERO);
         }
 
         @Override

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record Request(String method, String target, byte[] body, Duration longPoll) {
     private static final Pattern TENANT = Pattern.compile("/v1/tenants/([^/?]+)");
     private static final Pattern HISTORY = Pattern.compile("/v1/tenants/[^/?]+/(log|changes)(\\?.*)?");
-    private static final Pattern EVENTS = Pattern.compile("/v1/tenants/[^/?]+/events(\\?.*)?");
-    private static final int FEW_EVENTS_BYTES_MAX = 1 << 16;
+    private static final Pattern EVENTS = Pattern.compile("/v1(/tenants/[^/?]+)?/events(\\?.*)?");
     private static final Pattern ADMINISTRATIVE =
             Pattern.compile("/v1/(tenants/[^/?]+(/recover|/keys.*)?|(keys|cluster|nodes).*)(\\?.*)?");
 
@@ -74,11 +73,13 @@ public record Request(String method, String target, byte[] body, Duration longPo
         return !method.equals("GET") && ADMINISTRATIVE.matcher(target).matches();
     }
 
-    /** Whether it is events, and short enough to arrive well within a node's time limit on a slow line. */
-    boolean postsFewEvents() {
-        return body.length <= FEW_EVENTS_BYTES_MAX
-                && method.equals("POST")
-                && EVENTS.matcher(target).matches();
+    boolean postsEvents() {
+        return method.equals("POST") && EVENTS.matcher(target).matches();
+    }
+
+    /** Whether it may have events other than links, of which Segment's format has none. */
+    boolean mayPostDecisions() {
+        return postsEvents() && !target.contains("format=segment") && EventJson.mayHaveDecisions(body);
     }
 
     boolean readsHistory() {

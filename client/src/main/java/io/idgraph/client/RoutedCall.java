@@ -29,12 +29,12 @@ record RoutedCall<T>(
             BodyHandler<T> handler,
             Deadline deadline,
             @Nullable Duration nodeWaitMax) {
-        this(way, request, handler, deadline, nodeWaitMax, request.isAdministrative());
+        this(way, request, handler, deadline, nodeWaitMax, request.isAdministrative() || request.mayPostDecisions());
     }
 
     /** The same call, for a request that may hold an operator's events. */
     RoutedCall<T> ofDecisions() {
-        return new RoutedCall<>(way, request, handler, deadline, nodeWaitMax, expires || request.postsFewEvents());
+        return new RoutedCall<>(way, request, handler, deadline, nodeWaitMax, expires || request.postsEvents());
     }
 
     /** A reader of history can go no further until it has its page, and a single change may fill many megabytes. */

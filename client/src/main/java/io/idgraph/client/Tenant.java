@@ -66,10 +66,7 @@ public final class Tenant {
 
     /** Saves the events in order and waits for their results, one for each. */
     public List<Result> send(List<Event> events) {
-        BatchSender sender = events.stream().allMatch(event -> "link".equals(event.op()))
-                ? sender(EventFormat.NATIVE)
-                : new BatchSender(body -> decide(EventFormat.NATIVE.request().withBody(body)));
-        List<Result> results = sender.send(events.stream().map(Json::write).toList());
+        List<Result> results = sender(EventFormat.NATIVE).send(events.stream().map(Json::write).toList());
         results.forEach(result -> observe(result.position()));
         return results;
     }

@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import java.util.Collection;
 import io.idgraph.client.TenantBacklog.Pending;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -41,6 +42,11 @@ final class WriteScheduler {
         List<Result> send(Group group, List<byte[]> events);
 
         void saved(String tenant, long position);
+
+        /** When no copy of these that got the result {@code retry} can undo a later decision any more. */
+        default Deadline expiryOf(Collection<Pending> events) {
+            return Deadline.in(Duration.ZERO);
+        }
     }
 
     private static final class Line {
@@ -105,7 +111,7 @@ final class WriteScheduler {
         int first = 0;
         for (Part part : parts) {
             if (failure != null) {
-                buffer.fail(part.backlog(), failure);
+                giveUp(part.backlog(), failure);
             } else {
                 settle(part, results.subList(first, first + part.events().size()));
                 first += part.events().size();
@@ -174,14 +180,25 @@ final class WriteScheduler {
                         + Objects.requireNonNullElse(answer.message(), answer.reason()));
         Duration pause = backlog.nextPause(policy, failure.status() == 429);
         if (pause == null) {
-            buffer.fail(backlog, failure);
+            giveUp(backlog, failure);
             return;
         }
         try {
             policy.onRetry().accept(failure);
             Timers.at(Deadline.in(pause), () -> queue(backlog));
         } catch (RuntimeException fromListener) {
-            buffer.fail(backlog, fromListener);
+            giveUp(backlog, fromListener);
+        }
+    }
+
+    private void giveUp(TenantBacklog backlog, RuntimeException failure) {
+        synchronized (buffer) {
+            Deadline expiry = target.expiryOf(backlog.events);
+            if (expiry.hasPassed()) {
+                buffer.fail(backlog, failure);
+            } else {
+                Timers.at(expiry, () -> THREADS.execute(() -> buffer.fail(backlog, failure)));
+            }
         }
     }
 }

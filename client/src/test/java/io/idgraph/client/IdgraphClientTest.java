@@ -202,9 +202,9 @@ class IdgraphClientTest {
     }
 
     @Test
-    void soDoesADecisionButNotALinkOrALongUpload() {
+    void soDoesADecisionButNotALink() {
         seed.behaviour = call -> call.target().equals("/v1/key") ? Reply.ok("{'now':5}") : Reply.applied(call);
-        Tenant tenant = seed.client().build().tenant("shop");
+        Tenant tenant = seed.client().timeout(Duration.ofMinutes(1)).build().tenant("shop");
         Event block = Event.block("b", "device:kiosk").at(1);
 
         tenant.send(List.of(block));
@@ -213,7 +213,9 @@ class IdgraphClientTest {
         tenant.send(Collections.nCopies(5_000, block));
 
         String expiring = EVENTS + "?sent_at=5";
-        assertThat(seed.targets()).containsExactly("/v1/key", expiring, "/v1/key", expiring, EVENTS, EVENTS);
+        String onceItHasArrived = EVENTS + "?sent_at=9005";
+        assertThat(seed.targets())
+                .containsExactly("/v1/key", expiring, "/v1/key", expiring, EVENTS, "/v1/key", onceItHasArrived);
     }
 
     @Test

@@ -57,7 +57,7 @@ public enum Method {
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {
         return switch (this) {
-            case WRITE_EVENTS, WRITE_MIXED, CHANGE_POLICY, CONTROL_CHANGE, STOP_HOME, RELAY -> true;
+            case WRITE_EVENTS, WRITE_MIXED, CHANGE_POLICY, CONTROL_CHANGE, RELAY -> true;
             default -> false;
         };
     }

@@ -154,12 +154,9 @@ public final class EventCommands {
         /** Not this machine's time, which nobody has checked. Without any, each retry would count as later. */
         private long millis() throws IOException {
             if (ts == null) {
-                JsonNode now = client().call(Request.get("v1", "key")).get("now");
-                if (now == null) {
-                    throw new IOException(
-                            "the cluster gives no time, since its clocks disagree or it is older than 0.4.0. Mend that, or give --ts");
-                }
-                return now.asLong();
+                return client().time()
+                        .orElseThrow(() -> new IOException("the cluster gives no time: its nodes have not reached each other,"
+                                + " their clocks disagree, or they are older than 0.4.0. Mend that, or give --ts"));
             }
             // A longer number may be a date, or seconds.
             return ts.matches("\\d{1,6}")
