@@ -80,6 +80,16 @@ test("an action that was given up does nothing when a paused node reads it", asy
   assert.deepEqual(await blocked(tenant), []);
 });
 
+test("a failure that leaves an action in doubt is shown only once it has expired", async (context) => {
+  const { tab } = await withLinks(context, "admin", ADA, MANUAL);
+  await tab.lookUp("device:tablet");
+  const began = performance.now();
+  const request = await begin(tab, "Block device:tablet");
+  await request.fulfill({ status: 503, json: { error: "unavailable" } });
+  await tab.sees("The cluster cannot answer now");
+  assert.ok(performance.now() - began > 7000);
+});
+
 test("Rejoin all says so when the identifier has been blocked again", async (context) => {
   const { tenant, tab } = await withLinks(context, "admin", ADA, MANUAL);
   await send(tenant, event("block", "device:tablet"), event("unblock", "device:tablet"));
