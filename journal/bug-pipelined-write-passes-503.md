@@ -5,6 +5,15 @@
 - **Cause:** [`WriteOrder`](bug-pipelined-order.md) heard only of writes that it had sent. The search for the tenant, the key, the cut-off check, the clocks and the time limit can all fail before that.
 - **Fix:** any write that is answered `unavailable` stops the connection's later writes to its tenant, or to all if the path names none. So does a tenant's part of a mixed request that was never sent.
 - **Cost:** a new connection after each such answer. One that comes before the body is read closes the connection at once.
-- **Still open:** after a `timeout` under 7 seconds, later writes are stopped only if they have begun to arrive. Closing the connection each time would let a client that does not pipeline overtake its own writes that are still under way.
-  A 429 still lets later writes pass. Stopping them was not tried: it would close connections under overload, when they cost most.
-- **Test:** the `norWhatIsBehind` tests in `WriteOrderTest`. The one about an overloaded write is expected to fail.
+- **Test:** the `norWhatIsBehind` tests in `WriteOrderTest`.
+
+## Behind a 429 or a short timeout
+
+- **It showed** as an unlink that was saved although the write before it got 429. Under overload that is likely, since unlinks may always pass.
+- **Tried:** ending the connection after every write that gets 429, which is the only complete fix, since a node cannot tell whether its answer has been read. In one run each of the `overload` storm
+  over TLS, on four cores of a busy machine, connections rose from 1,100 to 6,100. The neighbours got 45% of their rate in place of 100%, and their p99 went from 2 to 9 seconds, past the 8 that are promised.
+  After a short `timeout`, closing would also let a client that does not pipeline overtake its own writes that are still under way.
+- **Fix:** a connection remembers that a request has once arrived before the answer to the last. From then on an overloaded write, a tenant's overloaded part of a mixed request, and a part that timed out unsent
+  stop the later writes and end the connection. If a connection's first answer is a 429 it is held for 20 ms, so that a client which has reconnected shows itself.
+- **Cost:** a client that pipelines needs a new connection after each such answer.
+- **Still open:** the first request that a connection pipelines gets past if it crosses that answer on the way, or lies behind a long body that is refused unread. A test of that is expected to fail.

@@ -96,10 +96,7 @@ public final class Api implements Application {
     @Override
     public void failed(Request request, Throwable thrown) {
         if (WriteOrder.isUnavailable(thrown)) {
-            Router.Match match = router.match(request.method(), request.path());
-            if (match.route().kind() == Route.Kind.EVENTS || request.method().equals(HttpMethod.PUT)) {
-                WriteOrder.stopBehind(request, tenantInPath(match));
-            }
+            stopWritesBehind(request);
         }
     }
 
@@ -107,6 +104,9 @@ public final class Api implements Application {
     public void answered(Request request, int status, long nanos) {
         metrics.answered(request.label(), status, nanos);
         request.answered(status);
+        if (status == 429) {
+            request.ifPipelining(() -> stopWritesBehind(request));
+        }
     }
 
     List<Route> routes() {
@@ -120,6 +120,13 @@ public final class Api implements Application {
     private void rehearse() {
         JsonBody.rehearse();
         new Metrics().answered("", failure(HttpError.unavailable("")).status().code(), 0);
+    }
+
+    private void stopWritesBehind(Request request) {
+        Router.Match match = router.match(request.method(), request.path());
+        if (match.route().kind() == Route.Kind.EVENTS || request.method().equals(HttpMethod.PUT)) {
+            WriteOrder.stopBehind(request, tenantInPath(match));
+        }
     }
 
     private Admission admit(Router.Match match, Request request, Caller caller) {

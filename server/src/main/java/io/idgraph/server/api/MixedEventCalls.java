@@ -113,7 +113,7 @@ final class MixedEventCalls {
                 isAnswered = true;
                 List<EventResults.Part> results =
                         writes.stream().map(this::resultOf).toList();
-                stopBehindUnsent(writes);
+                stopBehindUnsaved(writes);
                 if (!all.isDone()) {
                     call.request().body().keepCountedUntil(all, keepOnlyUnfinished(writes));
                 }
@@ -123,12 +123,18 @@ final class MixedEventCalls {
 
         /**
          * A short timeout can leave other writes under way, and only this connection keeps the client's next ones behind
-         * those. So then it ends only if a request waits.
+         * those. So then it ends only if the client pipelines, as it does after an overload.
          */
-        private void stopBehindUnsent(List<TenantWrite> writes) {
+        private void stopBehindUnsaved(List<TenantWrite> writes) {
             for (TenantWrite write : writes) {
-                String tenant = write.tenantIfPassedOver();
-                if (tenant != null && (!call.hasShortTimeout() || call.request().hasPipelined())) {
+                boolean isOverloaded = WriteOrder.isOverloaded(write.failure());
+                String tenant = isOverloaded || write.isPassedOver() ? write.tenant() : null;
+                if (tenant == null) {
+                    continue;
+                }
+                if (isOverloaded || call.hasShortTimeout()) {
+                    call.request().ifPipelining(() -> WriteOrder.stopBehind(call.request(), tenant));
+                } else {
                     WriteOrder.stopBehind(call.request(), tenant);
                 }
             }
@@ -237,16 +243,21 @@ final class MixedEventCalls {
                     && parsed.submission().batch().count() > 0;
         }
 
-        /** Null unless its events are unavailable without having been sent. */
         @Nullable
-        String tenantIfPassedOver() {
+        Throwable failure() {
             CompletableFuture<Outcomes> started = outcomes;
-            boolean isRefused = started != null
-                    && started.state() == Future.State.FAILED
-                    && !WriteOrder.isUnavailable(started.exceptionNow());
-            if (isSent || isRefused) {
-                return null;
-            }
+            return started != null && started.state() == Future.State.FAILED ? started.exceptionNow() : null;
+        }
+
+        /** Whether its events are unavailable without having been sent. */
+        boolean isPassedOver() {
+            Throwable failure = failure();
+            return !isSent && (failure == null || WriteOrder.isUnavailable(failure));
+        }
+
+        /** Null if it has nothing to save. */
+        @Nullable
+        String tenant() {
             return switch (part) {
                 case MixedSubmission.Strays<Tenants.Tenant> _ -> null;
                 case MixedSubmission.Unparsed<Tenants.Tenant> events -> events.name();

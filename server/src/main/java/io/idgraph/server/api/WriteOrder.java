@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Saves one connection's writes to a tenant in the order of their requests, also where one was answered before its fate was
  * known. The next waits for it. One that ends in doubt may land at any time, so no later one is sent, and the connection
  * ends. The same goes for one that was answered as unavailable before it was sent, since its client will send it again.
+ * So will the client of one that was overloaded, but new connections cost too much then to end any that do not pipeline.
  */
 final class WriteOrder {
     private static final AttributeKey<WriteOrder> OF_CONNECTION = AttributeKey.valueOf("write order");
@@ -108,6 +109,10 @@ final class WriteOrder {
             order.unsettled.put(tenant, sent);
             return Futures.attempt(write).whenComplete((_, thrown) -> {
                 boolean isKnown = !isUnavailable(thrown);
+                if (isOverloaded(thrown) && request.isPipelining()) {
+                    order.stopped.add(tenant);
+                    request.endConnection();
+                }
                 if (isKnown) {
                     order.unsettled.remove(tenant);
                 } else {
@@ -120,6 +125,10 @@ final class WriteOrder {
 
     static boolean isUnavailable(@Nullable Throwable thrown) {
         return thrown != null && Api.errorOf(thrown).code().equals(HttpError.UNAVAILABLE);
+    }
+
+    static boolean isOverloaded(@Nullable Throwable thrown) {
+        return thrown != null && Api.errorOf(thrown).status() == 429;
     }
 
     private static <T> CompletableFuture<T> notSent(String why) {

@@ -30,6 +30,11 @@ final class BodyReader {
         expect = chunked ? Expect.SIZE : dataLeft > 0 ? Expect.DATA : Expect.NOTHING;
     }
 
+    /** Whether the input has more than the rest of this body, and the line break that some clients add. */
+    boolean isFollowedIn(ByteBuf input) {
+        return (isDone() || !chunked) && input.readableBytes() > dataLeft + 2;
+    }
+
     boolean isDone() {
         return expect == Expect.NOTHING;
     }

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class HttpConnection extends ChannelInboundHandlerAdapter implements ResponseWriter.Progress {
     private static final long QUEUED_NANOS_MAX = 2_000_000_000;
 
+    /** In this time a new client shows whether it pipelines, which a refusal must know. */
+    private static final long FIRST_REFUSAL_DELAY_NANOS = 20_000_000;
+
     private enum State {
         IDLE,
         RECEIVING,
@@ -52,7 +55,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private State state = State.IDLE;
     private boolean advancing;
     private boolean isUnreadable;
+    private boolean hasAnswered;
     private volatile boolean endsWhenDrained;
+    private volatile boolean isPipelining;
     private @Nullable Exchange exchange;
 
     HttpConnection(
@@ -125,8 +130,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         endsWhenDrained = true;
     }
 
-    boolean hasPipelined() {
-        return bodies.isDone() && input.bytes().isReadable();
+    /** Any thread. */
+    boolean isPipelining() {
+        return isPipelining;
     }
 
     boolean isLate(long nowMillis) {
@@ -417,6 +423,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         application.answered(open.request, response.status().code(), System.nanoTime() - open.startNanos);
         int status = response.status().code();
         long delay = status == 429 || status == 413 ? worker.refusalDelayNanos(open.request.declaredLength()) : 0;
+        if (status == 429 && !hasAnswered) {
+            delay = Math.max(delay, FIRST_REFUSAL_DELAY_NANOS);
+        }
         if (delay > 0) {
             open.release(seat);
             channel.eventLoop().schedule(() -> send(open, response), delay, NANOSECONDS);
@@ -427,9 +436,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     }
 
     private void send(Exchange open, Response response) {
+        hasAnswered = true;
+        if (isPipelining || bodies.isFollowedIn(input.bytes())) {
+            isPipelining = true;
+            open.request.answerGoesToPipeline();
+        }
         // A client that waits for leave to send may now either send its body or drop it.
         open.keepAlive &= !open.awaitsContinue && seat.mayKeepAlive();
-        open.keepAlive &= !endsWhenDrained || hasPipelined();
+        open.keepAlive &= !endsWhenDrained || (bodies.isDone() && input.bytes().isReadable());
         whenWritable(() -> writer.send(open.request.head(), response, open.keepAlive, worker.scratch()));
     }
 

@@ -1,5 +1,7 @@
 package io.idgraph.server.http;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.idgraph.rpc.TimeLimit;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpMethod;
@@ -22,6 +24,7 @@ public final class Request {
     private @Nullable Parameters parameters;
     private @Nullable RequestBody body;
     private @Nullable IntConsumer answerListener;
+    private @Nullable List<Runnable> tasksIfPipelining;
     private boolean isStallAnOverload;
     private String label = "unknown";
 
@@ -140,9 +143,17 @@ public final class Request {
         connection.endWhenDrained();
     }
 
-    /** Whether the connection's next request has begun to arrive. */
-    public boolean hasPipelined() {
-        return connection.hasPipelined();
+    /** Whether the client has ever begun a request before the answer to its last. Any thread. */
+    public boolean isPipelining() {
+        return connection.isPipelining();
+    }
+
+    /** Runs the task just before the answer goes out, if the client {@link #isPipelining} by then. */
+    public void ifPipelining(Runnable task) {
+        if (tasksIfPipelining == null) {
+            tasksIfPipelining = new ArrayList<>();
+        }
+        tasksIfPipelining.add(task);
     }
 
     /** For how long the node's loop has not been seen to run. Below a tenth of a second it means nothing. */
@@ -173,6 +184,12 @@ public final class Request {
 
     public void setLabel(String label) {
         this.label = label;
+    }
+
+    void answerGoesToPipeline() {
+        if (tasksIfPipelining != null) {
+            tasksIfPipelining.forEach(Runnable::run);
+        }
     }
 
     HttpError stallError() {

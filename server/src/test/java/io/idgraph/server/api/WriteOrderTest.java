@@ -146,17 +146,69 @@ class WriteOrderTest {
         assertThat(writes).isEmpty();
     }
 
-    @Test
-    @ExpectedToFail(value = "only an unavailable write stops later ones", withExceptions = AssertionError.class)
-    void norWhatIsBehindOneThatWasOverloaded() throws Exception {
-        connection.send(EVENTS + mixed(7_000));
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/tenants/t/events", "/v1/events"})
+    void norWhatIsBehindOneThatWasOverloaded(String path) throws Exception {
+        connection.send(request("POST", path, "key", LINK) + mixed(7_000));
         CompletableFuture<Outcomes> first = writes.take();
         node.answer("write", this::saveAtOnce);
         fail(first, Failure.OVERLOADED);
 
-        connection.read();
-        connection.read();
+        assertThat(connection.read().body()).contains("overloaded");
+        assertThat(connection.read().head()).contains("connection: close");
         assertThat(writes).isEmpty();
+    }
+
+    @Test
+    void norWhatIsBehindOneThatIsOverloadedAfterItsAnswer() throws Exception {
+        CompletableFuture<Outcomes> first = outliveATimeout(LINK);
+        pipelineOnce();
+        node.answer("write", this::saveAtOnce);
+
+        fail(first, Failure.OVERLOADED);
+        connection.send(EVENTS);
+
+        assertThat(connection.read().head()).contains(" 503 ", "connection: close");
+        assertThat(writes).isEmpty();
+    }
+
+    @Test
+    void aClientThatHasPipelinedMayHaveItsNextWriteOnTheWay() throws Exception {
+        pipelineOnce();
+        connection.send(EVENTS);
+        fail(writes.take(), Failure.OVERLOADED);
+
+        assertThat(connection.read().head()).contains(" 429 ", "connection: close");
+    }
+
+    @Test
+    void soItMayAfterATimeoutThatEndedInTheQueue() throws Exception {
+        outliveATimeout(LINK);
+        pipelineOnce();
+
+        assertThat(connection.send(mixed(50)).read().head()).contains("connection: close");
+    }
+
+    @Test
+    void anyOtherClientKeepsItsConnectionUnderOverload() throws Exception {
+        connection.send(EVENTS + "\r\n");
+        fail(writes.take(), Failure.OVERLOADED);
+
+        assertThat(connection.read().head()).contains(" 429 ").doesNotContain("close");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a client is known to pipeline only once it has been seen to", withExceptions = AssertionError.class)
+    void norWhatIsTheFirstToBePipelinedAndCrossesTheRefusal() throws Exception {
+        connection.send(EVENTS);
+        CompletableFuture<Outcomes> first = writes.take();
+        node.answer("write", this::saveAtOnce);
+        fail(first, Failure.OVERLOADED);
+
+        // The node cannot tell whether its answer has been read.
+        boolean isClosed = connection.read().head().contains("connection: close");
+
+        assertThat(isClosed || connection.send(EVENTS).read().status() != 200).isTrue();
     }
 
     @Test
@@ -169,6 +221,11 @@ class WriteOrderTest {
         fail(writes.take(), Failure.UNAVAILABLE);
         assertThat(connection.read().head()).contains("connection: close");
         assertThat(connection.readToEnd()).isEmpty();
+    }
+
+    private void pipelineOnce() throws IOException {
+        connection.send(request("GET", "/healthz", null, "").repeat(2)).read();
+        connection.read();
     }
 
     /** On a busy machine the time can be over before the write is sent. */
