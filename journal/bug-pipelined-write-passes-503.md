@@ -16,4 +16,5 @@
 - **Fix:** a connection remembers that a request has once arrived before the answer to the last. From then on an overloaded write, a tenant's overloaded part of a mixed request, and a part that timed out unsent
   stop the later writes and end the connection. If a connection's first answer is a 429 it is held for 20 ms, so that a client which has reconnected shows itself.
 - **Cost:** a client that pipelines needs a new connection after each such answer.
-- **Still open:** the first request that a connection pipelines gets past if it crosses that answer on the way, or lies behind a long body that is refused unread. A test of that is expected to fail.
+- **Still open:** the first request that a connection pipelines gets past if it crosses that answer on the way, or lies behind a long body that is refused unread. On new connections to an overloaded node, an unlink passed a refused
+  release in 0 of 34 tries when both came in one piece (32 of 32 before), and in 15 of 34 when they came apart (35 of 35 before). A test of that is expected to fail.

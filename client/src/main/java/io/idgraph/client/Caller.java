@@ -1,21 +1,19 @@
 package io.idgraph.client;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.OptionalLong;
-import java.util.Optional;
-import java.util.List;
-import java.util.Collections;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
-import java.net.http.HttpResponse.BodyHandler;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Repeats a call, on other nodes if need be, until it succeeds, is rejected for good, or has taken too long. */
 final class Caller {
@@ -79,7 +77,7 @@ final class Caller {
 
     /** By then all attempts so far have expired. It is for calls that succeed, and yet leave some of their events in doubt. */
     Deadline lastExpiry() {
-        return lastExpiry.get();
+        return Objects.requireNonNull(lastExpiry.get());
     }
 
     void awaitExpiry(Deadline expiry) {
@@ -110,7 +108,8 @@ final class Caller {
             if (blamed.contains(node)) {
                 blamed.clear();
             }
-            Http.Answer<T> answer = cameSlowly ? attemptInTurn(node, call, upload, doubt) : attempt(node, call, upload, doubt);
+            Http.Answer<T> answer =
+                    cameSlowly ? attemptInTurn(node, call, upload, doubt) : attempt(node, call, upload, doubt);
             IdgraphException failure = answer.failure();
             if (failure == null) {
                 router.servedInPlaceOf(node, blamed);
@@ -158,7 +157,7 @@ final class Caller {
 
     private <T> Http.Answer<T> attempt(URI node, RoutedCall<T> call, Duration upload, Doubt doubt) {
         if (call.expires()) {
-            expiryOfInterrupted.get().await();
+            Objects.requireNonNull(expiryOfInterrupted.get()).await();
         }
         Deadline end = Deadline.in(policy.timeout())
                 .plus(upload)
@@ -187,7 +186,7 @@ final class Caller {
         Duration transfer = Collections.min(List.of(
                 Http.slowestTransferOf(call.request().body().length), Duration.ofNanos(Math.max(0, end.nanosLeft()))));
         Request request = call.requestUntil(end).takingLonger(upload);
-        if (time.millis().isPresent()) {
+        if (time.millis().isPresent() && !request.saysWhenSent()) {
             request = request.with("sent_at", time.millis().getAsLong() + transfer.toMillis());
         }
         Deadline expiry = Deadline.in(EXPIRY).plus(transfer);
@@ -208,7 +207,8 @@ final class Caller {
     private Optional<NodeTime> timeOfAnother(Router.Way way, Set<URI> without, Deadline end) {
         Set<URI> asked = new HashSet<>(without);
         for (URI node = way.pick(asked); !end.hasPassed() && asked.add(node); node = way.pick(asked)) {
-            byte[] answer = askTime(node, Deadline.in(OTHER_NODES_WAIT).orSooner(end)).body();
+            byte[] answer =
+                    askTime(node, Deadline.in(OTHER_NODES_WAIT).orSooner(end)).body();
             OptionalLong millis = answer == null ? OptionalLong.empty() : NodeTime.millisIn(answer);
             if (millis.isPresent()) {
                 return Optional.of(new NodeTime(node, millis));
@@ -218,11 +218,16 @@ final class Caller {
     }
 
     private Http.Answer<byte[]> askTime(URI node, Deadline end) {
-        return send(node, NodeTime.REQUEST, new RoutedCall<>(router.toAnyNode(), NodeTime.REQUEST, Http.WHOLE, end, null), end);
+        return send(
+                node,
+                NodeTime.REQUEST,
+                new RoutedCall<>(router.toAnyNode(), NodeTime.REQUEST, Http.WHOLE, end, null),
+                end);
     }
 
     private <T> Http.Answer<T> send(URI node, Request request, RoutedCall<T> call, Deadline end) {
         Download download = new Download(policy.timeout(), call.downloadDeadline());
-        return router.heard(node, http.send(node, request, call.handler(), end, download, late -> router.heard(node, late)));
+        return router.heard(
+                node, http.send(node, request, call.handler(), end, download, late -> router.heard(node, late)));
     }
 }

@@ -1,12 +1,12 @@
 package io.idgraph.client;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import java.util.List;
 
 /** Events as JSON, for programs that look into them on their way. */
 public final class EventJson {
@@ -52,6 +52,8 @@ public final class EventJson {
      * not UTF-8, and escapes that are broken or may be surrogates, become other characters outside ASCII.
      */
     public static String structureOf(byte[] json) {
-        return new String(json, UTF_8).replaceAll("(?<=\\\\u)[dD]", "e").replaceAll("(?<=\\\\)u(?!\\p{XDigit}{4})", "\uFFFD");
+        return new String(json, UTF_8)
+                .replaceAll("(?<=\\\\u)[dD]", "e")
+                .replaceAll("(?<=\\\\)u(?!\\p{XDigit}{4})", "\uFFFD");
     }
 }

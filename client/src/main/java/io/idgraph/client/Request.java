@@ -73,6 +73,10 @@ public record Request(String method, String target, byte[] body, Duration longPo
         return !method.equals("GET") && ADMINISTRATIVE.matcher(target).matches();
     }
 
+    boolean saysWhenSent() {
+        return target.contains("?sent_at=") || target.contains("&sent_at=");
+    }
+
     boolean postsEvents() {
         return method.equals("POST") && EVENTS.matcher(target).matches();
     }

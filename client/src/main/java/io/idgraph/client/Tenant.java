@@ -66,7 +66,8 @@ public final class Tenant {
 
     /** Saves the events in order and waits for their results, one for each. */
     public List<Result> send(List<Event> events) {
-        List<Result> results = sender(EventFormat.NATIVE).send(events.stream().map(Json::write).toList());
+        List<Result> results =
+                sender(EventFormat.NATIVE).send(events.stream().map(Json::write).toList());
         results.forEach(result -> observe(result.position()));
         return results;
     }

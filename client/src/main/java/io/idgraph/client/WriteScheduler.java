@@ -1,10 +1,10 @@
 package io.idgraph.client;
 
-import java.util.Collection;
 import io.idgraph.client.TenantBacklog.Pending;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;

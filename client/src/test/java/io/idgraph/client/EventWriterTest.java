@@ -110,7 +110,8 @@ class EventWriterTest {
 
     @Test
     void leavesItToTheNodeWhetherAFieldsBytesMatter() {
-        for (String event : List.of("{\"name\": \"M\u00fcller\"}", "{\"tag \\ud83d\": 1}", "{\"path\": \"C:\\users\\u12\"}")) {
+        for (String event :
+                List.of("{\"name\": \"M\u00fcller\"}", "{\"tag \\ud83d\": 1}", "{\"path\": \"C:\\users\\u12\"}")) {
             assertThat(EventJson.isOneObject(event.getBytes(ISO_8859_1))).isTrue();
             assertThat(EventJson.isOneObject((event + "x").getBytes(ISO_8859_1)))
                     .isFalse();

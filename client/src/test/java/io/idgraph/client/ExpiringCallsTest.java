@@ -42,11 +42,12 @@ class ExpiringCallsTest {
                 .join();
         client.writer().add("shop", BLOCK).join();
         client.call(ACROSS);
+        client.call(ACROSS.with("sent_at", 4));
 
+        assertThat(node.targets()).endsWith("/v1/events?sent_at=4");
         assertThat(node.targets())
-                .filteredOn(target -> !target.equals(KEY))
-                .hasSize(4)
-                .allMatch(target -> target.endsWith("sent_at=5"));
+                .filteredOn(target -> target.endsWith("sent_at=5"))
+                .hasSize(4);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.idgraph.cluster;
 
-import io.idgraph.control.message.Ask;
 import static io.idgraph.cluster.TestCluster.identifiers;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
@@ -29,6 +28,7 @@ import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.message.Ask;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;

@@ -62,7 +62,8 @@ public final class Calls {
         long callId = nextCallId++;
         var reply = new CompletableFuture<ByteReader>();
         long deadline = loop.millis() + timeoutMillis;
-        var call = new Pending(node, method, request, deadline, reply, loop.schedule(timeoutMillis, () -> giveUp(callId)));
+        var call =
+                new Pending(node, method, request, deadline, reply, loop.schedule(timeoutMillis, () -> giveUp(callId)));
         pending.put(callId, call);
         if (node.equals(localNode())) {
             TimeLimit limit = method.expires() ? () -> deadline - loop.millis() : TimeLimit.NONE;
@@ -191,7 +192,8 @@ public final class Calls {
     }
 
     private void send(String node, Method method, Kind kind, long callId, Moment moment, int code, ByteWriter body) {
-        byte[] message = moment.writeTo(new ByteWriter(HEADER_BYTES_MAX).constant(kind).i64(callId))
+        byte[] message = moment.writeTo(
+                        new ByteWriter(HEADER_BYTES_MAX).constant(kind).i64(callId))
                 .u8(code)
                 .followedBy(body.reader());
         if (method.keepsBeat()) {
@@ -221,5 +223,11 @@ public final class Calls {
         LATE
     }
 
-    private record Pending(String node, Method method, ByteWriter request, long deadline, CompletableFuture<ByteReader> reply, Loop.Timer timeout) {}
+    private record Pending(
+            String node,
+            Method method,
+            ByteWriter request,
+            long deadline,
+            CompletableFuture<ByteReader> reply,
+            Loop.Timer timeout) {}
 }

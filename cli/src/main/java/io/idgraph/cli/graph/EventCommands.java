@@ -155,8 +155,10 @@ public final class EventCommands {
         private long millis() throws IOException {
             if (ts == null) {
                 return client().time()
-                        .orElseThrow(() -> new IOException("the cluster gives no time: its nodes have not reached each other,"
-                                + " their clocks disagree, or they are older than 0.4.0. Mend that, or give --ts"));
+                        .orElseThrow(
+                                () -> new IOException(
+                                        "the cluster gives no time: its nodes have not reached each other,"
+                                                + " their clocks disagree, or they are older than 0.4.0. Mend that, or give --ts"));
             }
             // A longer number may be a date, or seconds.
             return ts.matches("\\d{1,6}")

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.admission;
 
-import io.idgraph.rpc.TimeLimit;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
@@ -9,6 +8,7 @@ import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.TimeLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

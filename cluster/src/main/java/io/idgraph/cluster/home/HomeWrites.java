@@ -1,6 +1,5 @@
 package io.idgraph.cluster.home;
 
-import io.idgraph.rpc.TimeLimit;
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestPart;
@@ -21,6 +20,7 @@ import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -58,7 +58,13 @@ public final class HomeWrites {
 
     /** An earlier copy may have saved some or all of the events. If one is still on its way, the log voids the later. */
     private CompletableFuture<Outcomes> writeUnsaved(
-            Shard shard, TenantReplica tenant, RequestId id, EventBatch batch, String spelling, boolean fromPeer, TimeLimit limit) {
+            Shard shard,
+            TenantReplica tenant,
+            RequestId id,
+            EventBatch batch,
+            String spelling,
+            boolean fromPeer,
+            TimeLimit limit) {
         Receipts receipts = tenant.ownership().require().receipts();
         int saved = receipts.savedEvents(id);
         if (saved == 0) {

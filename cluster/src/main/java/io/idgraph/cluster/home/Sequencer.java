@@ -1,6 +1,5 @@
 package io.idgraph.cluster.home;
 
-import io.idgraph.rpc.TimeLimit;
 import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.EpochSender;
@@ -29,6 +28,7 @@ import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Optional;

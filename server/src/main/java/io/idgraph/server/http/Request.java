@@ -1,12 +1,12 @@
 package io.idgraph.server.http;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.idgraph.rpc.TimeLimit;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;

@@ -198,7 +198,9 @@ class WriteOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a client is known to pipeline only once it has been seen to", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a client is known to pipeline only once it has been seen to",
+            withExceptions = AssertionError.class)
     void norWhatIsTheFirstToBePipelinedAndCrossesTheRefusal() throws Exception {
         connection.send(EVENTS);
         CompletableFuture<Outcomes> first = writes.take();
