@@ -5,3 +5,5 @@
 - **Cause.** A run of polls went on while each was full by the user's setting, and such a poll always is.
 - **Fix.** It goes on only after a poll of 500 records or more, as before.
 - **Test.** `FeedTest.pollsThatAreSetSmallDoNotPutOffTheCommit`.
+
+That fix caused [another bug](bug-kafka-small-polls-stall.md).

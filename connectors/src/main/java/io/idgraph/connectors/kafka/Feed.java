@@ -3,6 +3,8 @@ package io.idgraph.connectors.kafka;
 import io.idgraph.client.Result;
 import io.idgraph.connectors.Tally;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -38,6 +40,9 @@ final class Feed implements ConsumerRebalanceListener {
 
     private static final long PATIENCE_WITH_BACKLOG_MILLIS = 50;
 
+    /** Polls that are set small can all be full though the records only trickle in. */
+    private static final Duration RUN_OF_SMALL_POLLS_MAX = Duration.ofMillis(200);
+
     private final Consumer<byte[], byte[]> consumer;
     private final Positions positions;
     private final Destination destination;
@@ -50,6 +55,7 @@ final class Feed implements ConsumerRebalanceListener {
     private final Set<TopicPartition> turnedAway = new HashSet<>();
 
     private final int recordsPerPoll;
+    private final InstantSource clock;
     private final UnfinishedFetches unfinished = new UnfinishedFetches();
 
     Feed(
@@ -58,7 +64,9 @@ final class Feed implements ConsumerRebalanceListener {
             Destination destination,
             DeadLetters deadLetters,
             DeniedTopics denied,
-            int recordsPerPoll) {
+            int recordsPerPoll,
+            InstantSource clock) {
+        this.clock = clock;
         this.denied = denied;
         this.recordsPerPoll = recordsPerPoll;
         this.consumer = consumer;
@@ -75,6 +83,7 @@ final class Feed implements ConsumerRebalanceListener {
     boolean step() {
         long patience = backlog.isEmpty() ? PATIENCE_MILLIS : PATIENCE_WITH_BACKLOG_MILLIS;
         List<CompletableFuture<Result>> results = new ArrayList<>();
+        Instant began = clock.instant();
         int before;
         do {
             before = results.size();
@@ -82,7 +91,7 @@ final class Feed implements ConsumerRebalanceListener {
             positions.takeStarts().forEach(backlog::readTo);
             pauseThoseThatMustWait();
             asMember(() -> send(poll(), results));
-        } while (results.size() - before >= KafkaSettings.RECORDS_PER_POLL && !backlog.isLong());
+        } while (goesOnAfter(results.subList(before, results.size()), began) && !backlog.isLong());
         CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> true)
                 .completeOnTimeout(false, patience, TimeUnit.MILLISECONDS)
@@ -90,6 +99,14 @@ final class Feed implements ConsumerRebalanceListener {
         backlog.takeFinished(this::finished);
         deadLetters.confirm();
         return commit();
+    }
+
+    /** To wait for the results of each small poll would keep the rest of its fetch, and all other partitions, waiting. */
+    private boolean goesOnAfter(List<CompletableFuture<Result>> ofPoll, Instant began) {
+        return ofPoll.size() >= KafkaSettings.RECORDS_PER_POLL
+                || (ofPoll.size() >= recordsPerPoll
+                        && !ofPoll.stream().allMatch(CompletableFuture::isDone)
+                        && Duration.between(began, clock.instant()).abs().compareTo(RUN_OF_SMALL_POLLS_MAX) < 0);
     }
 
     @Override

@@ -46,7 +46,8 @@ public final class KafkaSource {
                     destination,
                     deadLetters,
                     new DeniedTopics(settings, InstantSource.system()),
-                    settings.recordsPerPoll());
+                    settings.recordsPerPoll(),
+                    InstantSource.system());
             subscribe(consumer, feed);
             deadLetters.requireTopic();
             while (!stopping) {

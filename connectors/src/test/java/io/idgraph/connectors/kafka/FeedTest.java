@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.client.Result;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,7 @@ class FeedTest {
     private long waitingBytes;
     private boolean isDown = true;
     private Instant now = Instant.EPOCH;
+    private Duration timePerRecord = Duration.ZERO;
     private Feed feed;
 
     @BeforeEach
@@ -51,7 +53,8 @@ class FeedTest {
                 this::send,
                 new DeadLetters(new MockProducer<>(), "refused"),
                 new DeniedTopics(settings, () -> now),
-                settings.recordsPerPoll());
+                settings.recordsPerPoll(),
+                () -> now);
         kafka.subscribe(List.of("well", "down", "other"), feed);
         kafka.rebalanceEagerly();
     }
@@ -137,6 +140,30 @@ class FeedTest {
         steps(2);
 
         assertThat(kafka.committed(well)).isBetween(1L, 2L);
+    }
+
+    @Test
+    void norDoTheyEachWaitForATenantThatIsDown() {
+        kafka.keepsFetches = true;
+        start(Map.of("max.poll.records", "10"));
+        kafka.produce(down, 5_000, "waits");
+        steps(2);
+
+        kafka.produce(well, 1, "flows");
+        steps(3);
+
+        assertThat(kafka.committed(well)).isOne();
+    }
+
+    @Test
+    void aRunOfThemEndsThoughEachIsFull() {
+        start(Map.of("max.poll.records", "1"));
+        kafka.produce(down, 1_000, "trickles");
+        timePerRecord = Duration.ofMillis(100);
+
+        steps(2);
+
+        assertThat(waiting).hasSizeBetween(1, 4);
     }
 
     @Test
@@ -368,6 +395,7 @@ class FeedTest {
     }
 
     private CompletableFuture<Result> send(ConsumerRecord<byte[], byte[]> record, byte[] event) {
+        now = now.plus(timePerRecord);
         if (!record.topic().startsWith("down")) {
             saved.add(new String(event, UTF_8) + record.offset());
             return CompletableFuture.completedFuture(SAVED);
