@@ -35,3 +35,4 @@ On three real nodes of 1 GiB, with identifiers of 500 bytes, links were sent unt
 - **Still open:** the room is for one event, and only the tenant's own links respect it. So it falls short if one request blocks the hubs of many profiles, or if neighbours have filled the node, the tenant has spread or its home has moved to smaller nodes
   since the hubs grew, or they grew under an earlier release. Holding the room against neighbours would give them 429 on nodes that the balancer sees as nearly empty. `MemorySharesTest.soDoesOneRequestThatBlocksVeryManyHubs` is expected to fail.
   So is `evenIfTheStarGrewInOneBurst`: links that come between two weighings leave no room. That was seen only on simulated nodes of 20 MiB.
+  So are `aBlockFitsANodeThatNeighboursHaveFilledSince` and `andATenantThatHasSpreadSince`, whose blocks take 63 and 66 MiB on simulated nodes of 60.

@@ -46,4 +46,4 @@ copy there, as the manual says. From 8 seconds on, every shard served with no co
 
 **Tests.** `LeftoverReplicaTest`, `LateMemberTest`, `LostHistoryTest`, `GatekeeperTest` and the simulator's drills.
 `LeftoverReplicaTest.unmarkedSnapshotsAndNewerNodesThatStartMuchLaterEndWithOneHistory` used to demand that the snapshots serve first. It
-now demands that they never do.
+now demands that they never do. `LateMemberTest.fiveOfTheSixServeAfterAPowerLoss` shows the cost, and is expected to fail.

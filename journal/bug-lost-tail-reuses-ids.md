@@ -47,4 +47,16 @@ for `recover`. Terms that earlier releases began leave no gap, so their logs rep
   as many after [two restores that follow a backfill](bug-k21-restore-after-backfill.md), where none does now.
 
 **Still open for positions.** Bob keeps the position that Alice had, and a mirror that stopped exactly there goes on without a 410. One that had read
-past the dead leader's last entry is told. It takes the second round of syncs, or the gap in positions that was undone. `OverwrittenWriteTest.norAPosition` is expected to fail.
+past the dead leader's last entry is told. `OverwrittenWriteTest.norAPosition` is expected to fail.
+
+Call that position *p*. A mirror sends nothing but *p*, so a fix must change one of four things. This is reasoning, and only the first was ever built:
+
+| Change | Why it fails |
+|---|---|
+| Alice does not get *p* | Her leader cannot know whether the dead one had an entry, so every election must leave a gap. The rules, in 0.3.0 too, promise each event the next position |
+| Bob does not keep *p* | The disks are those of the table's first row, where Bob was acknowledged at *p* and only one disk went back. That must lose and change nothing |
+| Bob keeps *p*, but a mirror at *p* gets 410 | A mirror that starts afresh and reads Bob's change then sends the same request as the one that read Alice's. It could never get past *p*. To tell them apart takes a cursor that is more than a position, which existing mirrors do not send |
+| The table's first row cannot happen | This is the second round of syncs, under *Not built*. It is the only fix that keeps every promise |
+
+So no fix is possible while one round of syncs acknowledges a write. The second was not tried: besides a longer wait for every write, it has replicas
+drop synced entries after an ordinary power loss, where a mistake would lose acknowledged writes to mend a case that `mark-restored` avoids.

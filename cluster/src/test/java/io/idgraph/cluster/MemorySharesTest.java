@@ -35,6 +35,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class MemorySharesTest {
     private static final long MEMORY_BYTES = 100 << 20;
     private static final long SMALL_MEMORY_BYTES = 60 << 20;
+    private static final String HUB = "device:" + "~".repeat(500);
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
@@ -119,6 +120,29 @@ class MemorySharesTest {
         cluster.world.runFor(1_000);
 
         assertThat(graphBytes(cluster)).isLessThan((20 << 20) / 5 * 4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the tenant's own links leave room", withExceptions = AssertionError.class)
+    void aBlockFitsANodeThatNeighboursHaveFilledSince() {
+        var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
+        TenantEntry greedy = withLargestStar(cluster);
+        for (String neighbour : List.of("first", "second")) {
+            sendUntilRefused(cluster, cluster.put(neighbour, 1), 250, number -> link(1, cookie(number)));
+        }
+
+        assertBlockOfStarFits(cluster, greedy);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a spread tenant's block needs three times the room", withExceptions = AssertionError.class)
+    void andATenantThatHasSpreadSince() {
+        var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
+        TenantEntry greedy = withLargestStar(cluster);
+        cluster.call("n0", service -> service.putTenant("greedy", new PolicyChange(null, null, null, null, null, 4)));
+        cluster.world.runFor(30_000);
+
+        assertBlockOfStarFits(cluster, greedy);
     }
 
     @Test
@@ -239,6 +263,17 @@ class MemorySharesTest {
         var batch = EventBatch.of(List.of(link(1, "cookie:a", "cookie:b")));
         assertThat(cluster.failureOf("n0", service -> service.write(neighbour, "", batch)))
                 .isNull();
+    }
+
+    private static TenantEntry withLargestStar(TestCluster cluster) {
+        TenantEntry greedy = cluster.put("greedy", 1);
+        liftSizeCap(cluster, "greedy");
+        sendUntilRefused(cluster, greedy, 250, i -> link(1, HUB, cookie(i)));
+        return greedy;
+    }
+
+    private static void assertBlockOfStarFits(TestCluster cluster, TenantEntry tenant) {
+        assertThat(peakWhile(cluster, tenant, operator(Op.BLOCK, "b", 2, HUB))).isLessThan(SMALL_MEMORY_BYTES / 5 * 4);
     }
 
     private static void liftSizeCap(TestCluster cluster, String tenant) {

@@ -11,6 +11,7 @@ import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The founders of a cluster of six come back without proof, and the other three are late. */
 class LateMemberTest {
@@ -63,6 +64,20 @@ class LateMemberTest {
         world.runFor(3000);
 
         assertThat(ledBy(FOUNDERS)).contains(ShardEntry.CONTROL_GROUP);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the missing node may know of a newer history", withExceptions = AssertionError.class)
+    void fiveOfTheSixServeAfterAPowerLoss() {
+        world.runFor(1000);
+        world.machines().forEach(Machine::losePower);
+        List<String> started = List.of("n0", "n1", "n2", "n3", "n4");
+
+        started.forEach(cluster::start);
+
+        assertThat(world.runUntil(() -> !ledBy(started).isEmpty(), 60_000))
+                .as("any group is led")
+                .isTrue();
     }
 
     private void startFoundersAfterPowerLoss() {

@@ -31,6 +31,27 @@ class CopiedClusterTest {
     }
 
     @Test
+    @ExpectedToFail(value = "it looks like a node that outlived a restore", withExceptions = AssertionError.class)
+    void restoredCopiesKeepOutANodeThatTheirSourceHasGainedSince() throws IOException {
+        foundAndCopy();
+        ClusterMembership gained = open("source", "d", OptionalLong.empty());
+        for (String peer : NODES) {
+            gained.meet(peer, helloOf("source", peer).cluster(), 0);
+            gained.connected(helloOf("source", peer));
+        }
+        gained.saveAtStop();
+        ClusterMembership restored = open("copy", "a", OptionalLong.empty());
+        restored.connected(helloOf("copy", "b"));
+        restored.connected(helloOf("copy", "c"));
+
+        assertThat(restored.lineage().hasLeftBehind(helloOf("source", "d"))
+                        || gained.lineage().hasLeftBehind(helloOf("copy", "a"))
+                        || !restored.cluster().agreesWith(gained.cluster()))
+                .as("either turns the other away")
+                .isTrue();
+    }
+
+    @Test
     void aNodeMayGoBackToASnapshotFromBeforeItAndAPeerWereMoved() throws IOException {
         foundAndCopy();
         open("source", "a", OptionalLong.empty()).connected(helloOf("copy", "b"));
