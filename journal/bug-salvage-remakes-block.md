@@ -16,5 +16,6 @@
   | The home's, which were then sent again | 328 | 97 |
 
   Those 10 had [lost an old link](bug-old-tenant-cannot-be-recovered.md). Those of the 97 that were read had [lost holds](bug-salvage-judges-log-anew.md), or a block that no rejoin then knew.
+  On six real nodes of which three went back, five stories of 200 people each gave 200, 200, 17, 43 and 68 wrong merges. Now they give none.
 - **Cost.** A flag for events and five bits in outcomes, both in 0.4.0's formats. The log's end is read twice. Sent to another tenant, a salvaged log retracts the pairs that it had stated.
 - **Tests.** `SalvagedHouseholdsTest`, and in `SalvagedBlocksTest`, `aBlockThatCutOnlyABrowserStillReservesHerPhone`, `aRejoinStillRefusesAPieceThatHasGainedAnotherEmail` and `aRejoinStillBringsBackAPieceThatIsAsTheBlockLeftIt`.

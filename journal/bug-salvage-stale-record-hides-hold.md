@@ -4,5 +4,7 @@
 - **How it showed.** A pair was retracted before a backup, and linked and cut after it. After a salvage the same link joined 81 of 200 again.
 - **Cause.** A hold that only a profile lists was skipped if the pair had any record. That of the shard which went back had the old mark.
 - **Fix.** A retraction is raised to when the end was last seen, if the profile that lists the pair as held is newer than some shard.
-- **Open:** an older record that is held keeps its lower mark. The salvage does not note which shard a record came from, and raising every hold's mark would confirm or drop links that are in order. Noting that would fix it.
-- **Tests.** `SalvageTest.evenIfAnOlderShardStillHasThePairAsRetracted`. `orAsHeldWithALowerMark` is expected to fail.
+- **Second fix,** for an older record that is held. Its mark is raised in the same way, if its shard is no newer than the log and an end is. Raising every hold's mark would drop links that are in order.
+- **Cost.** A lost link that would have confirmed such a pair by coming another day does not, when it is sent again.
+- **Open:** if the record, the log entry and both ends went back, the newer mark is on no disk. A shard that went back less far than the home keeps its marks too.
+- **Tests.** `SalvageTest.evenIfAnOlderShardStillHasThePairAsRetracted` and `orAsHeldWithALowerMark`. `alsoIfThatShardHasBothItsEnds` is expected to fail.

@@ -303,14 +303,25 @@ class SalvageTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the older hold passes for the one that the profile lists",
-            withExceptions = AssertionError.class)
     void orAsHeldWithALowerMark() {
-        write(tenant, CLAIMANTS, i -> operator(Op.BLOCK, "old", 1, "device:" + i));
-        write(tenant, CLAIMANTS, i -> link(1, "login:" + i, "device:" + i));
+        holdWithALowerMark();
+
+        assertThat(joinedWhenSentAgain(true))
+                .as("about one in 64 loses the record and both ends, and one in 4 the record")
+                .hasSizeLessThan(CLAIMANTS / 25);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the newer mark is on no disk", withExceptions = AssertionError.class)
+    void alsoIfThatShardHasBothItsEnds() {
+        holdWithALowerMark();
 
         assertThat(joinedWhenSentAgain(true)).isEmpty();
+    }
+
+    private void holdWithALowerMark() {
+        write(tenant, CLAIMANTS, i -> operator(Op.BLOCK, "old", 1, "device:" + i));
+        write(tenant, CLAIMANTS, i -> link(1, "login:" + i, "device:" + i));
     }
 
     @Test

@@ -115,7 +115,7 @@ final class Salvage {
 
         long newest = profiles.getFirst().position();
         var old = new OldLog(request -> log.page(entry(), request, context.deadline()), end.position());
-        var holds = new SalvagedHolds(made, blocks);
+        var holds = new SalvagedHolds(made, blocks, end.position());
         List<Source> records = sources(Part.HOLDS);
 
         addPolicy(policies.linking());

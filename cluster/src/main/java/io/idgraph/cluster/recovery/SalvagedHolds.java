@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * Brings back the held pairs that the shards show: by a record, by a link that a block has cut since, or by an end's list.
  * They are stated and not tried, since what a hold keeps follows from how things stood when it began.
  */
-record SalvagedHolds(SalvagedLog made, SalvagedBlocks blocks) {
+record SalvagedHolds(SalvagedLog made, SalvagedBlocks blocks, long endOfLog) {
     /** No block list has this position. */
     private static final long LOST_BLOCK = Long.MAX_VALUE;
 
@@ -30,7 +30,18 @@ record SalvagedHolds(SalvagedLog made, SalvagedBlocks blocks) {
         boolean isOutdated = made.isLinked(pair)
                 ? made.positionOf(pair.getFirst()) > asOf
                 : isRetractedSince(made.recordOf(pair), record.mark());
-        return isOutdated ? Stream.empty() : state(pair, record);
+        return isOutdated ? Stream.empty() : state(pair, asOf > endOfLog ? record : withLostMark(pair, record));
+    }
+
+    /** An end that is newer than the log may have seen a link which the record has lost. Sent again, that must be no news. */
+    private PairRecord withLostMark(List<Identifier> pair, PairRecord held) {
+        long seen = pair.stream()
+                .filter(end -> made.positionOf(end) > endOfLog)
+                .mapToLong(made::lastSeen)
+                .min()
+                .orElse(held.mark());
+        HoldReason reason = Objects.requireNonNull(held.reason());
+        return held.heldAgain(reason, Math.max(seen, held.mark()), held.trust(), held.block(), held.reserves());
     }
 
     /** @param asOf the position of the shard whose profile has the link */
