@@ -4,12 +4,19 @@ import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Query;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a salvage, a block keeps what it kept before. */
 class SalvagedBlocksTest extends SalvageFixture {
@@ -99,6 +106,25 @@ class SalvagedBlocksTest extends SalvageFixture {
         write(salvaged, PEOPLE, i -> operator(Op.RETRY, "r", 1, EMAIL.formatted(i), TABLET.formatted(i)));
 
         assertThat(together(salvaged, EMAIL, OTHER_EMAIL)).isEqualTo(PEOPLE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the cuts name the lost block, and not its repeat", withExceptions = AssertionError.class)
+    void aLostBlockThatIsSentAgainCanBeUndoneByARejoin() {
+        linkAll(tenant, 1, EMAIL, PHONE, TABLET);
+        goBackOver(true, () -> blockEmails(2));
+        TenantEntry salvaged = salvage();
+
+        write(salvaged, PEOPLE, i -> operator(Op.BLOCK, "b", 2, EMAIL.formatted(i)));
+
+        IntStream.range(0, PEOPLE)
+                .mapToObj(i -> Query.held(Identifier.of(EMAIL.formatted(i)), null, 10))
+                .forEach(query -> {
+                    HeldPage page =
+                            cluster.call("n1", service -> service.read(salvaged, query, IdentityService.LATEST));
+                    assertThat(page.held())
+                            .allMatch(hold -> hold.isDueToBlock(Objects.requireNonNull(page.lastBlock())));
+                });
     }
 
     private void assertNoStrangerGetsHerPhone(TenantEntry of) {
