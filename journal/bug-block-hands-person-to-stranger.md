@@ -29,5 +29,23 @@
   - Her bare tablet can gain a stranger's email during the block. If her own was never linked with her login, the rejoin may bring his first.
   - If the block is of her phone or browser, what was tied to her only through it goes to whoever claims it, as a kiosk's guests must.
   - In a giant, only the cut between a login and an email counts.
+- **Why no rule closes the first and third** without opening another. Rules see only the log, and each has a twin with the same events under other names, in which the link is right and a test demands it:
+
+  | Open case | Its twin |
+  |---|---|
+  | A phone on her bare tablet | A placeholder's visitor gives a phone, then signs in: `theFewVisitorsOfABlockedPlaceholderJoinTheirOwnLoginsToo` |
+  | A block that cut no links, or over 64 | The same under a placeholder that was blocked in advance, or late: `fewVisitorsWhoStillComeUnderABlockedPlaceholderAreKeptApart`. This one is a choice: reserving there too would split three visitors of every placeholder |
+  | A block of her browser | A kiosk's guest signs in elsewhere: `aBlockedKioskFreesAllItsGuests` |
+
+- **Four attempts at the other two failed,** since each adds wrong merges of its own. They ran on seeded households of two or three, with second emails, cards and several blocks, and half of them with unlinks, plain unblocks and a placeholder too. About a fifth are merged under today's rules, with or without a block's help.
+
+  | Attempt | Households | Merges gone | New merges | Splits gone | New splits |
+  |---|---|---|---|---|---|
+  | A rejoin first tries the pairs that parted a person | 60,000 | 4 | 8 | 5 | 11 |
+  | The same, only among a login's pairs | 160,000 | 10 | 5 | 8 | 29 |
+  | The first login under a blocked email reserves its profile | 60,000 | 11 | 1 | 0 | 8 |
+  | The same, only if that login is alone | 160,000 | 8 | 2 | 1 | 9 |
+
+  The bare tablet may have gained her own email, and the waiting piece a stranger's. A reservation may hold her own link to the tablet, which the next stranger then takes. The last three remove more merges than they add, so they are the ones to try if that trade is accepted.
 - **No fix** for blocks from before 0.4.0: nothing stored says what a piece had when it was cut, and counting all their cuts is the second fix again. `unblock --rejoin` and a new `block` mend one.
 - **Tests:** `BlockedTownTest`, `HouseholdsTest` and `WaitingPiecesTest`. The cost, the earlier block, and each open case but the giant have tests that are expected to fail.

@@ -9,4 +9,5 @@
 - **A blocked email** is spared in the same way. Unlike a login it can have gone to another person since, so it must still be alone in its profile.
 - **What remains:** a piece that has changed since, and the pieces of a blocked identifier that is no login or email, are held as before, since they may be somebody else's. The command counts them as `not_rejoined`, and a `release` joins them.
 - **Tests:** `RejoinTest.anEmailThatWasTiedThroughABrowserComesBackAfterTheOther` and `aGuestWhoTookThatBrowserMeanwhileDoesNot`. `soDoesThatEmailAfterABlockOfItsOwn` and `butNotIfItHasGoneToSomebodyElseSince` are for the email. `andAfterItsPieceHasGainedACookie` is expected to fail.
+- **Failed attempt:** sparing a piece that has only grown since the block, by the position of its last split. In 60,000 [random households](bug-block-hands-person-to-stranger.md) it mended 125 splits, and made 69 new wrong merges, 5 of which do not happen without the blocks. A waiting piece can still join a stranger, by a strong pair or by another rejoin.
 - **Left to try:** asking whether the piece has gained an email since, where its version only says that it has changed.

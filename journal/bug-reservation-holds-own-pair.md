@@ -7,4 +7,5 @@
 - **Why it was undone.** If the first claim was a stranger's, any of his pairs with her profile linked after the rejoin, where only that one did. Nothing tells his claim from hers, and a wrong merge is worse than a split.
 - **Compared** in the promise check's model, without repair, on 30,000 random households with up to six blocks and some plain unblocks. The attempt and the fix of the rivals together made 380 fewer splits and 13 more merges. Of the 17 that only they merge, 14 merge without the blocks too. The rivals' fix alone made no such merge as the other three in 40,000.
 - **Still open.** Without the attempt, `HouseholdsTest` splits 42, 17 and 71 households instead of 38, 16 and 68. One part stays: once the two are one profile, the reservation holds nothing.
+- **No rule mends a first claim's split without a wrong merge.** `sheJoinsByAnotherPairToo` and `aStrangerWithTheFirstClaimDoesNotLinkByAnotherPair` send the same block, claim and rejoin, and then the same link with her phone, with only the login's name changed. They need opposite answers.
 - **Tests.** `WaitingPiecesTest.aStrangerWithTheFirstClaimDoesNotLinkByAnotherPair`. The two after it show the split and are expected to fail.

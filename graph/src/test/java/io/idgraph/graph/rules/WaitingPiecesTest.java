@@ -214,6 +214,19 @@ class WaitingPiecesTest extends BlockStory {
     }
 
     @Test
+    @ExpectedToFail(value = "his profile cannot see that hers has a login again", withExceptions = AssertionError.class)
+    void aStrangerWhoSignedInOnHerTabletStillGainsHisOwnEmail() {
+        tenant.apply(link(1, LOGIN, EMAIL), link(1, EMAIL, PHONE, TABLET));
+        send(Op.BLOCK, EMAIL);
+        tenant.apply(link(2, "login:bob", TABLET));
+        rejoin(EMAIL);
+
+        tenant.apply(link(3, "login:bob", "cookie:bob"), flagged(Flags.CONFIRMED, 4, FRIEND, "cookie:bob"));
+
+        assertThat(tenant.together("login:bob", FRIEND)).isTrue();
+    }
+
+    @Test
     void aStrangerWhoIsReservedForSomebodyElseDoesNotJoinHer() {
         tenant.apply(link(1, FRIEND, CARD, "cookie:friend"));
         send(Op.BLOCK, FRIEND);
