@@ -63,7 +63,7 @@ every place where two pages disagreed, as Z1 to Z27. *Open* means that the [READ
 | Z4, Z18, Z21, Z25 | The product changed: the status, the alert, revocation and the exit code |
 | Z5, Z6, Z8 to Z11, Z17, Z20, Z22 to Z24, Z26, Z27 | The pages now agree on what the product does |
 | Z7 | The README claims it only for people who sign in. Guests are K15 |
-| Z12, Z13, Z15, Z16, Z19 | The measured figure stands |
+| Z12, Z13, Z15, Z16, Z19 | The measured figure stands. That makes some promises [narrower](promises-compared.md) |
 
 ## Tried on real processes
 

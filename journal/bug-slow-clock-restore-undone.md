@@ -9,8 +9,9 @@
   Any other is a rival. Its nodes are turned away if ours has a control leader, and otherwise put off, and listed, until either side has one.
   On real nodes a listed node undid the restore before this, and is now turned away, also when the others restart.
 - **Its cost:** a list in the directory and in the handshake. With right clocks, a leftover of an earlier restore joins only once the later one has a control leader. If that waits for the leftover, as after a power loss, it takes a `vouch` or emptying it.
+- That fix [turned a later restore away under right clocks](bug-later-restore-turned-away.md), so it now applies only on a sign that a date is wrong.
 - **Still open:** abandoned nodes that elect a control leader of their own. They then look just like a later restore that a leftover meets, and only the clocks order the two.
   Keeping rivals apart for good was rejected: with right clocks the leftovers would go on acknowledging writes in the shards that they hold, which would be lost in the end.
 - **No rule can choose the right one.** Take two restores of one backup onto nodes that never meet until both have a control leader. One dates itself an hour after the other. Whether it came later under right clocks, or earlier and the other's clocks were slow, every disk and message is the same, and the first case must end in its favour.
   What is left is to choose neither, and stop both until an operator empties one. That was not tried: three forgotten nodes that are switched on would then stop a sound cluster, under right clocks too.
-- **Tests:** `LostHistoryTest.unlessWrongClocksHaveDatedTheAbandonedHistoryLater`, `evenByANodeThatIsItselfStarting` and `andEvenIfTheBackupListsIt`. `andEvenIfItsOwnHistoryHasAControlLeader` is expected to fail. The test of a leftover that meets a starting node of the later history demanded that it be let in at once, and now that it is not stopped and comes in once it has a leader.
+- **Tests:** `LostHistoryTest.unlessWrongClocksHaveDatedTheAbandonedHistoryLater`, `evenByANodeThatIsItselfStarting` and `andEvenIfTheBackupListsIt`. `andEvenIfItsOwnHistoryHasAControlLeader` is expected to fail.

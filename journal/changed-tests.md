@@ -10,7 +10,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `DoubtTest` | It took any doubt before the last value, where it had demanded that all lie at 5 | All lie at 5 if all three nodes rebooted. Otherwise the surviving leader may have logged an attempt first, and all must precede the acknowledged write. 300 seeds pass |
 | `PlanningEndsTest` | 50 of its 150 seeds | It has them again, and they pass |
 | `LeftoversTest` | An `accept-loss` that lay in a paused node had become a direct call with a time that was over. Nothing tested the time that the sender puts in | It has both |
-| `CopiedClusterTest`, the snapshot from before a move | It passed because its two nodes were now moved one after the other. That is the case that was found, but two moved at once are still turned away, and had lost their test and known issue | It has both cases. The second is expected to fail, and is in the README again |
+| `CopiedClusterTest`, the snapshot from before a move | It passed because its two nodes were now moved one after the other. That is the case that was found, but two moved at once are still turned away, and had lost their test and known issue | It has both cases, and the second has since been fixed |
 | `HeapWatchTest`, the stalled loop | Its limit went from half a second to ten, and the first look now comes at once, so any period passed | The heap grows only after 20 looks, which leaves half a second for each |
 | `LostHistoryTest`, the power loss | It failed under the wait for listed nodes, and was given the missing node from the start | The founders run 20 seconds without it, as before, and none may object to it at any moment before or after it starts. See below for what stays lost |
 | `FailingEntryTest` | The refusal to recover a spread tenant was rightly dropped, but nothing then recovered one after a failed entry | A test does, and demands the same counts |
@@ -21,6 +21,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `RejoinTest`, split in four | No case was lost, but its rejoin no longer checked the position of a page of held pairs | It does |
 | `LostHistoryTest`, the node of the abandoned history | It had to admit a node of the later one at once, and was then given 5 seconds | At once again |
 | `SalvageTest`, the holds that a profile remembers | It would have passed if the loss had left no such link | It demands some |
+| `SegmentFormatTest.theFutureIsJudgedByTheVendorsTimeOfReceipt` | It rightly demands that a time 30 days ahead is [ignored, not refused](bug-refused-event-comes-again.md). But nothing then showed that a refusal goes by the vendor's receipt too | The next case does, a millisecond past the new limit of a century |
 
 ## Weaker, and left so
 
@@ -32,12 +33,12 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `ArchitectureTest` | `cli` may use `graph` | A dry run of `import` spells identifiers with the node's own code. It makes no cycle |
 | The promise check's `rebalancing` | It went back to seven nodes, and then to 0.3.0's eight again | A rebuild waits for room, and its data needs seven live nodes. Its ballast is no longer slowed down, but the nodes are added a step earlier |
 | `LostHistoryTest`, the power loss | It no longer shows that three founders go on by themselves while a fourth node is away | They no longer do. The old test was not wrong: this is the price of [never running a shard twice](bug-leftover-replicas.md), and the changelog has it. `LateMemberTest` demands that the wait is explained, and ends with the node or a `vouch` |
-| The promise check's `repair` | It excuses a retry at any end whose cut pair could link again | It had demanded the retry that [gives a phone away](bug-repair-after-plain-unblock.md). The excuse has since grown to pairs that only a wait or a doubt holds. It also forbids that retry. At an end with over 100 partners whose own block was lifted, it demands none |
-| `SegmentFormatTest.theFutureIsJudgedByTheVendorsTimeOfReceipt` | It demands that the time is ignored, where it had to be refused | A refusal [left nothing to know the event by](bug-refused-event-comes-again.md) |
+| The promise check's `repair` | It excuses a retry at any end whose cut pair could link again | It had demanded the retry that [gives a phone away](bug-repair-after-plain-unblock.md). The excuse has since grown to pairs that only a wait or a doubt holds. It forbids that retry at every end. It demands none at an end with over 100 partners, if its own block or over 256 others were lifted. Repair gives up only from about 450 held pairs, so `RepairAfterUnblockTest` demands the retry at 400 |
 | The promise check's `load` | A new step without faults brings the 429 that the floods had to bring | The floods stay under every limit, so theirs came by luck. Any that they get is still judged, but none need come during a fault |
 | `GrownClusterLossTest`, the late nodes after a fast clock | Both cases were deleted. No test of whole nodes shows that stall now | Its [fix](bug-fast-clock-stalls-restore.md) lost acknowledged events and was undone. The stall is in the README, and in the next row |
 | `DiskEvidenceTest`, the fast clock | It is expected to fail. It demands no stall on 20 seeds, but no longer a write and agreement, which a fix should put back | The same undoing. A new case demands that disks which go back with their notes are taken for old |
 | `ControlLossTest`, restores while nodes are down | It names those nodes as gone, so it no longer shows that the control group reopens by itself | A restore now waits for the nodes that it lists, as `GrownClusterLossTest` demands. The 30 seconds and the checks of keys are unchanged |
+| `LateSuccessorTest.oneWhoseShardIsListedIsWaitedForAndSaysSo` | The same | The same. It first demands that wait, with 503 and a problem that names the nodes, and then makes all its old assertions in the same times |
 
 ## As strict, for a changed behaviour
 
@@ -64,7 +65,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | Both `TestCluster`s | Paused nodes report no stall and take no order, as real ones do not. The tests of reopening also pass without that. "Three nodes report it" is "all do" in the older tests, which have three |
 | `UploadOverloadTest` | Its senders grow their buffers by the node's own function, with the same seed, load and limit. With the old growth it fails, at 287 for 365. So it says nothing for a body without a declared length, which still grows that way |
 | `SavedDirectoryTest` | It awaited an upgrade entry in a directory that needs none, which was wrong. There the position must now not move |
-| `SegmentCallsTest`, `SegmentFormatTest` | An event is refused from 30 days ahead, not one. The old inputs are still sent, and must be `stale` or `unsure`. The case that was expected to fail passes with more demanded, and one of 31 days is expected to fail |
+| `SegmentCallsTest`, `SegmentFormatTest` | An event from a fast clock is no longer refused at a day ahead. The old inputs are still sent, and must be `stale` or `unsure`. The cases that were expected to fail pass, the first with more demanded |
 | `EntrySizeTest` | It logs the lifts itself, under the same limit. `HeavyProfilesTest` shows that a leader does so |
 | `SweepCostTest` | The old case passes unchanged, and a larger one is expected to fail |
 | `RejoinTest` | It retries emails first, as `--rejoin` does. It also passes in the page's order. Four cases lost only their marks |
@@ -77,10 +78,15 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `GatekeeperTest` | It failed 2 runs in 10, when the report of an earlier refused peer came late. It now waits for the report of the peer that it called |
 | `FakeKafka`, `FeedTest`, `MemorySharesTest`, `LaggingReplicaTest`, `SweepCostTest` | Their last changes add cases and keep the old ones. Kept fetches and denied topics are off unless a test asks for them |
 | `HouseholdsTest` | Its limits on splits fell from 42, 17 and 116 to 38, 16 and 68 |
+| `SalvageTest.orAsHeldWithALowerMark` | One test that was expected to fail became two. One passes if under 4% join. The other keeps the old demand, none, and is still expected to fail |
+| `IdgraphClientTest.soDoesADecisionButNotALink` | A long upload must now carry `sent_at`, at an exact value. The longer `timeout` only keeps that value from depending on the test's speed |
+| `WriteOrderTest`, behind an overloaded write | It lost its mark, covers both paths, and demands the 429 and the close too. The case that remains open is a new one |
+| Both `SentCall`s, `CallFuzzTest` | They follow a header that is 16 bytes longer, and a renamed call |
+| `SalvagedBlocksTest`, `SalvagedOutcomesTest`, `LateSuccessorTest`, `SharedPhonesTest`, `SharedValuesTest`, `MemoryNoteTest`, `RepairAfterUnblockTest` | Cases lost only their marks |
 
 ## Testers' scripts
 
-Four scripts that first showed a bug could no longer give a verdict. Each was changed so that it shows the bug on 0.3.0, and each holds now.
+Five scripts that first showed a bug could no longer give a verdict. Each was changed so that it shows the bug on 0.3.0, and each holds now.
 
 | Bug | Why it gave none | Change | On 0.3.0 |
 |---|---|---|---|
@@ -88,8 +94,10 @@ Four scripts that first showed a bug could no longer give a verdict. Each was ch
 | [A large reply](bug-repair-reply-too-large.md) | Its set-up gets some 503s, as on 0.3.0, and a node now closes the connection after one | The client connects again when it is told `Connection: close` | Shows in 3 runs of 4; it always depended on timing |
 | [New addresses](bug-new-addresses-hang.md), after a restore | It waited for a decommissioned node to be `up`, and so failed on 0.3.0 too while the cluster served | That node must stay out. The seed in the control group stops one entry early, so that the best copy is on no seed | Shows in 2 runs of 2, and not with the old addresses |
 | [A repeated rejoin](bug-rejoin.md) | The command now rejoins nothing and exits with an error, which the script took for a failed set-up | That call must answer `duplicate`, with any exit code. The profile is compared as before | Shows, in 1 run of 1 |
+| [Pipelined order](bug-pipelined-order.md) | A node now closes the connection after a write that is `unavailable` | It connects again, but only if the node closed after an answer in doubt, and some pairs must be saved | Shows, in 1 run of 1 |
 
-A model that had not changed them read the first three, and found each as strict. It did not run them.
+A model that had not changed them read the first three, and found each as strict. It did not run them. The first change to the fifth took any closed
+connection and used a new one for each pair, so it would have passed a node that dropped every pipelined request. The model that checked it made it as above, and ran it.
 
 ## Stricter than in 0.3.0
 

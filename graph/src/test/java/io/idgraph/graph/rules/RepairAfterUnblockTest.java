@@ -32,7 +32,7 @@ class RepairAfterUnblockTest extends BlockStory {
     void norIfTheBlockWasOfHisEmailAndThePhoneHasAThousandOtherHeldPairs(int blocksLiftedEarlier) {
         IntStream.range(0, blocksLiftedEarlier).forEach(i -> blockAndUnblock("device:other" + i));
         tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
-        holdAThousandPairsWithThePhone();
+        holdPairsWithThePhone(1000);
         send(Op.BLOCK, FRIEND);
         tenant.repair();
         send(Op.UNBLOCK, FRIEND);
@@ -46,7 +46,19 @@ class RepairAfterUnblockTest extends BlockStory {
     void soManyHeldPairsDoNotStopRepairWhereNoBlockHasCutAnything() {
         blockAndUnblock("device:other");
         tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
-        holdAThousandPairsWithThePhone();
+        holdPairsWithThePhone(1000);
+
+        send(Op.UNLINK, FRIEND, PHONE);
+        tenant.repair();
+
+        assertThat(tenant.together(LOGIN, PHONE)).isTrue();
+    }
+
+    @Test
+    void norDoFourHundredAtAnEndWhoseOwnBlockWasLifted() {
+        blockAndUnblock(PHONE);
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
+        holdPairsWithThePhone(400);
 
         send(Op.UNLINK, FRIEND, PHONE);
         tenant.repair();
@@ -58,7 +70,7 @@ class RepairAfterUnblockTest extends BlockStory {
     void aBlockOfAnEarlierReleaseCountsToo() {
         tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
         tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
-        holdAThousandPairsWithThePhone();
+        holdPairsWithThePhone(1000);
         send(Op.BLOCK, PHONE);
         tenant.repair();
         send(Op.UNBLOCK, PHONE);
@@ -168,9 +180,9 @@ class RepairAfterUnblockTest extends BlockStory {
         send(Op.UNBLOCK, identifier);
     }
 
-    private void holdAThousandPairsWithThePhone() {
+    private void holdPairsWithThePhone(int count) {
         send(Op.UNBLOCK, PHONE);
-        for (int i = 0; i < 1000; i++) {
+        for (int i = 0; i < count; i++) {
             send(Op.BLOCK, "cookie:blocked" + i);
             tenant.apply(link(4, PHONE, "cookie:blocked" + i));
         }

@@ -281,6 +281,13 @@ class SegmentFormatTest {
     }
 
     @Test
+    void soIsTheCenturyAfterWhichATimeIsRefused() {
+        Submission parsed = batch("""
+                {"batch":[{"userId":"u","timestamp":3155760005001,"receivedAt":5000}]}""");
+        assertThat(parsed.remarks()).map(Remark::refusal).containsExactly(RefusalReason.FUTURE_TS);
+    }
+
+    @Test
     void aTimeInMicrosecondsIsRefused() {
         Submission parsed = batch("""
                 {"batch":[{"userId":"u","timestamp":1800000000000000}]}""");
