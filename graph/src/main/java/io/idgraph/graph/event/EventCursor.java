@@ -3,7 +3,6 @@ package io.idgraph.graph.event;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.PackedText;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,19 +66,11 @@ public final class EventCursor {
             flags = Flags.NONE;
             count = (header & EventBatch.COUNT_MASK) + 1;
         }
-        long zigzag = 0;
-        for (int shift = 0, next = -1; next < 0; shift += 7) {
-            next = bytes[at++];
-            zigzag |= (next & 0x7FL) << shift;
-        }
-        ts = zigzag >>> 1 ^ -(zigzag & 1);
-        ignoredTs = Event.NONE_IGNORED;
-        if ((flags & EventBatch.HAS_IGNORED_TS) != 0) {
-            flags &= ~EventBatch.HAS_IGNORED_TS;
-            ByteReader in = new ByteReader(bytes, at, end - at);
-            ignoredTs = in.zigzag();
-            at = in.position();
-        }
+        nextOffset = at;
+        ts = readTime();
+        ignoredTs = (flags & EventBatch.HAS_IGNORED_TS) != 0 ? readTime() : Event.NONE_IGNORED;
+        flags &= ~EventBatch.HAS_IGNORED_TS;
+        at = nextOffset;
         idOffset = at;
         if (hasId) {
             at += 1 + PackedText.length(bytes[at], bytes, at + 1);
@@ -94,6 +85,15 @@ public final class EventCursor {
         }
         nextOffset = at;
         return true;
+    }
+
+    private long readTime() {
+        long zigzag = 0;
+        for (int shift = 0, next = -1; next < 0; shift += 7) {
+            next = bytes[nextOffset++];
+            zigzag |= (next & 0x7FL) << shift;
+        }
+        return zigzag >>> 1 ^ -(zigzag & 1);
     }
 
     /** The event's place in its batch, from 0. */
