@@ -44,7 +44,7 @@ public record LostHistoryScreen(Loop loop, String self, CatalogCopy copy, Heartb
         boolean hasServed = description.bool();
         boolean descendsFromOurs = description.list(ByteReader::varint).contains(control.generation());
         // A copy that is merely behind cannot have a later loss than the peer's and yet lack the peer's joining.
-        if (isForgotten && controlGeneration >= control.generation() && lossSeconds < catalog.lossSeconds()) {
+        if (isForgotten && controlGeneration == control.generation() && lossSeconds < catalog.lossSeconds()) {
             return new Objection(
                     "the cluster has gone on from snapshots that are older than " + peer
                             + ", whose data belongs to the part that was lost. Start it on an empty directory",
