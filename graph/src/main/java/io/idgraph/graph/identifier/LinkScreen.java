@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.wire.LittleEndian;
 import java.net.URLDecoder;
 import java.util.Arrays;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class LinkScreen {
 
     private static final int ESCAPINGS_MAX = 3;
     private static final int SHA256_BYTES = 32;
+    private static final byte[] NO_MAC = Fillers.NO_MAC.getBytes(UTF_8);
 
     private static final Pattern EMAIL =
             Pattern.compile("[^\\p{Z}\\p{Cc}<>()\\[\\],;:\"@\\\\]++@[\\p{L}\\p{M}\\p{N}_.+-]++(?<![_.+-])");
@@ -56,7 +58,8 @@ final class LinkScreen {
             boolean isAllOnes = length >= 16
                     && LittleEndian.getLong(packed, digits) == -1
                     && new String(text, start, length, UTF_8).matches("[fF-]+");
-            return isAllOnes || (isDigest && FillerDigests.contains(packed, digits)) ? Flaw.PLACEHOLDER : null;
+            boolean isNoMac = Arrays.equals(text, start, end, NO_MAC, 0, NO_MAC.length);
+            return isAllOnes || isNoMac || (isDigest && FillerDigests.contains(packed, digits)) ? Flaw.PLACEHOLDER : null;
         }
         boolean isUsual = kind == Kind.EMAIL ? isUsualEmail(text, start, end) : isUsualValue(text, start, end);
         return isUsual ? null : examine(kind, new String(text, start, length, UTF_8));

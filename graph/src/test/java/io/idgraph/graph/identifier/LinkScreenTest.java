@@ -56,6 +56,8 @@ class LinkScreenTest {
                 "$posthog_cklsh",
                 "$RETRIEVING",
                 "$ERROR",
+                "020000000000",
+                "02:00:00:00:00:00",
                 "%22null%22",
                 "%2522null%2522",
                 "\\\"undefined\\\"",
