@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.wire.LittleEndian;
 import java.net.URLDecoder;
 import java.util.Arrays;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +58,9 @@ final class LinkScreen {
                     && LittleEndian.getLong(packed, digits) == -1
                     && new String(text, start, length, UTF_8).matches("[fF-]+");
             boolean isNoMac = Arrays.equals(text, start, end, NO_MAC, 0, NO_MAC.length);
-            return isAllOnes || isNoMac || (isDigest && FillerDigests.contains(packed, digits)) ? Flaw.PLACEHOLDER : null;
+            return isAllOnes || isNoMac || (isDigest && FillerDigests.contains(packed, digits))
+                    ? Flaw.PLACEHOLDER
+                    : null;
         }
         boolean isUsual = kind == Kind.EMAIL ? isUsualEmail(text, start, end) : isUsualValue(text, start, end);
         return isUsual ? null : examine(kind, new String(text, start, length, UTF_8));
