@@ -150,7 +150,8 @@ record Call(
         if (millis > TIMEOUT_MILLIS_MAX) {
             throw HttpError.malformed("timeout is at most " + TIMEOUT_MILLIS_MAX);
         }
-        return millis;
+        // Only the longest limit counts from sent_at, or a slow line would use up a short one.
+        return Math.min(millis + request.unseenMillis(), TIMEOUT_MILLIS_MAX);
     }
 
     /** A page may always be shorter than asked, so a limit that is too high is lowered. */

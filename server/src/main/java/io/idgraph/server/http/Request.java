@@ -21,6 +21,7 @@ public final class Request {
     private final HttpConnection connection;
     private final Channel channel;
     private long waitingSinceNanos;
+    private long unseenMillis;
     private @Nullable Parameters parameters;
     private @Nullable RequestBody body;
     private @Nullable IntConsumer answerListener;
@@ -113,7 +114,13 @@ public final class Request {
 
     /** For a request that is known to have been on its way for longer than this node has seen. */
     public void ageTo(long millis) {
-        waitingSinceNanos -= TimeUnit.MILLISECONDS.toNanos(Math.max(0, millis - ageMillis()));
+        unseenMillis = Math.max(0, millis - ageMillis());
+        waitingSinceNanos -= TimeUnit.MILLISECONDS.toNanos(unseenMillis);
+    }
+
+    /** What {@link #ageTo} has added to its age. */
+    public long unseenMillis() {
+        return unseenMillis;
     }
 
     /** The request's age, as {@link #within} counts it. */

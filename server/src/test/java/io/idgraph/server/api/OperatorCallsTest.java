@@ -53,6 +53,18 @@ class OperatorCallsTest {
     }
 
     @Test
+    void aShorterTimeoutStillCountsFromTheCallsArrival() {
+        String tenant = cluster.newTenant("{}");
+        String block = "{tenant: '%s', op: 'block', id: 'b', identifiers: ['device:kiosk']}"
+                .formatted(tenant.substring(tenant.lastIndexOf('/') + 1));
+        long now = admin.get("/v1/key").ok().get("now").asLong();
+
+        admin.post("/v1/events?timeout=3000&sent_at=" + (now - 3_001), block).ok();
+
+        assertThat(admin.get(tenant + "/blocked").ok().get("blocked")).hasSize(1);
+    }
+
+    @Test
     void theDescriptionHasExactlyTheRoutes() {
         JsonNode description = admin.get("/v1/openapi.json").ok();
         List<String> described = new ArrayList<>();
