@@ -17,10 +17,10 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -37,7 +37,7 @@ final class Salvage {
     private interface Stage extends Supplier<CompletableFuture<Boolean>> {}
 
     /** The position is that of the last entry which it is known to show. */
-    private record Source(int shard, Part part, long position) {}
+    private record Source(Address address, Part part, long position) {}
 
     /** Gives what to append for one event of a source, which is as of the position. */
     private interface Sieve extends BiFunction<Event, Long, Stream<Event>> {}
@@ -49,7 +49,7 @@ final class Salvage {
     private final Remains remains;
     private final SalvagedLog made;
     private final SalvagedBlocks blocks = new SalvagedBlocks();
-    private final Map<Integer, SliceSurvey> surveys = new TreeMap<>();
+    private final Map<Address, SliceSurvey> surveys = new LinkedHashMap<>();
     private final List<Stage> stages = new ArrayList<>(List.of(this::plan));
 
     private CompletableFuture<Integer> step = CompletableFuture.completedFuture(0);
@@ -101,16 +101,21 @@ final class Salvage {
         shards.addAll(entry().wantedShards());
         shards.addAll(List.of(remains.home(), entry().home(), entry().wantedHome()));
         shards.removeIf(shard -> context.directory().nodesOf(shard).isEmpty());
-        return SliceSurvey.ask(context, tenant, shards).thenApply(answers -> {
-            surveys.putAll(answers);
-            addStages(new SalvagePolicies(ownPolicy()));
-            return true;
-        });
+        return SliceSurvey.ask(context, tenant, shards)
+                .thenCompose(own -> new HeirSlices(own, end.position())
+                        .search(context, entry())
+                        .thenApply(ofHeirs -> {
+                            own.forEach((shard, survey) -> surveys.put(new Address(shard, tenant), survey));
+                            ofHeirs.forEach(found -> surveys.put(found.address(), found.survey()));
+                            addStages(new SalvagePolicies(ownPolicy()));
+                            return true;
+                        }));
     }
 
     private void addStages(SalvagePolicies policies) {
+        var home = new Address(remains.home(), tenant);
         List<Source> profiles = new ArrayList<>(sources(Part.PROFILES));
-        profiles.add(new Source(remains.home(), Part.GIANTS, end.position()));
+        profiles.add(new Source(home, Part.GIANTS, end.position()));
         profiles.sort(Comparator.comparingLong(Source::position).reversed());
 
         long newest = profiles.getFirst().position();
@@ -119,7 +124,7 @@ final class Salvage {
         List<Source> records = sources(Part.HOLDS);
 
         addPolicy(policies.linking());
-        addSources(List.of(new Source(remains.home(), Part.BLOCKS, end.position())), (event, _) -> {
+        addSources(List.of(new Source(home, Part.BLOCKS, end.position())), (event, _) -> {
             blocks.add(event);
             return Stream.of(event);
         });
@@ -168,11 +173,12 @@ final class Salvage {
     private List<Source> sources(Part part) {
         return surveys.entrySet().stream()
                 .map(survey -> {
-                    long least = remains.current().contains(survey.getKey()) ? end.position() : 0;
+                    Address slice = survey.getKey();
+                    boolean isCurrent =
+                            slice.tenant() == tenant && remains.current().contains(slice.shard());
+                    long least = isCurrent ? end.position() : 0;
                     return new Source(
-                            survey.getKey(),
-                            part,
-                            Math.max(least, survey.getValue().position()));
+                            slice, part, Math.max(least, survey.getValue().position()));
                 })
                 .sorted(Comparator.comparingLong(Source::position))
                 .toList();
@@ -187,12 +193,11 @@ final class Salvage {
     }
 
     private CompletableFuture<Boolean> readMore(Source source, Sieve sieve) {
-        ByteWriter request =
-                cursor.writeTo(new Address(source.shard(), tenant).request().constant(source.part()));
+        ByteWriter request = cursor.writeTo(source.address().request().constant(source.part()));
         return context.groups()
-                .toLeader(source.shard(), Method.READ_REMAINS, request, context.deadline())
+                .toLeader(source.address().shard(), Method.READ_REMAINS, request, context.deadline())
                 .thenCompose(reply -> {
-                    sourceHasChanged |= !SliceSurvey.read(reply).isAt(surveys.get(source.shard()));
+                    sourceHasChanged |= !SliceSurvey.read(reply).isAt(surveys.get(source.address()));
                     Cursor next = Cursor.read(reply);
                     EventBatch page = reply.optional(EventBatch::of);
                     List<Event> events = page == null ? List.of() : page.events();

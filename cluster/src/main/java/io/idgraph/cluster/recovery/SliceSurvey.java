@@ -3,6 +3,7 @@ package io.idgraph.cluster.recovery;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.CopiedSlice;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -13,11 +14,13 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** How far one shard's records of a tenant have got, and what they weigh. */
-record SliceSurvey(long epoch, long position, long bytes) {
+record SliceSurvey(long epoch, long position, long bytes, boolean isFreed) {
+    static final SliceSurvey NONE = new SliceSurvey(0, 0, 0, false);
+
     static SliceSurvey of(Optional<TenantReplica> tenant) {
         return tenant.map(here ->
-                        new SliceSurvey(here.slice().epoch(), here.slice().position(), here.bytes()))
-                .orElse(new SliceSurvey(0, 0, 0));
+                        new SliceSurvey(here.slice().epoch(), here.slice().position(), here.bytes(), here.isDropped()))
+                .orElse(NONE);
     }
 
     static CompletableFuture<Map<Integer, SliceSurvey>> ask(
@@ -30,7 +33,13 @@ record SliceSurvey(long epoch, long position, long bytes) {
     }
 
     static SliceSurvey read(ByteReader in) {
-        return new SliceSurvey(in.varint(), in.varint(), in.varint());
+        return new SliceSurvey(in.varint(), in.varint(), in.varint(), in.bool());
+    }
+
+    /** A copy that is only begun has its source's stamp for a position, and must not pass for the newer one. */
+    boolean isNewerThan(SliceSurvey other) {
+        return position
+                > (epoch < CopiedSlice.COMPLETE ? CopiedSlice.stampOf(other.epoch, other.position) : other.position);
     }
 
     boolean isAt(@Nullable SliceSurvey other) {
@@ -38,6 +47,6 @@ record SliceSurvey(long epoch, long position, long bytes) {
     }
 
     ByteWriter writeTo(ByteWriter out) {
-        return out.varint(epoch).varint(position).varint(bytes);
+        return out.varint(epoch).varint(position).varint(bytes).bool(isFreed);
     }
 }

@@ -38,8 +38,12 @@ public record CopiedSlice(@Nullable SliceReplica source) {
     }
 
     /** Rises with every change. An unfinished copy keeps it in place of a position. */
+    public static long stampOf(long epoch, long position) {
+        return epoch + position;
+    }
+
     private long stamp() {
-        return epoch() + position();
+        return stampOf(epoch(), position());
     }
 
     private long epoch() {
