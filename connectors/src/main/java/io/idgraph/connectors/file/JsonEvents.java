@@ -34,6 +34,7 @@ final class JsonEvents {
     private static final String NATIVE_PLACE = "/identifiers/";
     private static final int DEPTH_MAX = 4;
     private static final Pattern MAY_BE_READ = Pattern.compile("(?i).*(id|email|phone|identifiers/)");
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(?:(u\\p{XDigit}{4}|[\"\\\\/bfnrt])|.)", Pattern.DOTALL);
     private static final Set<String> REACH_BOTH_SPELLINGS = Set.of("unlink", "block", "unblock");
 
     /** A string or number, by its path without places in arrays, and where it stands in the line. */
@@ -61,7 +62,8 @@ final class JsonEvents {
         StringBuilder repaired = new StringBuilder(text);
         for (Value value : values.reversed()) {
             String repair = repairOf(value);
-            if (repair != null) {
+            // Written anew, a value that a node refuses for its escape would pass as another.
+            if (repair != null && !hasBrokenEscape(text.substring(value.start(), value.end()))) {
                 String quoted = TextNode.valueOf(repair).toString();
                 if (keepsBoth && isValid.test(value.text())) {
                     repaired.insert(value.end(), "," + quoted);
@@ -101,7 +103,7 @@ final class JsonEvents {
     /** Empty if the line is not JSON, which its writer then says. */
     private static List<Value> valuesOf(String line) {
         List<Value> values = new ArrayList<>();
-        try (JsonParser json = EventJson.PARSERS.createParser(line.toCharArray())) {
+        try (JsonParser json = EventJson.PARSERS.createParser(withoutBrokenEscapes(line))) {
             for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
                 if (token.isStructStart() && json.getParsingContext().getNestingDepth() > DEPTH_MAX) {
                     json.skipChildren();
@@ -118,6 +120,22 @@ final class JsonEvents {
         } catch (IOException notJson) {
             return List.of();
         }
+    }
+
+    private static boolean hasBrokenEscape(String json) {
+        return ESCAPE.matcher(json).results().anyMatch(escape -> escape.group(1) == null);
+    }
+
+    /** A node skips them in fields that it does not read, but the parser would give up the line. All keeps its place. */
+    private static char[] withoutBrokenEscapes(String line) {
+        char[] chars = line.toCharArray();
+        if (line.contains("\\u")) {
+            ESCAPE.matcher(line)
+                    .results()
+                    .filter(escape -> escape.group(1) == null)
+                    .forEach(escape -> chars[escape.start()] = '?');
+        }
+        return chars;
     }
 
     private static String placeOf(JsonStreamContext context) {

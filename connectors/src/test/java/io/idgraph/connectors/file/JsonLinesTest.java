@@ -30,6 +30,26 @@ class JsonLinesTest {
                         row -> assertThat(new String(row.event(), UTF_8)).isEqualTo(expected));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            NATIVE  | {"note": "C:\\users", "identifiers": ["login:'007"]}               | {"note": "C:\\users", "identifiers": ["login:007"]}
+            NATIVE  | {"op": "unlink", "identifiers": ["login:48211.0"], "\\u": "\\u12"} | {"op": "unlink", "identifiers": ["login:48211.0","login:48211"], "\\u": "\\u12"}
+            SEGMENT | {"fileId": "C:\\\\\\users", "anonymousId": "%22a\\\\u\\u00e9%22"}  | {"fileId": "C:\\\\\\users", "anonymousId": "a\\\\ué"}
+            SEGMENT | {"userId": "%22corp\\ute%22", "anonymousId": "%22c%22"}            | {"userId": "%22corp\\ute%22", "anonymousId": "c"}
+            SEGMENT | {"userId": "%22corp\\ann%22", "anonymousId": "%22c%22"}            | {"userId": "%22corp\\ann%22", "anonymousId": "c"}
+            """)
+    void aBrokenEscapeKeepsOnlyItsOwnValueFromRepair(EventFormat format, String line, String expected)
+            throws IOException {
+        repairsIdentifiersAndLeavesAllOtherTextAlone(format, line, expected);
+    }
+
+    @Test
+    void aBrokenEscapeHidesNoGarbledIdentifier() throws IOException {
+        String line = "{\"userId\": \"Jos\ufffd\", \"note\": \"C:\\users\"}";
+
+        assertThat(read(line.getBytes(UTF_8), EventFormat.SEGMENT)).isInstanceOf(Row.Unusable.class);
+    }
+
     @Test
     void refusesWhatIsGarbledWhereItMatters() throws IOException {
         assertThat(read("{\"userId\": \"Jos\ufffd\"}".getBytes(UTF_8), EventFormat.SEGMENT))
