@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * A reading of a phone, or a phone's hash, in few enough bits for {@link PhoneSightings}.
+ * A reading of a phone, or a phone's hash, as a key for {@link PhoneSightings}.
  *
  * @param country that of the reading, or {@link #HASH}
  */
@@ -57,7 +57,7 @@ record PhoneForm(int country, long key) {
     }
 
     private static PhoneForm ofDigest(byte[] digest) {
-        return new PhoneForm(HASH, ByteBuffer.wrap(digest).getLong() >>> PhoneSightings.LOGIN_BITS);
+        return new PhoneForm(HASH, ByteBuffer.wrap(digest).getLong());
     }
 
     private static MessageDigest sha256() {

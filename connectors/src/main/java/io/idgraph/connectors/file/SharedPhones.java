@@ -117,7 +117,6 @@ public final class SharedPhones {
     }
 
     private void compareSightings() {
-        byCountry.values().forEach(PhoneSightings::sort);
         byCountry.forEach(
                 (country, sightings) -> sightings.forEach((key, login) -> compare(new PhoneForm(country, key), login)));
         byCountry.replaceAll((_, _) -> new PhoneSightings());
