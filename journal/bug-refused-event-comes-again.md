@@ -18,5 +18,6 @@
 - **Fix for those clocks:** the event is saved as one without a time, and carries its own as `ignored_ts`. The home remembers a hash of that time with each identifier, and a link with that `ts` tries no held or retracted pair among them. The time is no mark, so neither harm of the second attempt follows.
   - It is a field beside `ts`, so whatever reads the log and does not know it sees an ordinary link without a time. Tenants that never had one store and decide just as before.
   - **Cost:** an entry like an operator's event ID for each identifier of each such event, for ever, at the home and counted in its memory. An SDK no longer gets a 400 for a time up to 100 years ahead, so `SegmentFormatTest.theFutureIsJudgedByTheVendorsTimeOfReceipt` now demands the ignored time in place of the refusal.
+  - It missed [a retry with another of the event's times](bug-ignored-ts-misses-timestamp.md).
 - **Still open:** a salvage forgets these hashes, as it does event IDs. `SalvagedIgnoredTimesTest` is expected to fail. An event that 0.3.0 refused left nothing to remember.
 - **Tests:** in `SegmentCallsTest`, `aLateRetryWhoseTimeOfSendingShowsAFastClockDoesNotUndoAnUnlink` and those about a clock that is days or over a month fast; `OlderEventsTest.norDoesOneThatCameBeforeTheUnlink`; `IgnoredTimesTest`; `EpochTest.aRepeatWhoseTimeIsIgnoredIsRemembered`. Neither model of the rules knows `unsure` or `ignored_ts`, since their traffic has no fast clocks.

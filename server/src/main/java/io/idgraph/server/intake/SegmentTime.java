@@ -81,7 +81,10 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt, 
         if (receiptError > 0 && ts > receivedAt) {
             return true;
         }
-        boolean isBySendersClock = ts == original || receivedAt == ABSENT;
+        // A timestamp after the device's time is by that clock too. It is chosen only while the clock shows as wrong,
+        // so it is not the time that was remembered.
+        boolean isAfterDevice = isTime(original) && !isReceipt(original) && ts > original;
+        boolean isBySendersClock = ts == original || isAfterDevice || receivedAt == ABSENT;
         return (isBySendersClock ? Math.max(ts, sentAt) : ts) > receipt(nowMillis) + FAST_CLOCK_MILLIS;
     }
 

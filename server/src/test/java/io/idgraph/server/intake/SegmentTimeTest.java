@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentTimeTest {
     private static final long RECEIVED = 1_800_000_000_000L;
@@ -16,5 +18,27 @@ class SegmentTimeTest {
             assertThat(SegmentTime.of(receivedAt, device, device, receivedAt).own())
                     .isEqualTo(device);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-5, 0, 5, 3_600_000})
+    void aRetryThatAWrongClockStampedAnewIsRememberedOrUnsure(long callerAfterDevice) {
+        long skew = Duration.ofDays(40).toMillis();
+        long device = RECEIVED + skew - 3_000;
+        long later = RECEIVED + Duration.ofDays(45).toMillis();
+        var first = SegmentTime.of(device + callerAfterDevice, device, RECEIVED + skew, RECEIVED);
+        var retry = SegmentTime.of(device + callerAfterDevice, device, later + skew, later);
+
+        assertThat(first.isFromWrongClock(RECEIVED)).isTrue();
+        assertThat(retry.own() == first.atLaterDelivery() || retry.isUnsure(later)).isTrue();
+    }
+
+    @Test
+    void aCallersRightTimeBesideAWrongClockIsSure() {
+        long device = RECEIVED + Duration.ofDays(40).toMillis();
+        var time = SegmentTime.of(RECEIVED - 3_000, device, device, RECEIVED);
+
+        assertThat(time.own()).isEqualTo(RECEIVED - 3_000);
+        assertThat(time.isUnsure(RECEIVED)).isFalse();
     }
 }
