@@ -7,5 +7,6 @@
 - **Rejected:** comparing the last seven digits, which would take the phone from one guest in ten in a file of a million logins. Reading each phone in every region takes 245 conversions a row.
 - **Cost.** Under a write key, a dry run of 400,000 rows with national numbers took 26 to 36 seconds instead of 10 to 17, on a busy machine. With a column of hashes too it took 132, since each number is hashed with every country code.
   None of 800,000 guests lost a phone that was not shared. One does if a login has the same national digits, with no country code, in another country.
+- **It left** [rarer national forms](bug-import-phone-in-rare-forms.md).
 - **Limit.** Two hashes are matched only if they are equal, and a number only with the hashes of its digits, with or without `+`, country code or a leading 0.
 - **Test.** `SharedPhonesTest.matchesAnyTwoFormsWhicheverTheGuestHas`, `butNoNumbersThatOnlyEndAlike` and `aGuestMayHaveAThirdForm`.

@@ -32,11 +32,20 @@ public record PhoneReading(int country, String national) {
     public static Stream<PhoneReading> ofSpelling(String spelling) {
         String digits = PhoneNumberUtil.normalizeDigitsOnly(spelling);
         List<String> nationals = List.of(digits, digits.replaceFirst("^0", ""));
-        Stream<PhoneReading> dialled = Stream.concat(
+        Stream<String> usual = Stream.concat(
                         // Spreadsheets drop the plus.
                         Stream.ofNullable(Phones.toE164("+" + digits, null)),
                         DIALLING_HABITS.stream().map(region -> Phones.toE164(spelling, region)))
+                .filter(Objects::nonNull);
+        // By length alone, Colombia's carrier codes would make one number of France's 03 12 34 56 78 and 07 12 34 56
+        // 78.
+        Stream<String> rare = DiallingPrefixes.regionsThatChange(digits)
+                .filter(region -> !DIALLING_HABITS.contains(region))
+                .map(region -> Phones.toE164(spelling, region))
                 .filter(Objects::nonNull)
+                .distinct()
+                .filter(Phones::isInUse);
+        Stream<PhoneReading> dialled = Stream.concat(usual, rare)
                 .map(PhoneReading::ofNumber)
                 .filter(reading -> !nationals.contains(reading.national));
         return Stream.concat(nationals.stream().map(national -> new PhoneReading(ANY_COUNTRY, national)), dialled)

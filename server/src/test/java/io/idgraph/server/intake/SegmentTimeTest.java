@@ -30,7 +30,8 @@ class SegmentTimeTest {
         var retry = SegmentTime.of(device + callerAfterDevice, device, later + skew, later);
 
         assertThat(first.isFromWrongClock(RECEIVED)).isTrue();
-        assertThat(retry.own() == first.atLaterDelivery() || retry.isUnsure(later)).isTrue();
+        assertThat(retry.own() == first.atLaterDelivery() || retry.isUnsure(later))
+                .isTrue();
     }
 
     @Test
