@@ -176,11 +176,11 @@ public final class TestCluster {
         wish(new Change.PlacementWanted(tenant.id(), to, slices));
     }
 
-    void wish(Change wish) {
+    void wish(Change... wishes) {
         String leader =
                 nodes.get("n1").replicas().group(ShardEntry.CONTROL_GROUP).leader();
         byte[] entry =
-                new ByteWriter().u8(1).list(List.of(wish), Change::writeTo).toBytes();
+                new ByteWriter().u8(1).list(List.of(wishes), Change::writeTo).toBytes();
         world.await(nodes.get(leader).replicas().group(ShardEntry.CONTROL_GROUP).propose(entry), CALL_MILLIS);
     }
 

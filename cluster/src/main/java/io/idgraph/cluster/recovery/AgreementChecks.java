@@ -89,7 +89,9 @@ public final class AgreementChecks {
 
     /** Makes the check at once, for a caller who would otherwise make a lost home anew. */
     private CompletableFuture<ByteWriter> answerForFormerHome(Address address) {
-        return shards.leader(address.shard()).latestIfAny(address.tenant()).thenCompose(found -> {
+        Shard shard = shards.leader(address.shard());
+        return shard.latestIfAny(address.tenant()).thenCompose(found -> {
+            shard.requireNoPredecessorOf(address.tenant());
             if (found.isEmpty() || !found.get().ownership().hasHandedOver()) {
                 return CompletableFuture.completedFuture(new ByteWriter());
             }

@@ -44,6 +44,10 @@ public final class FormerTenants {
     }
 
     public void start() {
+        shards.findPredecessorsWith((shard, tenant) -> {
+            TenantEntry heir = directory.cachedTenant(tenant);
+            return heir != null && !unrecordedPredecessors(shard, heir).isEmpty();
+        });
         context.loop().every(PERIOD_MILLIS, () -> {
             for (Shard shard : List.copyOf(shards.all())) {
                 if (shard.group().isLeader()) {
@@ -67,7 +71,37 @@ public final class FormerTenants {
             if (listed != null && !listed.isStandIn()) {
                 begin(shard, ref, () -> settleUnfinished(shard, ref, listed));
             }
+        } else if (directory.cachedTenant(ref.id()) == null) {
+            TenantEntry heir = directory.successions().heirOf(ref.seed());
+            if (heir != null && unrecordedPredecessors(shard, heir).contains(ref.id())) {
+                begin(shard, ref, () -> settleUnrecorded(shard, heir));
+            }
         }
+    }
+
+    /** Up to 0.3.0 the directory forgot a tenant that was replaced. It has its heir's seed, and a lower ID. */
+    private List<Integer> unrecordedPredecessors(Shard shard, TenantEntry heir) {
+        return shard.tenants().stream()
+                .filter(here ->
+                        here.ref().seed() == heir.seed() && here.ownership().active() != null && !here.isUnfinished())
+                .map(here -> here.ref().id())
+                .filter(id -> id < heir.id()
+                        && directory.cachedTenant(id) == null
+                        && !directory.isReplaced(id, heir.seed())
+                        && !directory.successions().isFormer(id, heir.seed()))
+                .toList();
+    }
+
+    /** It is never freed, since nothing but its ID says that it is the older one. */
+    private CompletableFuture<Void> settleUnrecorded(Shard shard, TenantEntry heir) {
+        return homeOf(heir).thenCompose(home -> home.isEmpty() ? reinstateUnlessFound(shard, heir) : NOTHING);
+    }
+
+    private CompletableFuture<Void> reinstateUnlessFound(Shard shard, TenantEntry heir) {
+        return search(shard, heir)
+                .thenCompose(found -> found.filter(best -> best.tenant() != heir.id())
+                        .map(best -> reinstate(best, heir))
+                        .orElse(NOTHING));
     }
 
     private void begin(Shard shard, TenantRef tenant, Supplier<CompletableFuture<Void>> work) {
@@ -84,10 +118,7 @@ public final class FormerTenants {
         }
         return homeOf(heir).thenCompose(home -> {
             if (home.isEmpty()) {
-                return search(heir)
-                        .thenCompose(found -> found.filter(best -> best.tenant() != heir.id())
-                                .map(best -> reinstate(best, heir))
-                                .orElse(NOTHING));
+                return reinstateUnlessFound(shard, heir);
             }
             return directory.isReplaced(former.id(), former.seed())
                             && home.get().isInOffice()
@@ -97,7 +128,7 @@ public final class FormerTenants {
     }
 
     private CompletableFuture<Void> settleUnfinished(Shard shard, TenantRef ref, TenantEntry heir) {
-        return search(heir).thenCompose(found -> {
+        return search(shard, heir).thenCompose(found -> {
             if (found.isEmpty()) {
                 return setAsideIfStillUnfinished(shard, ref, heir);
             }
@@ -131,8 +162,9 @@ public final class FormerTenants {
      * The heir's home, or else that of the former tenant which got furthest. The heir's trail is followed last, since
      * asking all shards at once can miss a home that is moving.
      */
-    private CompletableFuture<Optional<FoundHome>> search(TenantEntry heir) {
+    private CompletableFuture<Optional<FoundHome>> search(Shard shard, TenantEntry heir) {
         List<Integer> tenants = new ArrayList<>(directory.successions().formerTenantsOf(heir));
+        tenants.addAll(unrecordedPredecessors(shard, heir));
         tenants.add(heir.id());
         Comparator<FoundHome> byClaim = Comparator.<FoundHome, Boolean>comparing(home -> home.tenant() == heir.id())
                 .thenComparing(FoundHome::standing, Standing.BY_RANK);

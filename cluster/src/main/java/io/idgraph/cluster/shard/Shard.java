@@ -200,9 +200,17 @@ public final class Shard implements StateMachine {
         requireNotSetAside(tenantId);
         TenantReplica tenant = tenants.get(tenantId);
         if (tenant == null) {
+            requireNoPredecessorOf(tenantId);
             throw HomeOwnership.unknownTenant();
         }
         return tenant;
+    }
+
+    /** A shard that has gone back may lack a tenant, and have the one that it was recovered from. */
+    public void requireNoPredecessorOf(int tenantId) {
+        if (leap != null && listener.mayBeHereUnderOtherId(this, tenantId)) {
+            throw new ServiceException(Failure.UNAVAILABLE, "the directory has yet to find the tenant's home");
+        }
     }
 
     /** Whether a command that failed may have left a tenant half changed. If so, the replica is loaded again. */
@@ -422,6 +430,8 @@ public final class Shard implements StateMachine {
         void leadershipChanged(Shard shard, boolean leading);
 
         void closed(Shard shard);
+
+        boolean mayBeHereUnderOtherId(Shard shard, int tenant);
     }
 
     /** The ordinal is stored. */

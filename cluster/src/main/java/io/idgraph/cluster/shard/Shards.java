@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class Shards {
     private IntPredicate mayAnswer = _ -> false;
     private BiConsumer<Shard, Boolean> onLeadership = (_, _) -> {};
     private Runnable onClosed = () -> {};
+    private BiPredicate<Shard, Integer> hasPredecessor = (_, _) -> false;
 
     public Shards(ShardContext context) {
         this.context = context;
@@ -38,6 +40,11 @@ public final class Shards {
     /** The listener runs just before the replica frees its memory. */
     public void onReplicaClosed(Runnable listener) {
         onClosed = listener;
+    }
+
+    /** A tenant that a shard lacks is not called unknown if it passes this test. */
+    public void findPredecessorsWith(BiPredicate<Shard, Integer> test) {
+        hasPredecessor = test;
     }
 
     public Shard create(int id) {
@@ -58,6 +65,11 @@ public final class Shards {
                     onLeadership.accept(shard, false);
                     onClosed.run();
                 }
+            }
+
+            @Override
+            public boolean mayBeHereUnderOtherId(Shard shard, int tenant) {
+                return hasPredecessor.test(shard, tenant);
             }
         });
     }

@@ -8,6 +8,7 @@ import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Snapshots;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.slice.Slice;
@@ -120,7 +121,29 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     /** If so it is nobody's home, whatever the directory says. Setting it aside leaves that to the operator. */
     public boolean isUnfinished() {
-        return stage == StandInStage.UNFINISHED && !setAsideForGood;
+        return !setAsideForGood
+                && (stage == StandInStage.NONE ? isPartOfOldReplay() : stage == StandInStage.UNFINISHED);
+    }
+
+    /** Up to 0.3.0 a replay logged no stage, but its last entry leapt past the tenant that it was read from. */
+    private boolean isPartOfOldReplay() {
+        HomeReplica home = ownership.active();
+        if (home == null || home.rules().edition() == Edition.CURRENT || ownership.lastMove() > 0) {
+            return false;
+        }
+        for (TenantReplica source : shard.tenantsSetAside()) {
+            if (source.setAsideForGood
+                    && source.ref.seed() == ref.seed()
+                    && source.ref.id() < ref.id()
+                    && source.rank() >= rank()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private long rank() {
+        return ownership.standing(shard.id()).position();
     }
 
     public ServiceException setAsideFailure() {

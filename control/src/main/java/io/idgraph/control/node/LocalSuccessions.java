@@ -85,6 +85,10 @@ record LocalSuccessions(CatalogCopy copy, ControlLink link) implements Successio
         }
         var entry = new TenantEntry(former, heir.name(), heir.seed(), home, home, slices);
         var tenant = new TenantRecord(entry, listed.partitions(), homeMoves);
-        return link.commit(deadline, new Change.TenantReinstated(tenant, heir.id()));
+        var reinstated = new Change.TenantReinstated(tenant, heir.id());
+        // One that 0.3.0 replaced must first become a former tenant.
+        return isFormer(former, heir.seed())
+                ? link.commit(deadline, reinstated)
+                : link.commit(deadline, new Change.TenantGivenUp(former, heir.seed()), reinstated);
     }
 }
