@@ -14,6 +14,7 @@ import io.idgraph.control.leader.ControlMachine;
 import io.idgraph.control.leader.Coordinator;
 import io.idgraph.control.leader.LeaderRequests;
 import io.idgraph.control.message.Ask;
+import io.idgraph.control.node.Absences;
 import io.idgraph.control.node.CatalogCopy;
 import io.idgraph.control.node.CatalogFile;
 import io.idgraph.control.node.CatalogGuide;
@@ -98,9 +99,10 @@ public final class Control {
         news = new PeerNews(loop, copy, link);
         directory = new LocalDirectory(loop, clock, meter, copy, link, news);
         heartbeats = new Heartbeats(loop, settings, copy, link, news, problems, meter);
-        administration = new LocalAdministration(loop, copy, link, directory, heartbeats);
+        var absences = new Absences(loop, copy, link);
+        administration = new LocalAdministration(loop, copy, link, directory, heartbeats, absences);
 
-        peers = new PeerWatch(platform, calls, copy, link, news, clock);
+        peers = new PeerWatch(platform, calls, copy, link, news, clock, absences);
         readiness = new Readiness(loop, heartbeats, peers, clock);
         problems.addSource(clock::problems);
         problems.addSource(() -> coordinator == null ? List.of() : coordinator.problems());

@@ -16,12 +16,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key is revoked while some nodes are out of reach. The control group is on n0 to n2. */
 class RevocationTest {
     private static final KeyHash KEY = KeyHash.of("a key");
+    private static final String REVOKED =
+            new String(new ByteWriter().add(KEY::writeTo).toBytes(), ISO_8859_1);
 
     private BareCluster cluster;
     private World world;
@@ -99,7 +101,6 @@ class RevocationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it trusts its copy until it hears that it has left", withExceptions = AssertionError.class)
     void norDoesOneThatWasRetiredWhileItHung() {
         start(1, 4);
         world.machine("n3").pause();
@@ -110,6 +111,43 @@ class RevocationTest {
         world.machine("n3").resume();
 
         assertThat(named.contains("n3") || !accepts("n3")).isTrue();
+        assertThat(world.runUntil(() -> accepts("n3"), 5_000)).isFalse();
+        assertThat(cluster.failureOf("n3", admin -> admin.key(KEY))).isEqualTo(Failure.NOT_FOUND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void norOneThatWasRetiredWhileItWasCutOff(int seed) {
+        start(seed, 4);
+        world.network().isolate(List.of("n3"));
+        cluster.ask("n0", admin -> admin.decommission("n3"));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        assertThat(revoke()).isEmpty();
+
+        world.network().heal();
+        // The news comes later than other messages.
+        world.network().setFilter(message -> !new String(message.bytes(), ISO_8859_1).contains(REVOKED));
+
+        assertThat(world.runUntil(() -> !cluster.control("n3").health().isCutOff() && accepts("n3"), 1_500))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 100", "n1, 100", "n0 n1, 2100"})
+    void aMemberThatHungTakesKeysAgainWithOrWithoutTheControlGroup(String hung, long millis) {
+        start(1, 5);
+        world.machine("n4").pause();
+        Stream.of(hung.split(" "))
+                .filter(node -> !node.isEmpty())
+                .forEach(node -> world.machine(node).pause());
+        world.runFor(10_000);
+        world.machine("n4").resume();
+        long woke = world.millis();
+
+        assertThat(cluster.failureOf("n4", admin -> admin.key(KEY))).isNull();
+
+        assertThat(world.millis() - woke).isLessThan(millis);
+        assertThat(accepts("n4")).isTrue();
     }
 
     @Test
@@ -150,10 +188,9 @@ class RevocationTest {
     void aRevocationOutlastsALostMessage() {
         start(1, 5);
         var lostOnce = new AtomicBoolean();
-        String revoked = new String(new ByteWriter().add(KEY::writeTo).toBytes(), ISO_8859_1);
         world.network()
                 .setFilter(message ->
-                        !new String(message.bytes(), ISO_8859_1).contains(revoked) || lostOnce.getAndSet(true));
+                        !new String(message.bytes(), ISO_8859_1).contains(REVOKED) || lostOnce.getAndSet(true));
 
         assertThat(cluster.<List<String>>ask("n3", admin -> admin.revokeKey("shop", KEY.id())))
                 .isEmpty();

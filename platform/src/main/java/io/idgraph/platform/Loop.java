@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * The one thread on which all of a node's protocol code runs, with its clocks and randomness. Only {@link #execute}
- * may be called from other threads. A task that throws stops the node.
+ * and the clocks may be called from other threads. A task that throws stops the node.
  */
 public interface Loop extends Executor {
     /** Runs the task after those already queued. Network input and timers get a turn between chained tasks. */

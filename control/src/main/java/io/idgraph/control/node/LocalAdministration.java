@@ -50,14 +50,20 @@ public final class LocalAdministration implements Administration {
     private final ControlLink link;
     private final LocalDirectory directory;
     private final Heartbeats heartbeats;
+    private final Absences absences;
     private final CompletableFuture<Void> firstContact;
     private final TimeLimit limit;
     private @Nullable CompletableFuture<ClusterView> view;
 
     /** Keys wait for the first heartbeat, since the saved copy may hold some revoked while this node was stopped. */
     public LocalAdministration(
-            Loop loop, CatalogCopy copy, ControlLink link, LocalDirectory directory, Heartbeats heartbeats) {
-        this(loop, copy, link, directory, heartbeats, TimeLimit.NONE);
+            Loop loop,
+            CatalogCopy copy,
+            ControlLink link,
+            LocalDirectory directory,
+            Heartbeats heartbeats,
+            Absences absences) {
+        this(loop, copy, link, directory, heartbeats, absences, TimeLimit.NONE);
     }
 
     private LocalAdministration(
@@ -66,6 +72,7 @@ public final class LocalAdministration implements Administration {
             ControlLink link,
             LocalDirectory directory,
             Heartbeats heartbeats,
+            Absences absences,
             TimeLimit limit) {
         this.limit = limit;
         this.loop = loop;
@@ -73,17 +80,18 @@ public final class LocalAdministration implements Administration {
         this.link = link;
         this.directory = directory;
         this.heartbeats = heartbeats;
+        this.absences = absences;
         this.firstContact = heartbeats.firstContact();
     }
 
     @Override
     public Administration within(TimeLimit ofRequest) {
-        return new LocalAdministration(loop, copy, link, directory, heartbeats, ofRequest);
+        return new LocalAdministration(loop, copy, link, directory, heartbeats, absences, ofRequest);
     }
 
     @Override
     public @Nullable KeyEntry cachedKey(KeyHash hash) {
-        return firstContact.isDone() && !copy.isOutsider() ? copy.key(hash) : null;
+        return firstContact.isDone() && !absences.mayHaveMissedNews() && !copy.isOutsider() ? copy.key(hash) : null;
     }
 
     @Override
@@ -108,6 +116,7 @@ public final class LocalAdministration implements Administration {
     public CompletableFuture<KeyEntry> key(KeyHash hash) {
         long deadline = deadline();
         return link.await(firstContact, deadline)
+                .thenCompose(_ -> link.await(absences.madeUpFor(), deadline))
                 .thenCompose(_ -> cachedKey(hash) != null
                         ? firstContact
                         : link.refreshUnless(() -> cachedKey(hash) != null, deadline))

@@ -42,6 +42,7 @@ public final class PeerWatch {
     private final ControlLink link;
     private final PeerNews news;
     private final ClusterClock clock;
+    private final Absences absences;
     private long messagesSeen;
     private long ticks;
     private List<String> witnesses = List.of();
@@ -51,7 +52,13 @@ public final class PeerWatch {
     private volatile boolean cutOff;
 
     public PeerWatch(
-            Platform platform, Calls calls, CatalogCopy copy, ControlLink link, PeerNews news, ClusterClock clock) {
+            Platform platform,
+            Calls calls,
+            CatalogCopy copy,
+            ControlLink link,
+            PeerNews news,
+            ClusterClock clock,
+            Absences absences) {
         this.loop = platform.loop();
         this.network = platform.network();
         this.calls = calls;
@@ -59,6 +66,7 @@ public final class PeerWatch {
         this.link = link;
         this.news = news;
         this.clock = clock;
+        this.absences = absences;
     }
 
     public void start(Runnable onCutOff) {
@@ -71,8 +79,12 @@ public final class PeerWatch {
     }
 
     private void tick(Runnable onCutOff) {
+        absences.tick();
         silentTicks = network.messagesReceived() == messagesSeen ? silentTicks + 1 : 0;
         messagesSeen = network.messagesReceived();
+        if (cutOff && silentTicks == 0) {
+            absences.askAround();
+        }
         cutOff = silentTicks >= SILENT_TICKS_WHEN_CUT_OFF;
         if (silentTicks == SILENT_TICKS_WHEN_CUT_OFF) {
             onCutOff.run();

@@ -14,6 +14,7 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +97,8 @@ final class Authenticator {
         if (!key.startsWith(KEY_PREFIX) || key.length() != KEY_PREFIX.length() + 2 * KEY_BYTES) {
             throw unknownKey();
         }
-        return lookUp(hash, request);
+        // The loop may be standing still.
+        return request.within(Call.TIMEOUT_MILLIS_MAX, lookUp(hash, request));
     }
 
     /**
@@ -104,14 +106,24 @@ final class Authenticator {
      * poll or an export can last as long.
      */
     <T> CompletableFuture<T> ifKeyStands(Call call, Supplier<CompletableFuture<T>> next) {
+        return ifKeyStands(
+                call, age -> age < call.timeoutMillis() ? call.timeoutMillis() : age + LATE_CHECK_MILLIS, next);
+    }
+
+    /** The same for the next page of an export, which cannot be asked for again. So each check has a whole call's time. */
+    <T> CompletableFuture<T> ifKeyStandsForPage(Call call, Supplier<CompletableFuture<T>> next) {
+        return ifKeyStands(call, age -> age + Call.TIMEOUT_MILLIS_MAX, next);
+    }
+
+    private <T> CompletableFuture<T> ifKeyStands(
+            Call call, LongUnaryOperator limitAtAge, Supplier<CompletableFuture<T>> next) {
         KeyHash hash = call.caller() == null ? null : call.caller().key();
         if (hash == null || administration.cachedKey(hash) != null) {
             return next.get();
         }
-        // The key is revoked, or so new that this node's copy lacks it.
+        // The key is revoked, or this node's copy lacks it or is in doubt.
         Request request = call.request();
-        long age = request.ageMillis();
-        long limitMillis = age < call.timeoutMillis() ? call.timeoutMillis() : age + LATE_CHECK_MILLIS;
+        long limitMillis = limitAtAge.applyAsLong(request.ageMillis());
         return request.within(limitMillis, lookUp(hash, request)).thenCompose(_ -> next.get());
     }
 

@@ -28,7 +28,7 @@ record Call(
         @Nullable Caller caller,
         @Nullable String knownTenant) {
     /** Clients are promised an answer within 8 seconds. */
-    private static final long TIMEOUT_MILLIS_MAX = 7_000;
+    static final long TIMEOUT_MILLIS_MAX = 7_000;
 
     /** Whose share of the node the call uses. */
     String account() {

@@ -66,13 +66,15 @@ final class ExportLines implements BodyStream {
 
     private CompletableFuture<Optional<ByteWriter>> nextPage() {
         page = null;
-        return authenticator.ifKeyStands(call, () -> call.onLoop(export::next)).thenCompose(profiles -> {
-            if (profiles == null) {
-                return completedFuture(endLine());
-            }
-            page = new LongBody(JsonParts.heldBytes(profiles), sink -> write(profiles, sink));
-            return next();
-        });
+        return authenticator
+                .ifKeyStandsForPage(call, () -> call.onLoop(export::next))
+                .thenCompose(profiles -> {
+                    if (profiles == null) {
+                        return completedFuture(endLine());
+                    }
+                    page = new LongBody(JsonParts.heldBytes(profiles), sink -> write(profiles, sink));
+                    return next();
+                });
     }
 
     private Optional<ByteWriter> endLine() {

@@ -3,6 +3,8 @@ package io.idgraph.server.api;
 import static io.idgraph.server.api.StandInNode.head;
 import static io.idgraph.server.api.StandInNode.request;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.KeyEntry;
@@ -76,6 +78,35 @@ class OpenCallsTest {
         connection.send("GET /v1/tenants/t/export HTTP/1.0\r\nAuthorization: Bearer " + KEY + "\r\n\r\n");
 
         assertThat(connection.readToEnd()).containsOnlyOnce("login:a").contains("unauthorized");
+    }
+
+    @Test
+    void anExportOutlastsASlowCheckOfItsKey() throws IOException {
+        var key = new KeyEntry(KeyHash.of(KEY), "t", KeyScope.ADMIN, 0, "");
+        var profile = new ProfileView("p", 1, 1, List.of(Identifier.of("login:a")));
+        var pages = new ArrayDeque<>(List.of(List.of(profile)));
+        // The check ends after the call's own 7 seconds.
+        node.answer("key", _ -> CompletableFuture.supplyAsync(() -> key, delayedExecutor(3, SECONDS)));
+        node.returns.put("export", completedFuture(StandInNode.exportOf(() -> {
+            node.returns.remove("cachedKey");
+            return CompletableFuture.supplyAsync(pages::poll, delayedExecutor(pages.isEmpty() ? 0 : 5, SECONDS));
+        })));
+
+        connection.send("GET /v1/tenants/t/export?end=true HTTP/1.0\r\nAuthorization: Bearer " + KEY + "\r\n\r\n");
+
+        assertThat(connection.readToEnd()).contains("login:a", "\"end\"").doesNotContain("error");
+    }
+
+    @Test
+    void anSdkCallIsAnsweredAlthoughItsKeyCannotBeChecked() throws IOException {
+        node.returns.remove("cachedKey");
+        node.returns.put("key", new CompletableFuture<>());
+
+        assertThat(connection
+                        .send(request("POST", "/v1/batch", KEY, "{}"))
+                        .read()
+                        .status())
+                .isEqualTo(503);
     }
 
     private void revoke() {
