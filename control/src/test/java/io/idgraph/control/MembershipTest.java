@@ -16,7 +16,6 @@ import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes come, go and fail. */
 class MembershipTest {
@@ -104,17 +103,8 @@ class MembershipTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the new disk passes for the one that it never named",
-            withExceptions = AssertionError.class)
     void anIdWhoseFirstDiskNeverWorkedMayJoinAgain() {
-        cluster.up(3);
-        Drive drive = world.addMachine("n3").drive();
-        drive.failSyncs(1);
-        cluster.start("n3");
-        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 4);
-        cluster.ask("n0", admin -> admin.decommission("n3"));
-        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        Drive drive = retireWithoutDisk();
         world.machine("n3").kill();
         drive.mend();
         drive.wipe();
@@ -123,6 +113,34 @@ class MembershipTest {
         world.runFor(20_000);
 
         assertThat(cluster.ask("n0", Administration::cluster).nodes()).hasSize(4);
+        cluster.awaitView("n0", 60_000, view -> replicasOn(view, "n3") == 3);
+        cluster.ask("n0", admin -> admin.decommission("n3"));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        world.runFor(20_000);
+        assertThat(cluster.ask("n0", Administration::cluster).nodes()).hasSize(3);
+    }
+
+    @Test
+    void butNotBecauseThatDiskBeginsToWork() {
+        retireWithoutDisk().mend();
+        world.runFor(20_000);
+        assertThat(cluster.ask("n0", Administration::cluster).nodes()).hasSize(3);
+
+        world.machine("n3").kill();
+        cluster.start("n3");
+        world.runFor(20_000);
+        assertThat(cluster.ask("n0", Administration::cluster).nodes()).hasSize(3);
+    }
+
+    private Drive retireWithoutDisk() {
+        cluster.up(3);
+        Drive drive = world.addMachine("n3").drive();
+        drive.failSyncs(1);
+        cluster.start("n3");
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 4);
+        cluster.ask("n0", admin -> admin.decommission("n3"));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        return drive;
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -263,7 +264,9 @@ public final class Catalog {
 
     public void apply(Change change) {
         switch (change) {
-            case Change.NodeJoined(var info, long incarnation) -> join(info, incarnation);
+            case Change.NodeJoined(var info, long incarnation) ->
+                join(info, incarnation, old -> old.hadOtherDisk(incarnation));
+            case Change.NodeRejoined(var info, long incarnation) -> join(info, incarnation, NodeEntry::namedNoDisk);
             case Change.NodeDraining(var id) -> {
                 if (canSpareNode()) {
                     advance(id, Standing.ACTIVE, Standing.DRAINING);
@@ -381,10 +384,9 @@ public final class Catalog {
     }
 
     /** A retired node's ID may be used again, but only with another disk. */
-    private void join(NodeInfo info, long incarnation) {
+    private void join(NodeInfo info, long incarnation, Predicate<NodeEntry> isBack) {
         NodeEntry old = nodes.get(info.id());
-        Standing standing =
-                old == null || (old.isRetired() && old.hadOtherDisk(incarnation)) ? Standing.ACTIVE : old.standing();
+        Standing standing = old == null || (old.isRetired() && isBack.test(old)) ? Standing.ACTIVE : old.standing();
         if (old == null || old.standing() != standing) {
             cells.admit(info, nodes.values());
         }

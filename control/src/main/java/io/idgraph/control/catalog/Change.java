@@ -16,6 +16,9 @@ public sealed interface Change {
     /** A node is new, or has another address, size or disk. */
     record NodeJoined(NodeInfo info, long incarnation) implements Change {}
 
+    /** A node that was retired without ever naming a disk is back, as a process that has started since. */
+    record NodeRejoined(NodeInfo info, long incarnation) implements Change {}
+
     record NodeDraining(String node) implements Change {}
 
     record NodeRetired(String node) implements Change {}
@@ -101,6 +104,7 @@ public sealed interface Change {
             case 25 -> new Leapt(in.varint(), in.smallVarint(), in.smallVarint(), in.smallVarint());
             case 26 -> new TenantGivenUp(in.smallVarint(), in.i64());
             case 27 -> new TenantReinstated(TenantRecord.read(in), in.smallVarint());
+            case 28 -> new NodeRejoined(NodeInfo.read(in), in.i64());
             default -> throw new MalformedException("unknown catalog change " + tag);
         };
     }
@@ -111,6 +115,8 @@ public sealed interface Change {
                 info.writeTo(out.u8(0));
                 out.i64(incarnation);
             }
+            case NodeRejoined(var info, long incarnation) ->
+                out.u8(28).add(info::writeTo).i64(incarnation);
             case NodeDraining(var node) -> out.u8(1).string(node);
             case NodeRetired(var node) -> out.u8(2).string(node);
             case ShardCreated(var shard) -> shard.writeTo(out.u8(22));

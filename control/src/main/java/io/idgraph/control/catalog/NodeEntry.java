@@ -40,6 +40,10 @@ public record NodeEntry(NodeInfo info, long incarnation, Standing standing) {
         return standing == Standing.RETIRED;
     }
 
+    public boolean namedNoDisk() {
+        return incarnation == NO_DISK;
+    }
+
     /** A node that named no disk before may simply not have finished reading this one. */
     boolean hadOtherDisk(long presentIncarnation) {
         return incarnation != NO_DISK && incarnation != presentIncarnation;

@@ -232,6 +232,12 @@ final class Reports {
             return Optional.empty(); // A damaged or copied disk has a new incarnation too, which would bring it back.
         }
         long incarnation = report.incarnation().orElse(known == null ? NodeEntry.NO_DISK : known.incarnation());
+        if (known != null && known.isRetired() && known.namedNoDisk()) {
+            if (report.startedAfterRetirement() && incarnation != NodeEntry.NO_DISK) {
+                return Optional.of(new Change.NodeRejoined(report.info(), incarnation));
+            }
+            incarnation = NodeEntry.NO_DISK; // Or a new disk would pass for the one that was retired.
+        }
         boolean same = known != null && known.info().equals(report.info()) && known.incarnation() == incarnation;
         return same ? Optional.empty() : Optional.of(new Change.NodeJoined(report.info(), incarnation));
     }

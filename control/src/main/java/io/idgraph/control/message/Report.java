@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation absent while the node cannot trust its disk
  * @param activeAtStart the version of the catalog that the node started with: 0 if that had it leaving or gone, and the
  *     highest there is if it lacked the node, or the disk had yet to join
+ * @param startedAfterRetirement whether this process has only ever found its ID retired
  * @param healthy whether it can write, has every replica that it should, and is neither starting nor stopping
  * @param controlGeneration the control group's, as the node's copy of the catalog has it
  * @param recalled changes that the node knows of and the catalog has lost
@@ -26,6 +27,7 @@ public record Report(
         NodeInfo info,
         OptionalLong incarnation,
         long activeAtStart,
+        boolean startedAfterRetirement,
         boolean healthy,
         List<Lead> leads,
         List<Problem> problems,
@@ -48,6 +50,7 @@ public record Report(
                 in.bool() ? OptionalLong.of(in.i64()) : OptionalLong.empty(),
                 in.varint(),
                 in.bool(),
+                in.bool(),
                 in.list(lead -> new Lead(
                         lead.smallVarint(), lead.varint(), Lists.readNodes(lead), Lists.readNodes(lead), lead.bool())),
                 in.list(Problem::read),
@@ -61,7 +64,7 @@ public record Report(
         info.writeTo(out);
         out.bool(incarnation.isPresent());
         incarnation.ifPresent(out::i64);
-        out.varint(activeAtStart).bool(healthy);
+        out.varint(activeAtStart).bool(startedAfterRetirement).bool(healthy);
         out.list(
                 leads,
                 (lead, item) -> item.varint(lead.group())
@@ -78,6 +81,7 @@ public record Report(
                 info,
                 incarnation,
                 activeAtStart,
+                startedAfterRetirement,
                 healthy,
                 leads,
                 problems,

@@ -48,6 +48,8 @@ public final class CatalogCopy {
     private volatile Set<KeyHash> lostRevocations = Set.of();
     private volatile boolean outsider;
     private boolean isNewcomer;
+    private boolean foundRetired;
+    private boolean foundUnretired;
     private long edits;
     private long savedEdits;
     private boolean saveFailed;
@@ -92,12 +94,19 @@ public final class CatalogCopy {
         return activeAtStart;
     }
 
+    /** Whether the control leader has answered, and always with this ID retired. So it was another process that left. */
+    boolean startedAfterRetirement() {
+        return foundRetired && !foundUnretired;
+    }
+
     long controlGenerationAtStart() {
         return controlGenerationAtStart;
     }
 
     /** Only a copy that is fresh from the leader shows that this disk has joined: a peer's may list the ID's last one. */
     void leaderAnswered() {
+        foundRetired = catalog.isRetired(network.localNode());
+        foundUnretired |= !foundRetired;
         if (isNewcomer && !lacksSelf()) {
             isNewcomer = false;
             edits++;
@@ -205,6 +214,8 @@ public final class CatalogCopy {
         catalog.apply(change);
         if (change instanceof Change.NodeJoined joined) {
             learn(joined.info());
+        } else if (change instanceof Change.NodeRejoined rejoined) {
+            learn(rejoined.info());
         }
     }
 

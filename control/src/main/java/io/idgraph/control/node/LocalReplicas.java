@@ -70,6 +70,7 @@ public final class LocalReplicas {
                 self,
                 member == null ? OptionalLong.empty() : OptionalLong.of(member.incarnation()),
                 copy.activeAtStart(),
+                copy.startedAfterRetirement(),
                 steady && member != null && complete && replicas.canWrite(),
                 led().stream()
                         .map(group -> new Report.Lead(

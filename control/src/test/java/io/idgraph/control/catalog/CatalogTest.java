@@ -91,6 +91,21 @@ class CatalogTest {
     }
 
     @Test
+    void itsRejoiningIsStoredAndCountsOnlyOnce() {
+        List.of("a", "b", "c", "d").forEach(id -> catalog.apply(joined(id, NodeEntry.NO_DISK)));
+        List<Change> retirement = List.of(new Change.NodeDraining("d"), new Change.NodeRetired("d"));
+        retirement.forEach(catalog::apply);
+        var rejoined = new Change.NodeRejoined(catalog.node("d").info(), 5);
+
+        catalog.apply(Change.read(new ByteWriter().add(rejoined::writeTo).reader()));
+        assertThat(catalog.node("d")).isEqualTo(new NodeEntry(rejoined.info(), 5, NodeEntry.Standing.ACTIVE));
+
+        retirement.forEach(catalog::apply);
+        catalog.apply(rejoined);
+        assertThat(catalog.node("d").isRetired()).isTrue();
+    }
+
+    @Test
     void twoRestoresOfOneBackupShareNoVersionAndNoId() {
         EVERY_KIND.forEach(catalog::apply);
         Catalog first = restoredWithTenant("pharmacy", 1);
