@@ -43,7 +43,19 @@ final class Fillers {
 
     /** Matched as they stand, since Nat is a name. */
     static final List<String> SENTINELS = List.of(
-            "NaT", "\\N", "-99", "-999", "-9999", "-99999", "0.0", "-1.0", "$ERROR", NO_MAC, "02:00:00:00:00:00");
+            "NaT",
+            "\\N",
+            "-99",
+            "-999",
+            "-9999",
+            "-99999",
+            "0.0",
+            "-1.0",
+            "$ERROR",
+            NO_MAC,
+            "02:00:00:00:00:00",
+            "02-00-00-00-00-00",
+            "00:00:00:00:00:00");
 
     /** Mailboxes that are nobody's at any domain. */
     static final List<String> NO_MAILBOX =
