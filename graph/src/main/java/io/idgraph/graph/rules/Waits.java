@@ -47,7 +47,10 @@ public final class Waits {
         // An email can have gone to somebody else since.
         boolean isStillHers = person.kind == Kind.LOGIN
                 || (person.kind == Kind.EMAIL && person.profile().size() == 1);
-        return isStillHers && other.profile().version() == home.blocklist().lastBlockOf(person.identifier());
+        // A version is raised only at the end of an event.
+        return isStillHers
+                && other.draft().lineage.gainedCount == 0
+                && other.profile().version() == home.blocklist().lastBlockOf(person.identifier());
     }
 
     /** Whether a pair that {@link #hold} has held is the first to offer a waiting piece what its person lacks. */

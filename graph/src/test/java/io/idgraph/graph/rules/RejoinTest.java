@@ -59,6 +59,19 @@ class RejoinTest extends BlockStory {
     }
 
     @Test
+    void aPieceThatTheSameRetryHasGivenToSomebodyElseDoesNotComeBack() {
+        tenant.apply(link(1, EMAIL, TABLET), link(2, CARD, TABLET), link(3, "cookie:own", TABLET));
+        send(Op.BLOCK, FRIEND);
+        tenant.apply(link(4, FRIEND, TABLET));
+        send(Op.BLOCK, EMAIL, CARD);
+        send(Op.UNBLOCK, FRIEND, EMAIL);
+
+        send(Op.RETRY, TABLET, FRIEND, EMAIL);
+
+        assertThat(tenant.together(EMAIL, FRIEND)).isFalse();
+    }
+
+    @Test
     void butNotIfItHasGoneToSomebodyElseSince() {
         tenant.apply(link(1, LOGIN, TABLET), link(2, EMAIL, TABLET), flagged(Flags.CONFIRMED, 3, LOGIN, WORK));
         send(Op.BLOCK, EMAIL);
