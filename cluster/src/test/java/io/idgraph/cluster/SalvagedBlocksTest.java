@@ -12,6 +12,7 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -125,6 +126,21 @@ class SalvagedBlocksTest extends SalvageFixture {
                     assertThat(page.held())
                             .allMatch(hold -> hold.isDueToBlock(Objects.requireNonNull(page.lastBlock())));
                 });
+    }
+
+    @Test
+    @ExpectedToFail(value = "a rejoin knows an unchanged piece by its version", withExceptions = AssertionError.class)
+    void aPieceThatABlockCutHasAVersionFromTheNewLog() {
+        linkAll(tenant, 1, EMAIL, PHONE);
+        blockEmails(2);
+        long oldVersion = versionOfTheFirstPhone(tenant);
+        goBackOver(false, () -> each(i -> link(3, "cookie:late" + i)));
+
+        assertThat(versionOfTheFirstPhone(salvage())).isGreaterThan(oldVersion);
+    }
+
+    private long versionOfTheFirstPhone(TenantEntry of) {
+        return profilesOf(of, List.of(PHONE.formatted(0))).getFirst().version();
     }
 
     private void assertNoStrangerGetsHerPhone(TenantEntry of) {
