@@ -59,6 +59,16 @@ class LateCallsTest {
     }
 
     @Test
+    void norATenant() {
+        create(1);
+
+        failByDelay(() -> cluster.service(gateway).putTenant("new", PolicyChange.NONE));
+        cluster.world.runFor(20_000);
+
+        assertThat(cluster.administration(leader).cachedTenant("new")).isNull();
+    }
+
+    @Test
     void norAKey() {
         create(1);
 
@@ -126,7 +136,9 @@ class LateCallsTest {
     private static boolean changesSomething(SentCall call) {
         return switch (call.method()) {
             case WRITE_EVENTS, WRITE_MIXED, CHANGE_POLICY, RELAY -> true;
-            case CONTROL, CONTROL_CHANGE -> call.body().reader().u8() == Ask.CREATE_KEY.ordinal();
+            case CONTROL, CONTROL_CHANGE ->
+                List.of(Ask.CREATE_KEY, Ask.ENSURE_TENANTS)
+                        .contains(call.body().reader().constant(Ask.values()));
             default -> false;
         };
     }

@@ -73,7 +73,7 @@ class TimeLimitTest {
         Set<Long> toControl = new HashSet<>();
         cluster.world.network().setFilter(sent -> {
             var call = new SentCall(sent);
-            if (call.isRequest() && call.method() == Method.CONTROL) {
+            if (call.isRequestFor(Method.CONTROL) || call.isRequestFor(Method.CONTROL_CHANGE)) {
                 toControl.add(call.id());
             } else if (call.isCall() && toControl.remove(call.id()) && call.isReplyWithBody()) {
                 call.turnInto(Failure.OVERLOADED);

@@ -78,11 +78,11 @@ public final class Write {
         return result;
     }
 
-    boolean hasExpired() {
+    public boolean hasExpired() {
         return limit.millisLeft() < 0;
     }
 
-    void giveUp() {
+    public void giveUp() {
         result.completeExceptionally(
                 new ServiceException(taken == 0 ? Failure.TRY_OTHER_NODE : Failure.UNAVAILABLE, ""));
     }

@@ -41,7 +41,7 @@ public final class HomeWrites {
 
     public void serve(Calls calls) {
         calls.serve(Method.WRITE_EVENTS, (from, in, limit) -> writeEvents(in, !from.equals(calls.localNode()), limit));
-        calls.serve(Method.CHANGE_POLICY, (_, in) -> changePolicy(in));
+        calls.serve(Method.CHANGE_POLICY, (_, in, limit) -> changePolicy(in, limit));
         calls.serve(Method.ADOPT_HOME, (_, in) -> adopt(in));
     }
 
@@ -93,7 +93,7 @@ public final class HomeWrites {
     }
 
     /** Only the shard that the control group names may create the tenant; a successor must wait to adopt it. */
-    private CompletableFuture<ByteWriter> changePolicy(ByteReader in) {
+    private CompletableFuture<ByteWriter> changePolicy(ByteReader in, TimeLimit limit) {
         var address = Address.read(in);
         Shard shard = shards.leader(address.shard());
         var ref = new TenantRef(address.tenant(), in.i64());
@@ -106,16 +106,16 @@ public final class HomeWrites {
         var command = Command.of(Command.Kind.POLICY, ref, body).carrying(List.of(new RequestPart(id, 0, 1)));
         CompletableFuture<?> saved = mayCreate && withHomeHere(shard, ref.id()) == null
                 ? shard.propose(command)
-                : home(shard, ref.id()).thenCompose(tenant -> commitUnlessSaved(shard, tenant, id, command));
+                : home(shard, ref.id()).thenCompose(tenant -> commitUnlessSaved(shard, tenant, id, command, limit));
         return saved.thenApply(_ -> new ByteWriter());
     }
 
     private CompletableFuture<Void> commitUnlessSaved(
-            Shard shard, TenantReplica tenant, RequestId id, Command command) {
+            Shard shard, TenantReplica tenant, RequestId id, Command command, TimeLimit limit) {
         if (tenant.ownership().require().receipts().savedEvents(id) > 0) {
             return CompletableFuture.completedFuture(null);
         }
-        return sequencers.of(shard, tenant).changePolicy(command).thenAccept(_ -> {});
+        return sequencers.of(shard, tenant).changePolicy(command, limit).thenAccept(_ -> {});
     }
 
     private CompletableFuture<ByteWriter> adopt(ByteReader in) {

@@ -167,8 +167,11 @@ public final class Sequencer {
     }
 
     /** Repairs that still wait were worked out under the policy before. */
-    CompletableFuture<?> changePolicy(Command command) {
+    CompletableFuture<?> changePolicy(Command command, TimeLimit limit) {
         CompletableFuture<?> result = exclusiveTasks.addChange(_ -> {
+            if (limit.millisLeft() < 0) {
+                throw ServiceException.tryOtherNode(); // The pause waits for every slice, however long that takes.
+            }
             repairer.withdraw();
             return shard.propose(command);
         });

@@ -37,7 +37,7 @@ public enum Ask {
 
     public Method method() {
         return switch (this) {
-            case RECOVER_TENANT, CREATE_KEY, REVOKE_KEY, DECOMMISSION -> Method.CONTROL_CHANGE;
+            case RECOVER_TENANT, ENSURE_TENANTS, CREATE_KEY, REVOKE_KEY, DECOMMISSION -> Method.CONTROL_CHANGE;
             default -> Method.CONTROL;
         };
     }
