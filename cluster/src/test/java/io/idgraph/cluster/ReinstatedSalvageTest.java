@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only the home's shard goes back to before a recovery, after which the old tenant was freed on the other shards. */
 class ReinstatedSalvageTest extends SalvageFixture {
@@ -63,6 +64,30 @@ class ReinstatedSalvageTest extends SalvageFixture {
     }
 
     @Test
+    void aRetractionInTheLogCutsTheLinkOfAnHeirThatNeverSawIt() {
+        assertThat(linksLeftByAnHeirThatLacksTheirRetraction(1, 2)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "no mark shows that the heir has not seen it", withExceptions = AssertionError.class)
+    void alsoOneThatIsDatedNoLaterThanTheLink() {
+        assertThat(linksLeftByAnHeirThatLacksTheirRetraction(2, 1)).isZero();
+    }
+
+    @Test
+    void butNotOneThatTheHeirHasMadeAgainSince() {
+        expireLog();
+        each(i -> link(1, "login:" + i, "device:" + i));
+        each(i -> operator(Op.UNLINK, "u", 2, "login:" + i, "device:" + i));
+        each(i -> link(3, "login:" + i, "device:" + i));
+        freezeHome();
+        setAside(tenant);
+        recover(tenant, false);
+
+        assertThat(together(goBackAndSalvage(), "login:%d", "device:%d")).isEqualTo(PEOPLE);
+    }
+
+    @Test
     void theHeirOfAnHeirCountsToo() {
         each(i -> link(1, "login:" + i, "cookie:" + i));
         expireLog();
@@ -103,6 +128,19 @@ class ReinstatedSalvageTest extends SalvageFixture {
         TenantEntry salvaged = goBackAndSalvage();
 
         assertThat(IntStream.range(0, PEOPLE)).allMatch(i -> idOf(salvaged, "login:" + i) == null);
+    }
+
+    private int linksLeftByAnHeirThatLacksTheirRetraction(long linkedAt, long retractedAt) {
+        each(i -> link(linkedAt, "login:" + i, "device:" + i));
+        expireLog();
+        each(i -> operator(Op.UNLINK, "u", retractedAt, "login:" + i, "device:" + i));
+        freezeHome();
+        setAside(tenant);
+        TenantEntry heir = recover(tenant, true);
+        for (int round = 0; round < 120; round++) {
+            write(heir, PEOPLE, i -> link(linkedAt, "login:" + i, "device:" + i));
+        }
+        return together(goBackAndSalvage(), "login:%d", "device:%d");
     }
 
     private void expireLog() {

@@ -24,6 +24,7 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -107,11 +108,19 @@ final class SalvagedLog {
     }
 
     boolean isLinked(List<Identifier> pair) {
+        return markOfLink(pair).isPresent();
+    }
+
+    OptionalLong markOfLink(List<Identifier> pair) {
         Profile profile = profileOf(pair.getFirst());
         int other = profile == null ? IdentifierList.ABSENT : profile.members().indexOf(pair.getLast());
-        return profile != null
-                && other != IdentifierList.ABSENT
-                && profile.edges().find(profile.members().indexOf(pair.getFirst()), other) != Edges.ABSENT;
+        if (profile == null || other == IdentifierList.ABSENT) {
+            return OptionalLong.empty();
+        }
+        int edge = profile.edges().find(profile.members().indexOf(pair.getFirst()), other);
+        return edge == Edges.ABSENT
+                ? OptionalLong.empty()
+                : OptionalLong.of(profile.edges().mark(edge));
     }
 
     /** Whether the identifier's profile came from a source as of this position, and has had the same members since. */

@@ -128,12 +128,17 @@ final class TailEvents {
         List<List<Identifier>> all = Pairs.among(event.identifiers()).toList();
         all.stream().flatMap(holds::beforeUnlinkOf).forEach(events::add);
         List<List<Identifier>> pairs = all.stream()
-                .filter(pair -> !made.isLinked(pair) || lacksIt.test(pair.getLast()))
+                .filter(pair -> !isLinkedSince(event, pair) || lacksIt.test(pair.getLast()))
                 .toList();
         Stream<Event> unlinks = pairs.size() == all.size()
                 ? Stream.of(event)
                 : pairs.stream().flatMap(pair -> naming(event, Op.UNLINK, pair));
         return Stream.concat(unlinks, pairs.stream().flatMap(pair -> lostMark(event, pair, lacksIt)).toList().stream());
+    }
+
+    /** An heir may be ahead by its position and yet lack the unlink. Had it seen that, its mark would be no lower. */
+    private boolean isLinkedSince(Event unlink, List<Identifier> pair) {
+        return made.markOfLink(pair).stream().anyMatch(mark -> mark >= unlink.ts());
     }
 
     /**
