@@ -8,4 +8,4 @@
   Always sending it gives it to whoever has the email, which is the wrong merge that the wait prevents. Never sending it loses many people's only phone. It would take a new kind of event, whose pair waits for another.
 - **Failed attempt.** The importer recorded that it had left a number out, by an `unlink` of the number and the email at the row's time. The second import then added the number as a profile of its own, so the test still failed.
   Worse, the `unlink` cut a true pair: where Bob's row had the same email and number as Ann's held one, he lost his phone. A write key could not send it either. It was undone.
-- **Test.** `ImportAgainTest` is expected to fail.
+- **Test.** `ImportAgainTest` is expected to fail. It waits for the repair: without that, the second import came first and hid the bug in 24 of 40 runs on a warm cluster.
