@@ -6,4 +6,6 @@
 - **Fix.** `MoveWatch` times every move. One that is overdue is listed, and then called off if another node has room. Its target is
   passed over for a while. Each failure doubles the time, so a slow copy still ends.
 - **Cost.** A copy slower than 4 MiB/s may be begun again.
+- **Seen once more,** in 1 run of 21 on a busy machine: two moves were overdue, and not yet called off, after 105 seconds. The others took about 70. The full node had become the
+  control leader, and a new one begins every wait afresh, which would explain it. That run was not watched to its end.
 - **Test.** `MovesUnderFaultsTest.aRebuildTurnsToAnotherNodeIfItsCopiesGetNowhere`.
