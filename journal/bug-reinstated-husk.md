@@ -7,5 +7,6 @@
   A former tenant counts as an heir only if it has records where the tenant was freed, or past the end of its log, so nothing comes back that an earlier `--discard` removed. A copy that was only begun is left out.
 - **Rejected:** leaving the name with the heir unless the old tenant is whole. That loses the restored shard's links, the block list and the policy, and keeps less the more shards are restored.
 - **What stays:** an heir that came from a salvage or has moved ranges divides the records in another way. What it had on the restored shard, and the old tenant on a freed one, is on no disk: 8 of 60 links in the test, and a quarter on six real nodes of which three were restored, where each tenant alone had about half. Restoring the other nodes too brings them back.
+  [Two other restores of only some nodes](bug-salvage-across-recovery.md) still lose links.
 - **Cost:** one byte in two replies between nodes. Such a salvage asks every shard once for each former tenant, and waits for a stalled one.
 - **Test:** `ReinstatedSalvageTest`. Without the fix it kept 13 of 60 links, and with it all.

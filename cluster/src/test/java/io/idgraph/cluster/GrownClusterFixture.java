@@ -13,6 +13,12 @@ import java.util.List;
 abstract class GrownClusterFixture extends LossFixture {
     static final List<String> NEWCOMERS = List.of("n3", "n4", "n5");
 
+    GrownClusterFixture() {}
+
+    GrownClusterFixture(NodeSettings settings) {
+        super(settings);
+    }
+
     /** Gives a new shard that lies on the new nodes alone. */
     int grow() {
         NEWCOMERS.forEach(cluster.world::addMachine);
