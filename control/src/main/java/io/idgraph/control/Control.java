@@ -20,6 +20,7 @@ import io.idgraph.control.node.CatalogFile;
 import io.idgraph.control.node.CatalogGuide;
 import io.idgraph.control.node.ClusterClock;
 import io.idgraph.control.node.ControlLink;
+import io.idgraph.control.node.DownCalls;
 import io.idgraph.control.node.Heartbeats;
 import io.idgraph.control.node.LoadMeter;
 import io.idgraph.control.node.LocalAdministration;
@@ -75,6 +76,7 @@ public final class Control {
     private final Heartbeats heartbeats;
     private final ClusterClock clock;
     private final PeerWatch peers;
+    private final DownCalls downCalls;
     private final Readiness readiness;
     private final Administration administration;
     private @Nullable Replicas replicas;
@@ -103,6 +105,7 @@ public final class Control {
         administration = new LocalAdministration(loop, copy, link, directory, heartbeats, absences);
 
         peers = new PeerWatch(platform, calls, copy, link, news, clock, absences);
+        downCalls = new DownCalls(calls, copy, link, heartbeats);
         readiness = new Readiness(loop, heartbeats, peers, clock);
         problems.addSource(clock::problems);
         problems.addSource(() -> coordinator == null ? List.of() : coordinator.problems());
@@ -128,7 +131,7 @@ public final class Control {
         var local = new LocalReplicas(self, seeds, copy, replicas, loads);
         heartbeats.start(local, readiness::isSteady);
         groupCalls.giveUpWhile(peers::isCutOff);
-        peers.start(groupCalls::abandonAll);
+        peers.start(groupCalls::abandonAll, () -> downCalls.tick(coordinator != null && coordinator.isLeading()));
         readiness.start(local);
     }
 

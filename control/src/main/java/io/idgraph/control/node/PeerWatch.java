@@ -69,8 +69,11 @@ public final class PeerWatch {
         this.absences = absences;
     }
 
-    public void start(Runnable onCutOff) {
-        loop.every(TICK_MILLIS, () -> tick(onCutOff));
+    public void start(Runnable onCutOff, Runnable onTick) {
+        loop.every(TICK_MILLIS, () -> {
+            tick(onCutOff);
+            onTick.run();
+        });
     }
 
     /** Any thread. */
