@@ -51,7 +51,8 @@ class RestoreBesideTest {
     }
 
     private static void assertTheRunningClusterGoesOn(BareCluster cluster) {
-        assertThat(cluster.control("n3").directory().generationOf(ShardEntry.CONTROL_GROUP)).isZero();
+        assertThat(cluster.control("n3").directory().generationOf(ShardEntry.CONTROL_GROUP))
+                .isZero();
         assertTheLaterTenantIsKept(cluster);
     }
 
@@ -81,12 +82,16 @@ class RestoreBesideTest {
 
     private static void assertTheLaterTenantIsKept(BareCluster cluster) {
         Directory directory = cluster.control("n3").directory();
-        TenantEntry later = cluster.ask("n3", _ -> directory.tenant("later", cluster.deadline("n3")).exceptionally(_ -> null));
+        TenantEntry later = cluster.ask(
+                "n3", _ -> directory.tenant("later", cluster.deadline("n3")).exceptionally(_ -> null));
         assertThat(later).as("the tenant made since the backup").isNotNull();
     }
 
     private static boolean isListedByAGroup(BareCluster cluster, String node) {
         return BareCluster.replicasOn(cluster.ask("n3", Administration::cluster), node) > 0
-                || cluster.control("n3").directory().nodesOf(ShardEntry.CONTROL_GROUP).contains(node);
+                || cluster.control("n3")
+                        .directory()
+                        .nodesOf(ShardEntry.CONTROL_GROUP)
+                        .contains(node);
     }
 }

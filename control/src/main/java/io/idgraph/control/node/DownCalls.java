@@ -50,7 +50,8 @@ public final class DownCalls {
                     .forEach(due::add);
         }
         for (int i = 0; i < CALLS_PER_TICK && !due.isEmpty(); i++) {
-            // The callee fetches a newer catalog. Its reply is ignored, lest a backup that has reopened oust the caller.
+            // The callee fetches a newer catalog. Its reply is ignored, lest a backup that has reopened oust the
+            // caller.
             Futures.detach(calls.call(
                     due.remove(),
                     Method.CONTROL,
