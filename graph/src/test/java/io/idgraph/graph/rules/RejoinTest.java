@@ -72,6 +72,37 @@ class RejoinTest extends BlockStory {
     }
 
     @Test
+    @ExpectedToFail(value = "her login no longer lists what it was cut from", withExceptions = AssertionError.class)
+    void herBrowserComesBackAfterHerLoginHasHadManyHeldPairs() {
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET));
+        blockTheLoginForLong();
+
+        send(Op.RETRY, LOGIN, TABLET);
+
+        assertThat(tenant.together(LOGIN, TABLET)).isTrue();
+    }
+
+    @Test
+    void butNotWithSomebodyElsesEmail() {
+        tenant.apply(link(1, LOGIN, EMAIL), link(1, LOGIN, TABLET));
+        blockTheLoginForLong();
+        tenant.apply(link(4, FRIEND, TABLET));
+
+        send(Op.RETRY, LOGIN, TABLET);
+
+        assertThat(tenant.together(LOGIN, FRIEND)).isFalse();
+    }
+
+    private void blockTheLoginForLong() {
+        send(Op.BLOCK, LOGIN);
+        for (int i = 0; i < 40; i++) {
+            tenant.apply(link(2, LOGIN, "cookie:" + i + "~x".repeat(200)));
+        }
+        tenant.apply(link(3, TABLET, "cookie:new"));
+        send(Op.UNBLOCK, LOGIN);
+    }
+
+    @Test
     void butNotIfItHasGoneToSomebodyElseSince() {
         tenant.apply(link(1, LOGIN, TABLET), link(2, EMAIL, TABLET), flagged(Flags.CONFIRMED, 3, LOGIN, WORK));
         send(Op.BLOCK, EMAIL);
