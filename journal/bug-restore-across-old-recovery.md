@@ -6,6 +6,8 @@
 - **Fix:** both are worked out from what the shard holds.
   - An unlisted tenant with a listed one's seed and a lower ID takes the name back if no shard has that one's home (`FormerTenants`). Until then its shard answers 503, so a `PUT` makes nothing. The guess frees no data.
   - A replay of 0.3.0 ended with a leap past its source. So a tenant under the old rules counts as unfinished while its shard holds a stopped one with its seed and a lower ID that it has not passed (`TenantReplica.isUnfinished`).
+- **A gap in that fix,** found by a model testing it on real nodes: at the moment when the name went back, the shard called the heir unknown to a node that had not yet heard. A `PUT` made the heir anew, and 5 acknowledged writes were lost.
+  The first guess, a directory from the backup, was wrong. A shard that has gone back now answers 503 for a former tenant too (`norThroughANodeThatHearsLaterOfItsReturn`).
 - **Still open,** when the old and the new home are on different shards:
   - If the home was about to move when 0.3.0 recovered it, half a replay lies alone on the other shard, and serves. Nothing there tells it from a whole tenant, so every tenant under the old rules would have to ask every shard before it serves. That was not tried.
   - If the new home has moved since and its shard is restored too, the tenant gets 404 for up to 5 seconds. A `PUT` gets 503, since it asks the former homes.

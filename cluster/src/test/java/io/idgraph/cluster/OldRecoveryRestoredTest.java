@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Up to 0.3.0 a recovery left no word of the tenant that it replaced, nor of whether its replay had ended. */
-class OldRecoveryRestoredTest extends LossFixture {
+class OldRecoveryRestoredTest extends GrownClusterFixture {
     private static final Event LINK = link(1, "login:seller", "device:sold");
     private static final Event UNLINK = operator(Op.UNLINK, "u", 2, "login:seller", "device:sold");
     private static final Policy OLD_POLICY = Policy.defaultOf(Edition.SECOND);
@@ -102,6 +102,23 @@ class OldRecoveryRestoredTest extends LossFixture {
         listHeirAlone();
 
         assertThat(restoreUnder(OldRecoveryRestoredTest::writeOne)).doesNotContainNull();
+    }
+
+    @Test
+    void norThroughANodeThatHearsLaterOfItsReturn() {
+        grow();
+        cluster.wish(new Change.ReplicasWanted(original.home(), NEWCOMERS));
+        cluster.world.runFor(20_000);
+        var machines = NEWCOMERS.stream().map(cluster.world::machine).toList();
+        List<Drive.Image> backups = machines.stream().map(one -> one.drive().copy()).toList();
+        machines.forEach(one -> one.kill());
+        listHeirAlone();
+        for (int i = 0; i < backups.size(); i++) {
+            machines.get(i).drive().restore(backups.get(i), false);
+        }
+        NEWCOMERS.forEach(cluster::start);
+
+        assertThat(callForAWhile(OldRecoveryRestoredTest::writeOne)).doesNotContain(Failure.UNKNOWN_TENANT);
     }
 
     @Test
@@ -180,6 +197,10 @@ class OldRecoveryRestoredTest extends LossFixture {
             cluster.nodeMachines().get(i).drive().restore(backups.get(i), false);
         }
         cluster.startStoppedWithoutWaiting();
+        return callForAWhile(call);
+    }
+
+    private List<Failure> callForAWhile(Function<IdentityService, CompletableFuture<?>> call) {
         List<Failure> ends = new ArrayList<>();
         for (int step = 0; step < 300; step++) {
             Futures.whenDone(
