@@ -110,7 +110,8 @@ class OldRecoveryRestoredTest extends GrownClusterFixture {
         cluster.wish(new Change.ReplicasWanted(original.home(), NEWCOMERS));
         cluster.world.runFor(20_000);
         var machines = NEWCOMERS.stream().map(cluster.world::machine).toList();
-        List<Drive.Image> backups = machines.stream().map(one -> one.drive().copy()).toList();
+        List<Drive.Image> backups =
+                machines.stream().map(one -> one.drive().copy()).toList();
         machines.forEach(one -> one.kill());
         listHeirAlone();
         for (int i = 0; i < backups.size(); i++) {

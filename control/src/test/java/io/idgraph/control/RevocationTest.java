@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key is revoked while some nodes are out of reach. The control group is on n0 to n2. */
 class RevocationTest {
@@ -129,6 +130,22 @@ class RevocationTest {
         world.network().setFilter(message -> !new String(message.bytes(), ISO_8859_1).contains(REVOKED));
 
         assertThat(world.runUntil(() -> !cluster.control("n3").health().isCutOff() && accepts("n3"), 1_500))
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "they hear each other, so neither counts as cut off", withExceptions = AssertionError.class)
+    void norTwoThatWereCutOffTogether() {
+        start(1, 5);
+        world.network().isolate(List.of("n3", "n4"));
+        List.of("n3", "n4").forEach(node -> cluster.ask("n0", admin -> admin.decommission(node)));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        List<String> named = revoke();
+
+        boolean servesTheKey = !cluster.control("n3").health().isCutOff() && accepts("n3");
+
+        assertThat(servesTheKey && !named.contains("n3"))
+                .as("served, and not named")
                 .isFalse();
     }
 

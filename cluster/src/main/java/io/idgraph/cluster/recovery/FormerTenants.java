@@ -46,7 +46,9 @@ public final class FormerTenants {
     public void start() {
         shards.findPredecessorsWith((shard, tenant) -> {
             TenantEntry heir = directory.cachedTenant(tenant);
-            return heir == null ? hasLostItsName(shard, tenant) : !unrecordedPredecessors(shard, heir).isEmpty();
+            return heir == null
+                    ? hasLostItsName(shard, tenant)
+                    : !unrecordedPredecessors(shard, heir).isEmpty();
         });
         context.loop().every(PERIOD_MILLIS, () -> {
             for (Shard shard : List.copyOf(shards.all())) {
@@ -82,7 +84,8 @@ public final class FormerTenants {
     /** A caller whose directory is a moment behind still asks for it, and knows of no predecessor. */
     private boolean hasLostItsName(Shard shard, int tenant) {
         return shard.tenants().stream()
-                .anyMatch(here -> directory.successions().isFormer(tenant, here.ref().seed()));
+                .anyMatch(here ->
+                        directory.successions().isFormer(tenant, here.ref().seed()));
     }
 
     /** Up to 0.3.0 the directory forgot a tenant that was replaced. It has its heir's seed, and a lower ID. */
