@@ -1,4 +1,4 @@
-# A tenant that got its name back was salvaged without its freed slices
+# A tenant that got its name back was salvaged without its freed slices (partly open)
 
 - **Found by** a model testing recovery on real nodes. [The fix for restores around a recovery](bug-restore-drops-recovered-tenant.md) had brought it in.
 - **It showed** when a spread tenant whose log had expired was recovered, and only its home's nodes were then restored from an earlier backup. A salvage kept 33% of its links, and before that fix 66%.
@@ -9,4 +9,4 @@
 - **What stays:** an heir that came from a salvage or has moved ranges divides the records in another way. What it had on the restored shard, and the old tenant on a freed one, is on no disk: 8 of 60 links in the test, and a quarter on six real nodes of which three were restored, where each tenant alone had about half. Restoring the other nodes too brings them back.
   [Two other restores of only some nodes](bug-salvage-across-recovery.md) still lose links.
 - **Cost:** one byte in two replies between nodes. Such a salvage asks every shard once for each former tenant, and waits for a stalled one.
-- **Test:** `ReinstatedSalvageTest`. Without the fix it kept 13 of 60 links, and with it all.
+- **Test:** `ReinstatedSalvageTest`. Without the fix it kept 13 of 60 links, and with it all. `anHeirThatWasSalvagedGivesWhatItHas` demands over three quarters, and `andNoOldLinkIsLostWithIt`, which demands all, is expected to fail.

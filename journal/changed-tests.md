@@ -22,6 +22,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `LostHistoryTest`, the node of the abandoned history | It had to admit a node of the later one at once, and was then given 5 seconds | At once again |
 | `SalvageTest`, the holds that a profile remembers | It would have passed if the loss had left no such link | It demands some |
 | `SegmentFormatTest.theFutureIsJudgedByTheVendorsTimeOfReceipt` | It rightly demands that a time 30 days ahead is [ignored, not refused](bug-refused-event-comes-again.md). But nothing then showed that a refusal goes by the vendor's receipt too | The next case does, a millisecond past the new limit of a century |
+| `ReinstatedSalvageTest`, the heir that was salvaged | It demanded three quarters of the links, and nothing showed that the rest are lost | A second case demands all. It is expected to fail, and is in the README |
 
 ## Weaker, and left so
 
@@ -83,6 +84,9 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `WriteOrderTest`, behind an overloaded write | It lost its mark, covers both paths, and demands the 429 and the close too. The case that remains open is a new one |
 | Both `SentCall`s, `CallFuzzTest` | They follow a header that is 16 bytes longer, and a renamed call |
 | `SalvagedBlocksTest`, `SalvagedOutcomesTest`, `LateSuccessorTest`, `SharedPhonesTest`, `SharedValuesTest`, `MemoryNoteTest`, `RepairAfterUnblockTest` | Cases lost only their marks |
+| `MembershipTest`, the bad first disk; `RevocationTest`, the node that hung | Both lost their marks, keep their old assertions and gained more |
+| `TimeLimitTest`, the `PUT` that is saved; `LateCallsTest` | Their filters also catch the call that makes or spreads a tenant, which changed its kind. The assertions are the same |
+| `ImportAgainTest` | It waits for the repair, without which the bug hid in 24 runs of 40. It is still expected to fail, and a timeout does not count as that failure |
 
 ## Testers' scripts
 

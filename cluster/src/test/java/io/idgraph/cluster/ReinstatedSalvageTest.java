@@ -102,15 +102,15 @@ class ReinstatedSalvageTest extends SalvageFixture {
 
     @Test
     void anHeirThatWasSalvagedGivesWhatItHas() {
-        each(i -> link(1, "login:" + i, "cookie:" + i));
-        goBackOver(false, () -> each(i -> link(3, "cookie:late" + i)));
-        freezeHome();
-        salvage();
-        cluster.world.runFor(60_000);
+        assertThat(linksKeptAcrossASalvagedHeir()).isGreaterThan(PEOPLE * 3 / 4);
+    }
 
-        assertThat(together(goBackAndSalvage(), "login:%d", "cookie:%d"))
-                .as("it has other ranges, so part of what its home's shard had is on no disk")
-                .isGreaterThan(PEOPLE * 3 / 4);
+    @Test
+    @ExpectedToFail(
+            value = "it has other ranges, so part of what its home's shard had is on no disk",
+            withExceptions = AssertionError.class)
+    void andNoOldLinkIsLostWithIt() {
+        assertThat(linksKeptAcrossASalvagedHeir()).isEqualTo(PEOPLE);
     }
 
     @Test
@@ -128,6 +128,15 @@ class ReinstatedSalvageTest extends SalvageFixture {
         TenantEntry salvaged = goBackAndSalvage();
 
         assertThat(IntStream.range(0, PEOPLE)).allMatch(i -> idOf(salvaged, "login:" + i) == null);
+    }
+
+    private int linksKeptAcrossASalvagedHeir() {
+        each(i -> link(1, "login:" + i, "cookie:" + i));
+        goBackOver(false, () -> each(i -> link(3, "cookie:late" + i)));
+        freezeHome();
+        salvage();
+        cluster.world.runFor(60_000);
+        return together(goBackAndSalvage(), "login:%d", "cookie:%d");
     }
 
     private int linksLeftByAnHeirThatLacksTheirRetraction(long linkedAt, long retractedAt) {
