@@ -11,6 +11,6 @@
 - **Still open,** when the old and the new home are on different shards:
   - If the home was about to move when 0.3.0 recovered it, half a replay lies alone on the other shard, and serves. Nothing there tells it from a whole tenant, so every tenant under the old rules would have to ask every shard before it serves. That was not tried.
   - If the new home has moved since and its shard is restored too, the tenant gets 404 for up to 5 seconds. A `PUT` gets 503, since it asks the former homes.
-- **Also open,** in simulated clusters with both homes on one shard and every node restored: writes can get 404 for about 7 seconds. A model fixing another bug added a timer, and `andIsNeverUnknownMeanwhile` failed. Without that timer it passes on its own seed, but fails on 22 of seeds 1 to 30. The cause was not looked for, it was not tried on real nodes, and no test is marked for it.
+- **Also open,** in simulated clusters with both homes on one shard and every node restored: writes can get 404 for about 7 seconds. A model fixing another bug added a timer, and `andIsNeverUnknownMeanwhile` failed. Without that timer it passes on its own seed, but fails on 22 of seeds 1 to 30. The cause was not looked for, and it was not tried on real nodes. `wheneverTheBackupWasTaken` shows it.
 - **Cost:** a shard that has gone back looks through its tenants before it calls one unknown. No format changes.
-- **Tests:** `OldRecoveryRestoredTest`, which writes the entries and the directory that 0.3.0 would have left. Two of its tests are expected to fail. Both stories were also run with backups from real 0.3.0 nodes, and lost nothing.
+- **Tests:** `OldRecoveryRestoredTest`, which writes the entries and the directory that 0.3.0 would have left. Three of its tests are expected to fail. Both stories were also run with backups from real 0.3.0 nodes, and lost nothing.

@@ -23,6 +23,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `SalvageTest`, the holds that a profile remembers | It would have passed if the loss had left no such link | It demands some |
 | `SegmentFormatTest.theFutureIsJudgedByTheVendorsTimeOfReceipt` | It rightly demands that a time 30 days ahead is [ignored, not refused](bug-refused-event-comes-again.md). But nothing then showed that a refusal goes by the vendor's receipt too | The next case does, a millisecond past the new limit of a century |
 | `ReinstatedSalvageTest`, the heir that was salvaged | It demanded three quarters of the links, and nothing showed that the rest are lost | A second case demands all. It is expected to fail, and is in the README |
+| `OldRecoveryRestoredTest.andIsNeverUnknownMeanwhile` | It passes only by the luck of its seed | A case that tries ten timings is expected to fail, and is in the README |
 
 ## Weaker, and left so
 
@@ -90,18 +91,25 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 
 ## Testers' scripts
 
-Five scripts that first showed a bug could no longer give a verdict. Each was changed so that it shows the bug on 0.3.0, and each holds now.
+Seven scripts that first showed a bug could no longer give a verdict. Each was changed, still shows the bug on 0.3.0, and holds now.
 
 | Bug | Why it gave none | Change | On 0.3.0 |
 |---|---|---|---|
-| [A forgotten gap](bug-gap-forgotten-after-move.md) | A large profile now weighs twice, so the planner moved the neighbour and not the tenant | The neighbour has 125,000 cookies, not 72,000 | Shows, in 1 run of 1 |
+| [A forgotten gap](bug-gap-forgotten-after-move.md) | A large profile now weighs twice, so the planner moved the neighbour and not the tenant | The neighbour has 125,000 cookies, not 72,000. Both are loaded on three nodes, where no tenant moves, and then three more join | Shows in 3 runs of 3, and not without the trigger |
 | [A large reply](bug-repair-reply-too-large.md) | Its set-up gets some 503s, as on 0.3.0, and a node now closes the connection after one | The client connects again when it is told `Connection: close` | Shows in 3 runs of 4; it always depended on timing |
 | [New addresses](bug-new-addresses-hang.md), after a restore | It waited for a decommissioned node to be `up`, and so failed on 0.3.0 too while the cluster served | That node must stay out. The seed in the control group stops one entry early, so that the best copy is on no seed | Shows in 2 runs of 2, and not with the old addresses |
 | [A repeated rejoin](bug-rejoin.md) | The command now rejoins nothing and exits with an error, which the script took for a failed set-up | That call must answer `duplicate`, with any exit code. The profile is compared as before | Shows, in 1 run of 1 |
 | [Pipelined order](bug-pipelined-order.md) | A node now closes the connection after a write that is `unavailable` | It connects again, but only if the node closed after an answer in doubt, and some pairs must be saved | Shows, in 1 run of 1 |
+| [An older unblock](bug-older-unblock.md) | The same closed connection | The same as for the large reply | Shows in 2 runs of 2 |
+| [A stranded tenant](bug-control-loss-strands-tenant-slices.md) | It waited for three restored nodes to reopen alone, and a restore now waits for the others | All nodes start before that wait | Shows in 2 runs of 2. Its set-up sometimes fails there too |
 
 A model that had not changed them read the first three, and found each as strict. It did not run them. The first change to the fifth took any closed
 connection and used a new one for each pair, so it would have passed a node that dropped every pipelined request. The model that checked it made it as above, and ran it.
+
+A later reviewer found the last two as strict, and ran both on both releases. The stranded tenant still loses its shard, is set aside, and serves after `recover`.
+Even the node that the backup lacks cannot start later: the restore waits for it too, and `status` names it.
+The larger neighbour alone gave no verdict on a busy machine, since it moved before it was fully loaded. That reviewer added the wait on three nodes, which nobody else has checked.
+It changes no check, and the script held in 3 runs of 3.
 
 ## Stricter than in 0.3.0
 

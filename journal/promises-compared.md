@@ -21,7 +21,7 @@ of 0.4.0. These promises are now narrower. Those that keep their wording and are
 | G10, G18 | `shared` needs two logins or two emails, and a rejoin brings back what the block cut | Waits and reservations hold pairs too, [even a bystander's](bug-bystander-stays-reserved.md) | [A block handed people to strangers](bug-block-hands-person-to-stranger.md). Attempts at [some of these splits](bug-rejoin-leaves-split.md) failed |
 | G13 | `phone_region` is fixed by the first identifier | Also by a block or a retraction | [A change moved a block](bug-region-change-renames.md) |
 | X13 | One volume snapshot may be restored at any time | Not one from before two nodes were moved at once, if they had only been killed | [A node saves its peers only at a stop](bug-snapshot-from-before-move-shunned.md), to spare two syncs |
-| X13 | A backup restores with no further command, each shard from its newest copy | If all its nodes have since been decommissioned, the operator must stop and empty their successors | [Both sides serve](bug-restore-onto-retired-nodes.md). Two attempts failed, and a third was not tried |
+| X13 | A backup restores with no further command, each shard from its newest copy | The operator must stop and empty newer nodes if all of the backup's have been decommissioned, or if their control leader cannot reach the restored ones | Both sides serve. For [the first case](bug-restore-onto-retired-nodes.md) two attempts failed, and a third was not tried. For [the second](bug-restore-beside-running-cluster.md) none was |
 | X29, X30 | Replicas are parted when another zone has room, and a tenant has at least `partitions` shards | Room ends at 60% and 70% of a node. Giant profiles stay at the home | [Moves overfilled nodes](bug-added-nodes-give-no-room.md), and [giants are not shared out](bug-heap-filling-tenant-not-spread.md) |
 | H16, H21 | A tenant may use as much room as it leaves free, and links are refused at 89% | Weaker keys get less, and giants must leave room for their block | [A write key kept out its revocation](bug-write-key-blocks-its-revocation.md), and [a block passed `--memory`](bug-block-passes-memory.md) |
 | D9 | A copied directory is told from the original | Without birth times, a `chown` also looks like a copy | [Copies went unnoticed there](bug-copy-unnoticed-without-birth-time.md) |

@@ -69,6 +69,18 @@ class OldRecoveryRestoredTest extends GrownClusterFixture {
         assertThat(restoreUnder(OldRecoveryRestoredTest::writeOne)).doesNotContain(Failure.UNKNOWN_TENANT);
     }
 
+    @Test
+    @ExpectedToFail(value = "most timings give 404s, for an unknown cause", withExceptions = AssertionError.class)
+    void wheneverTheBackupWasTaken() {
+        for (int seconds = 1; seconds <= 10; seconds++) {
+            var scene = new OldRecoveryRestoredTest();
+            scene.cluster.world.runFor(seconds * 1_000L);
+            scene.listHeirAlone();
+
+            assertThat(scene.restoreUnder(OldRecoveryRestoredTest::writeOne)).doesNotContain(Failure.UNKNOWN_TENANT);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void halfAReplayServesNobody(boolean directoryKnowsPredecessor) {
