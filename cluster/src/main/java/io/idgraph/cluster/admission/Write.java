@@ -78,11 +78,11 @@ public final class Write {
         return result;
     }
 
-    public boolean hasExpired() {
+    boolean hasExpired() {
         return limit.millisLeft() < 0;
     }
 
-    public void giveUp() {
+    void giveUp() {
         result.completeExceptionally(
                 new ServiceException(taken == 0 ? Failure.TRY_OTHER_NODE : Failure.UNAVAILABLE, ""));
     }

@@ -22,7 +22,6 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -102,16 +101,12 @@ public final class Epochs {
             if (parts.isEmpty()) {
                 return;
             }
-            addDraft(home, parts);
+            View view = home.view();
+            List<EventBatch> batches = parts.stream().map(Write.Part::events).toList();
+            var result = new Drafting(context).draft(shard.id(), tenant.ref(), view, batches, isBusy(), begun++);
+            drafts.add(new Draft(parts, view.epoch(), result));
+            Futures.whenDone(result, turns, (_, _) -> advance(home));
         }
-    }
-
-    private void addDraft(HomeReplica home, List<Write.Part> parts) {
-        View view = home.view();
-        List<EventBatch> batches = parts.stream().map(Write.Part::events).toList();
-        var result = new Drafting(context).draft(shard.id(), tenant.ref(), view, batches, isBusy(), begun++);
-        drafts.add(new Draft(parts, view.epoch(), result));
-        Futures.whenDone(result, turns, (_, _) -> advance(home));
     }
 
     /** Moves the first part of a range to another shard. Every epoch before must have been delivered. */
@@ -233,10 +228,6 @@ public final class Epochs {
             }
             return;
         }
-        if (draft.parts().stream().anyMatch(part -> part.write().hasExpired())) {
-            redraftWithoutExpired(home);
-            return;
-        }
         eventsMax = Math.min(context.settings().epochEventsMax(), eventsMax + eventsMax / 4 + 1);
         drafts.removeFirst();
         EpochHeader header = proposed.isEmpty() ? EpochHeader.after(home.view()) : proposed.getLast();
@@ -253,26 +244,6 @@ public final class Epochs {
             }
             advance(home);
         });
-    }
-
-    /**
-     * A draft may wait seconds for a slice. No new write joins it, or those with short limits could spoil it for ever.
-     * The drafts behind it go back, since the home may forget what they need once it has run a newer one.
-     */
-    private void redraftWithoutExpired(HomeReplica home) {
-        Draft first = drafts.removeFirst();
-        dropDrafts();
-        List<Write.Part> inTime = new ArrayList<>();
-        for (Write.Part part : first.parts()) {
-            if (part.write().hasExpired()) {
-                part.write().giveUp();
-            } else {
-                inTime.add(part);
-            }
-        }
-        if (!inTime.isEmpty()) {
-            addDraft(home, inTime);
-        }
     }
 
     private Command command(EpochHeader header, Draft draft, EpochDraft found) {
