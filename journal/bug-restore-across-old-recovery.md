@@ -8,9 +8,9 @@
   - A replay of 0.3.0 ended with a leap past its source. So a tenant under the old rules counts as unfinished while its shard holds a stopped one with its seed and a lower ID that it has not passed (`TenantReplica.isUnfinished`).
 - **A gap in that fix,** found by a model testing it on real nodes: at the moment when the name went back, the shard called the heir unknown to a node that had not yet heard. A `PUT` made the heir anew, and 5 acknowledged writes were lost.
   The first guess, a directory from the backup, was wrong. A shard that has gone back now answers 503 for a former tenant too (`norThroughANodeThatHearsLaterOfItsReturn`).
+  `andIsNeverUnknownMeanwhile` had passed by the luck of its seed: it failed on 22 of seeds 1 to 30 without this, and fails on none with it.
 - **Still open,** when the old and the new home are on different shards:
   - If the home was about to move when 0.3.0 recovered it, half a replay lies alone on the other shard, and serves. Nothing there tells it from a whole tenant, so every tenant under the old rules would have to ask every shard before it serves. That was not tried.
   - If the new home has moved since and its shard is restored too, the tenant gets 404 for up to 5 seconds. A `PUT` gets 503, since it asks the former homes.
-- **Also open,** in simulated clusters with both homes on one shard and every node restored: writes can get 404 for about 7 seconds. A model fixing another bug added a timer, and `andIsNeverUnknownMeanwhile` failed. Without that timer it passes on its own seed, but fails on 22 of seeds 1 to 30. The cause was not looked for, and it was not tried on real nodes. `wheneverTheBackupWasTaken` shows it.
 - **Cost:** a shard that has gone back looks through its tenants before it calls one unknown. No format changes.
-- **Tests:** `OldRecoveryRestoredTest`, which writes the entries and the directory that 0.3.0 would have left. Three of its tests are expected to fail. Both stories were also run with backups from real 0.3.0 nodes, and lost nothing.
+- **Tests:** `OldRecoveryRestoredTest`, which writes the entries and the directory that 0.3.0 would have left. Two of its tests are expected to fail. Both stories were also run with backups from real 0.3.0 nodes, and lost nothing.

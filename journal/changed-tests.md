@@ -23,7 +23,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `SalvageTest`, the holds that a profile remembers | It would have passed if the loss had left no such link | It demands some |
 | `SegmentFormatTest.theFutureIsJudgedByTheVendorsTimeOfReceipt` | It rightly demands that a time 30 days ahead is [ignored, not refused](bug-refused-event-comes-again.md). But nothing then showed that a refusal goes by the vendor's receipt too | The next case does, a millisecond past the new limit of a century |
 | `ReinstatedSalvageTest`, the heir that was salvaged | It demanded three quarters of the links, and nothing showed that the rest are lost | A second case demands all. It is expected to fail, and is in the README |
-| `OldRecoveryRestoredTest.andIsNeverUnknownMeanwhile` | It passes only by the luck of its seed | A case that tries ten timings is expected to fail, and is in the README |
+| `OldRecoveryRestoredTest.andIsNeverUnknownMeanwhile` | It passed only by the luck of its seed | Another case tries ten timings. It failed until the cause was fixed |
 
 ## Weaker, and left so
 

@@ -15,3 +15,14 @@ Not timed: large profiles, reads during an election, `import`, the Java client a
 
 The fixes from `696416c1` to `1867437f` were timed in the same way, on all 32 cores: 29.3, 31.3 and 29.9 µs, against 30.7, 28.7 and 31.2 before them. That shows no cost.
 Those from `ddf3c5c1` to `da6ab7c0`, which put each event's outcome in the log, took 33.5, 36.7 and 29.3 µs, against 32.5, 33.3 and 28.7: 2 to 10% more in each pair.
+
+## The release
+
+Commit `4961b322` against 0.3.0, in the same way on all 32 cores. The only later change to the product takes a check out of the write path.
+
+| | Server CPU, µs an event | Ack p99, ms | Lookup p99, ms |
+|---|---|---|---|
+| 0.3.0 | 30.8, 30.7, 31.2 | 54, 92, 49 | 7.5, 6.6, 6.5 |
+| 0.4.0 | 33.3, 36.7, 33.5 | 57, 74, 92 | 9.2, 10.7, 11.5 |
+
+That is 7 to 19% more CPU in each pair, and a slower tail of lookups, which missed the target of 10 ms in two runs. The driver was over 2 ms late at its p99 in all six, so they count as not having kept up.

@@ -70,7 +70,6 @@ class OldRecoveryRestoredTest extends GrownClusterFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "most timings give 404s, for an unknown cause", withExceptions = AssertionError.class)
     void wheneverTheBackupWasTaken() {
         for (int seconds = 1; seconds <= 10; seconds++) {
             var scene = new OldRecoveryRestoredTest();
