@@ -413,7 +413,7 @@ public final class Sequencer {
         RangeMove move = nextMove(home, wish);
         if (move != null) {
             return Leftovers.pass(context, shard, tenant.ref(), home, move.to())
-                    .thenCompose(hasSkipped -> hasSkipped ? sender.deliver(home) : epochs.move(home, move))
+                    .thenCompose(isOutdated -> isOutdated ? sender.deliver(home) : epochs.move(home, move))
                     .thenRun(this::restIfWritesWait);
         }
         if (needsLookupTable(home, wish)) {

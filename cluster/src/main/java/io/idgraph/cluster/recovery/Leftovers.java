@@ -18,7 +18,10 @@ import java.util.concurrent.CompletableFuture;
 public final class Leftovers {
     private Leftovers() {}
 
-    /** To be called between epochs, before a range moves to the target. Says whether the home had to skip any. */
+    /**
+     * To be called between epochs, before a range moves to the target. Says whether the move must be planned again: the
+     * home had to skip epochs, or a later term has gone on while the target was asked.
+     */
     public static CompletableFuture<Boolean> pass(
             LeaderContext context, Shard shard, TenantRef tenant, HomeReplica home, int target) {
         if (home.hasRangeOn(target)) {
@@ -28,7 +31,7 @@ public final class Leftovers {
         return SliceSurvey.ask(context, tenant.id(), List.of(target)).thenCompose(slices -> {
             long ahead = Objects.requireNonNull(slices.get(target)).epoch() - header.afterEpoch();
             if (ahead <= 0) {
-                return CompletableFuture.completedFuture(false);
+                return CompletableFuture.completedFuture(home.view().epoch() != header.afterEpoch());
             }
             var body = header.writeTo(new ByteWriter()).varint(ahead);
             return shard.propose(Command.of(Command.Kind.SKIP_EPOCHS, tenant, body))
