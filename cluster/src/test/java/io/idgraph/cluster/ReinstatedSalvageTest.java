@@ -75,6 +75,16 @@ class ReinstatedSalvageTest extends SalvageFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "only the heir's shards are left, and they never saw it", withExceptions = AssertionError.class)
+    void alsoOneThatHasLeftTheLog() {
+        each(i -> link(1, "login:" + i, "device:" + i));
+        each(i -> operator(Op.UNLINK, "u", 2, "login:" + i, "device:" + i));
+        expireLog();
+
+        assertThat(linksLeftByAnHeirThatHasOnlyThem(1)).isZero();
+    }
+
+    @Test
     void butNotOneThatTheHeirHasMadeAgainSince() {
         expireLog();
         each(i -> link(1, "login:" + i, "device:" + i));
@@ -143,6 +153,10 @@ class ReinstatedSalvageTest extends SalvageFixture {
         each(i -> link(linkedAt, "login:" + i, "device:" + i));
         expireLog();
         each(i -> operator(Op.UNLINK, "u", retractedAt, "login:" + i, "device:" + i));
+        return linksLeftByAnHeirThatHasOnlyThem(linkedAt);
+    }
+
+    private int linksLeftByAnHeirThatHasOnlyThem(long linkedAt) {
         freezeHome();
         setAside(tenant);
         TenantEntry heir = recover(tenant, true);
