@@ -7,4 +7,4 @@
 - **What stays:** an `unlink` that is dated no later than its link leaves no such sign. Nor does one that has left the log and every shard. It would take each heir's branching point, which only its lost home knew. Cutting an heir's link at every `unlink` would split each pair that was linked again later.
   The heirs' fix stays, since without it this story kept only half of the other links, and before that none.
 - **Cost:** none.
-- **Tests:** in `ReinstatedSalvageTest`, `aRetractionInTheLogCutsTheLinkOfAnHeirThatNeverSawIt` and `butNotOneThatTheHeirHasMadeAgainSince`. `alsoOneThatIsDatedNoLaterThanTheLink` is expected to fail.
+- **Tests:** in `ReinstatedSalvageTest`, `aRetractionInTheLogCutsTheLinkOfAnHeirThatNeverSawIt` and `butNotOneThatTheHeirHasMadeAgainSince`. `alsoOneThatIsDatedNoLaterThanTheLink` and `alsoOneThatHasLeftTheLog` are expected to fail.
