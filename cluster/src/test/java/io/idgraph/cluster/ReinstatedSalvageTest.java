@@ -75,7 +75,9 @@ class ReinstatedSalvageTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "only the heir's shards are left, and they never saw it", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "only the heir's shards are left, and they never saw it",
+            withExceptions = AssertionError.class)
     void alsoOneThatHasLeftTheLog() {
         each(i -> link(1, "login:" + i, "device:" + i));
         each(i -> operator(Op.UNLINK, "u", 2, "login:" + i, "device:" + i));

@@ -112,8 +112,8 @@ final class SalvagedLog {
         if (!record.isStored() || record.isHeld()) {
             return false;
         }
-        EventCursor retraction = EventBatch.of(List.of(kind.apply(record.mark(), pair)))
-                .cursor();
+        EventCursor retraction =
+                EventBatch.of(List.of(kind.apply(record.mark(), pair))).cursor();
         return retraction.next() && records().hasOp(Rules.opHash(keys(), retraction));
     }
 
