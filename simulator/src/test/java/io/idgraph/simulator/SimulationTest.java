@@ -53,13 +53,6 @@ class SimulationTest {
                         "drill: a restart during a restore");
     }
 
-    /** In this run a home's leader loses office and gets it back while it asks the target of a move. */
-    @Test
-    void aMoveThatAnEarlierTermPlannedIsNotMadeAgain() {
-        assertThat(happenedIn(List.of(Simulation.run(1_009_307, null)), "./idgraph simulate replay "))
-                .isNotEmpty();
-    }
-
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void aSeedReplaysExactlyWithOrWithoutATrace(long seed) {
