@@ -10,6 +10,7 @@ import io.idgraph.wire.ByteWriter;
 /** A message on the simulated network, read as a call between nodes. */
 record SentCall(Message sent) {
     private static final byte ERROR = 2;
+    private static final byte REQUEST_IN_DOUBT = 4;
     static final int HEADER_BYTES = 26;
 
     boolean isCall() {
@@ -17,7 +18,7 @@ record SentCall(Message sent) {
     }
 
     boolean isRequest() {
-        return isCall() && sent.bytes()[0] == 0;
+        return isCall() && (sent.bytes()[0] == 0 || sent.bytes()[0] == REQUEST_IN_DOUBT);
     }
 
     boolean isRequestFor(Method wanted) {

@@ -32,6 +32,7 @@ import io.idgraph.control.node.PeerNews;
 import io.idgraph.control.node.PeerWatch;
 import io.idgraph.control.node.Problems;
 import io.idgraph.control.node.Readiness;
+import io.idgraph.control.node.RetiredCallers;
 import io.idgraph.control.node.StallSurvey;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
@@ -77,6 +78,7 @@ public final class Control {
     private final ClusterClock clock;
     private final PeerWatch peers;
     private final DownCalls downCalls;
+    private final RetiredCallers retiredCallers;
     private final Readiness readiness;
     private final Administration administration;
     private @Nullable Replicas replicas;
@@ -106,6 +108,8 @@ public final class Control {
 
         peers = new PeerWatch(platform, calls, copy, link, news, clock, absences);
         downCalls = new DownCalls(calls, copy, link, heartbeats);
+        retiredCallers = new RetiredCallers(copy, heartbeats);
+        calls.consult(retiredCallers);
         readiness = new Readiness(loop, heartbeats, peers, clock);
         problems.addSource(clock::problems);
         problems.addSource(() -> coordinator == null ? List.of() : coordinator.problems());
@@ -131,7 +135,10 @@ public final class Control {
         var local = new LocalReplicas(self, seeds, copy, replicas, loads);
         heartbeats.start(local, readiness::isSteady);
         groupCalls.giveUpWhile(peers::isCutOff);
-        peers.start(groupCalls::abandonAll, () -> downCalls.tick(coordinator != null && coordinator.isLeading()));
+        peers.start(groupCalls::abandonAll, () -> {
+            downCalls.tick(coordinator != null && coordinator.isLeading());
+            retiredCallers.tick();
+        });
         readiness.start(local);
     }
 

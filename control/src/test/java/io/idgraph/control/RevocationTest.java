@@ -149,6 +149,24 @@ class RevocationTest {
                 .isFalse();
     }
 
+    @Test
+    @ExpectedToFail(value = "silence may be an outage of the control group", withExceptions = AssertionError.class)
+    void norOneThatWakesAndHearsNobody() {
+        start(1, 4);
+        world.machine("n3").pause();
+        world.network().isolate(List.of("n3"));
+        cluster.ask("n0", admin -> admin.decommission("n3"));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        List<String> named = revoke();
+
+        world.machine("n3").resume();
+        boolean takesTheKey = cluster.failureOf("n3", admin -> admin.key(KEY)) == null;
+
+        assertThat(takesTheKey && !named.contains("n3"))
+                .as("taken, and not named")
+                .isFalse();
+    }
+
     @ParameterizedTest
     @CsvSource({"'', 100", "n1, 100", "n0 n1, 2100"})
     void aMemberThatHungTakesKeysAgainWithOrWithoutTheControlGroup(String hung, long millis) {

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests and replies between nodes. A request may run more than once, so every handler must allow for that. One that
@@ -32,6 +33,7 @@ public final class Calls {
     private final Map<Method, TimedHandler> handlers = new EnumMap<>(Method.class);
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
     private final LongLinkedOpenHashSet recentRequests = new LongLinkedOpenHashSet();
+    private @Nullable Membership membership;
     private long nextCallId;
 
     public Calls(Platform platform) {
@@ -51,6 +53,10 @@ public final class Calls {
 
     public void serve(Method method, TimedHandler handler) {
         handlers.put(method, handler);
+    }
+
+    public void consult(Membership known) {
+        membership = known;
     }
 
     public String localNode() {
@@ -110,11 +116,11 @@ public final class Calls {
         Kind kind = in.constant(KINDS);
         long callId = in.i64();
         Moment moment = Moment.read(in);
-        if (kind != Kind.REQUEST) {
+        if (kind != Kind.REQUEST && kind != Kind.REQUEST_IN_DOUBT) {
             clocks.heard(from, moment);
         }
         switch (kind) {
-            case REQUEST -> admit(from, callId, in.constant(METHODS), in, moment);
+            case REQUEST, REQUEST_IN_DOUBT -> admit(from, kind, callId, in.constant(METHODS), in, moment);
             case LATE -> sendAgainIfInTime(callId);
             case REPLY -> {
                 in.skip(1);
@@ -127,12 +133,16 @@ public final class Calls {
         }
     }
 
-    private void admit(String caller, long callId, Method method, ByteReader request, Moment end) {
+    private void admit(String caller, Kind kind, long callId, Method method, ByteReader request, Moment end) {
         TimeLimit limit = method.expires() ? clocks.until(end) : TimeLimit.NONE;
         if (limit.millisLeft() < 0 && !recentRequests.contains(callId)) {
             send(caller, method, Kind.LATE, callId, clocks.now(), 0, new ByteWriter());
         } else if (!isRepeat(callId)) {
-            answer(caller, callId, method, request, limit);
+            boolean isRefused = kind == Kind.REQUEST_IN_DOUBT && membership != null && membership.hasLeft(caller);
+            CompletableFuture<ByteWriter> outcome = isRefused
+                    ? ServiceException.failed(Failure.UNAVAILABLE, "the calling node has left the cluster")
+                    : run(method, caller, request, limit);
+            answer(caller, callId, method, outcome);
         }
     }
 
@@ -147,11 +157,20 @@ public final class Calls {
     private void sendRequest(long callId, Pending call) {
         Method method = call.method();
         Moment end = method.expires() ? clocks.onClockOf(call.node(), call.deadline()) : Moment.UNKNOWN;
-        send(call.node(), method, Kind.REQUEST, callId, end, method.ordinal(), call.request());
+        // Control calls are how it learns the truth.
+        boolean inDoubt = method != Method.CONTROL && membership != null && membership.isInDoubt();
+        send(
+                call.node(),
+                method,
+                inDoubt ? Kind.REQUEST_IN_DOUBT : Kind.REQUEST,
+                callId,
+                end,
+                method.ordinal(),
+                call.request());
     }
 
-    private void answer(String caller, long callId, Method method, ByteReader request, TimeLimit limit) {
-        Futures.whenDone(run(method, caller, request, limit), (body, thrown) -> {
+    private void answer(String caller, long callId, Method method, CompletableFuture<ByteWriter> outcome) {
+        Futures.whenDone(outcome, (body, thrown) -> {
             if (thrown == null) {
                 send(caller, method, Kind.REPLY, callId, clocks.now(), 0, body);
             } else {
@@ -215,12 +234,21 @@ public final class Calls {
         CompletableFuture<ByteWriter> handle(String fromNode, ByteReader request, TimeLimit limit);
     }
 
+    /** A node refuses the calls of one that has left the cluster, and may have taken them on before it knew that. */
+    public interface Membership {
+        /** Whether this node may be acting on a belief that it is a member, which nobody has confirmed. */
+        boolean isInDoubt();
+
+        boolean hasLeft(String node);
+    }
+
     /** A request names the moment at which it expires, and the others that at which they were sent. */
     private enum Kind {
         REQUEST,
         REPLY,
         ERROR,
-        LATE
+        LATE,
+        REQUEST_IN_DOUBT
     }
 
     private record Pending(

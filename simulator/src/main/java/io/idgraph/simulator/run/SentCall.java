@@ -15,6 +15,7 @@ public record SentCall(String caller, long id, @Nullable Method method, ByteRead
     private static final Method[] METHODS = Method.values();
     private static final int REQUEST = 0;
     private static final int REPLY = 1;
+    private static final int REQUEST_IN_DOUBT = 4;
     private static final int MOMENT_BYTES = 16;
 
     /** Null for any other message, and for a failure. */
@@ -28,7 +29,7 @@ public record SentCall(String caller, long id, @Nullable Method method, ByteRead
         in.skip(MOMENT_BYTES);
         int method = in.u8();
         return switch (kind) {
-            case REQUEST -> new SentCall(message.from(), id, METHODS[method], in);
+            case REQUEST, REQUEST_IN_DOUBT -> new SentCall(message.from(), id, METHODS[method], in);
             case REPLY -> new SentCall(message.to(), id, null, in);
             default -> null;
         };
