@@ -112,6 +112,12 @@ Even the node that the backup lacks cannot start later: the restore waits for it
 The larger neighbour alone gave no verdict on a busy machine, since it moved before it was fully loaded. That reviewer added the wait on three nodes, which nobody else has checked.
 It changes no check, and the script held in 3 runs of 3.
 
+## Tests that depended on timing
+
+`NormaliserTest`'s two tests of cost timed the hard text first, and the usual one once the compiler had made the code faster.
+That alone gave ratios up to 3.25, where the limit is 5. The texts now take turns, and the highest ratio in 40 runs was 1.36.
+The limits and the number of tries are the same, and both tests still fail without their fixes.
+
 ## Stricter than in 0.3.0
 
 `NodeTest` floods through a follower again, and `RulesAgainstModelTest` demands giants of every seed. The simulator calls the

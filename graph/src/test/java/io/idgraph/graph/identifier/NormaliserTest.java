@@ -142,8 +142,8 @@ class NormaliserTest {
         String above = "\u0344".repeat(1_020);
         String below = "\u0316".repeat(1_020);
 
-        assertThat(leastNanosToRefuse("cookie:a" + above + below))
-                .isLessThan(5 * leastNanosToRefuse("cookie:a" + below + above));
+        assertThat(costRatio("cookie:a" + above + below, "cookie:a" + below + above))
+                .isLessThan(5);
     }
 
     @Test
@@ -151,8 +151,8 @@ class NormaliserTest {
         String email = "email:%1$s%2$s%1$s%2$s%1$s@x.com";
         String digits = "1".repeat(500);
 
-        assertThat(leastNanosToRefuse(email.formatted("\u03a3", digits)))
-                .isLessThan(50 * leastNanosToRefuse(email.formatted("\u0416", digits)));
+        assertThat(costRatio(email.formatted("\u03a3", digits), email.formatted("\u0416", digits)))
+                .isLessThan(50);
     }
 
     @Test
@@ -161,16 +161,23 @@ class NormaliserTest {
                 .hasToString("x:" + "\u1f82".repeat(170));
     }
 
-    /** The least of many tries does not depend on what else the machine does. */
-    private long leastNanosToRefuse(String text) {
+    /** The least of many tries hides what else the machine does. They take turns, since the compiler speeds up later ones. */
+    private double costRatio(String text, String usual) {
+        long leastOfUsual = Long.MAX_VALUE;
         long least = Long.MAX_VALUE;
         for (int i = 0; i < 300; i++) {
-            long start = System.nanoTime();
-            Flaw flaw = flawOf(text);
-            least = Math.min(least, System.nanoTime() - start);
-            assertThat(flaw).isEqualTo(Flaw.TOO_LONG);
+            leastOfUsual = Math.min(leastOfUsual, nanosToRefuse(usual));
+            least = Math.min(least, nanosToRefuse(text));
         }
-        return least;
+        return (double) least / leastOfUsual;
+    }
+
+    private long nanosToRefuse(String text) {
+        long start = System.nanoTime();
+        Flaw flaw = flawOf(text);
+        long nanos = System.nanoTime() - start;
+        assertThat(flaw).isEqualTo(Flaw.TOO_LONG);
+        return nanos;
     }
 
     private Flaw flawOf(String text) {
