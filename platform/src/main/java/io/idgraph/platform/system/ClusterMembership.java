@@ -22,15 +22,10 @@ import org.slf4j.LoggerFactory;
 public final class ClusterMembership {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterMembership.class);
 
-    /** How long an empty node waits for more seeds before it goes by the nodes that it has met. */
-    private static final long SEEDS_WAIT_MILLIS = 2_000;
-
     private final Path directory;
     private final String node;
-    private final Set<String> otherSeeds;
-    private final Map<String, ClusterId> met = new TreeMap<>();
+    private final ClusterChoice choice;
     private final Map<String, Hello> unsavedPeers = new TreeMap<>();
-    private long firstMetMillis;
     private ClusterId cluster;
     private Lineage lineage = Lineage.NONE;
     private @Nullable ClusterFile saved;
@@ -39,7 +34,8 @@ public final class ClusterMembership {
     private ClusterMembership(Path directory, String node, Set<String> seeds, ClusterId cluster) {
         this.directory = directory;
         this.node = node;
-        this.otherSeeds = seeds.stream().filter(seed -> !seed.equals(node)).collect(Collectors.toSet());
+        this.choice = new ClusterChoice(
+                seeds.stream().filter(seed -> !seed.equals(node)).collect(Collectors.toSet()));
         this.cluster = cluster;
     }
 
@@ -113,34 +109,18 @@ public final class ClusterMembership {
     }
 
     /** Learns what there is to learn from a node that has proved that it knows the cluster secret. */
-    void meet(String peer, ClusterId theirs, long nowMillis) {
+    void meet(String peer, ClusterId theirs, boolean wasDialed, long nowMillis) {
         if (cluster.isKnown()) {
             cluster = cluster.agreesWith(theirs) ? cluster.with(theirs) : cluster;
-        } else if (theirs.isKnown()) {
-            firstMetMillis = met.isEmpty() ? nowMillis : firstMetMillis;
-            met.put(peer, theirs);
-            long seedsFor =
-                    otherSeeds.stream().filter(seed -> isIn(seed, theirs)).count();
-            long allFor =
-                    met.keySet().stream().filter(other -> isIn(other, theirs)).count();
-            if (2 * seedsFor > otherSeeds.size()
-                    || (nowMillis - firstMetMillis >= SEEDS_WAIT_MILLIS && 2 * allFor > met.size())) {
-                cluster = theirs;
-                LOG.info("Joining the cluster {}", cluster);
-            }
+        } else if (choice.isSettledBy(peer, theirs, wasDialed, nowMillis)) {
+            cluster = theirs;
+            LOG.info("Joining the cluster {}", cluster);
         }
         save();
     }
 
     List<Problem> problems() {
-        boolean torn = !cluster.isKnown()
-                && met.values().stream().anyMatch(one -> !met.values().stream().allMatch(one::agreesWith));
-        return torn
-                ? List.of(new Problem(
-                        "other_cluster",
-                        "cannot tell which cluster to join, as its peers are in several: " + met
-                                + ". Stop those that do not belong, and restart this node"))
-                : List.of();
+        return cluster.isKnown() ? List.of() : choice.problems();
     }
 
     /** What a full disk does not take is tried again later, and can be learned again. */
@@ -157,9 +137,5 @@ public final class ClusterMembership {
             }
             saveFailed = true;
         }
-    }
-
-    private boolean isIn(String peer, ClusterId some) {
-        return some.agreesWith(met.getOrDefault(peer, ClusterId.NONE));
     }
 }

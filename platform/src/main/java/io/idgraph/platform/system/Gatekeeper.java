@@ -63,7 +63,7 @@ final class Gatekeeper {
 
     /** A peer that shuns this node must not get as far as a claim, which could oust its namesake. */
     Verdict judge(Hello peer, Connection connection, boolean isShunned) {
-        membership.meet(peer.node(), peer.cluster(), loop.millis());
+        membership.meet(peer.node(), peer.cluster(), connection.dialedNode() != null, loop.millis());
         ClusterId ours = membership.cluster();
         if (ours.isKnown() != peer.cluster().isKnown()) {
             return Verdict.LATER;

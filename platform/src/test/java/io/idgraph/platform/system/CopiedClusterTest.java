@@ -36,7 +36,7 @@ class CopiedClusterTest {
         foundAndCopy();
         ClusterMembership gained = open("source", "d", OptionalLong.empty());
         for (String peer : NODES) {
-            gained.meet(peer, helloOf("source", peer).cluster(), 0);
+            gained.meet(peer, helloOf("source", peer).cluster(), true, 0);
             gained.connected(helloOf("source", peer));
         }
         gained.saveAtStop();
@@ -183,7 +183,7 @@ class CopiedClusterTest {
         for (String node : NODES) {
             members.add(open(cluster, node, upgradeMark));
         }
-        members.forEach(member -> members.forEach(peer -> member.meet(peer.node(), peer.cluster(), 0)));
+        members.forEach(member -> members.forEach(peer -> member.meet(peer.node(), peer.cluster(), true, 0)));
         return members.getFirst().cluster();
     }
 

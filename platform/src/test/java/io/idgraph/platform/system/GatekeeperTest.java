@@ -107,12 +107,12 @@ class GatekeeperTest {
         Path data = Files.createDirectory(directory.resolve("d"));
         ClusterMembership empty = ClusterMembership.open(data, "d", FOUNDERS, OptionalLong.empty());
 
-        empty.meet("c", ClusterId.upgraded(2), 0);
-        empty.meet("a", ClusterId.upgraded(1), 10);
-        empty.meet("c", ClusterId.upgraded(2), 60_000);
+        empty.meet("c", ClusterId.upgraded(2), true, 0);
+        empty.meet("a", ClusterId.upgraded(1), true, 10);
+        empty.meet("c", ClusterId.upgraded(2), true, 60_000);
         assertThat(empty.cluster()).isEqualTo(ClusterId.NONE);
         assertThat(empty.problems()).hasSize(1);
-        empty.meet("b", ClusterId.upgraded(1), 60_010);
+        empty.meet("b", ClusterId.upgraded(1), true, 60_010);
 
         assertThat(ClusterMembership.open(data, "d", FOUNDERS, OptionalLong.empty())
                         .cluster())
@@ -120,6 +120,32 @@ class GatekeeperTest {
         assertThatIOException()
                 .isThrownBy(() -> ClusterMembership.open(data, "e", FOUNDERS, OptionalLong.empty()))
                 .withMessageContaining("holds the data of node d");
+    }
+
+    @Test
+    void anEmptyNodeJoinsItsSeedsAndNotTheirNamesakesThatCallIt() throws Exception {
+        TestNode empty = empty("d");
+        TestNode otherA = start(TestNode.member(directory, "a", 2), PATIENT);
+        TestNode otherB = start(TestNode.member(directory, "b", 2), PATIENT);
+        callUntil(otherA, empty, () -> troubleOf(empty).contains("is called by [a]"));
+        callUntil(otherB, empty, () -> troubleOf(empty).contains("is called by [a, b]"));
+
+        assertReaches(empty, member("a", PATIENT));
+    }
+
+    @Test
+    void callersDecideOnlyOnceASeedHasAnsweredThatIsEmptyToo() throws IOException {
+        Path data = Files.createDirectory(directory.resolve("a"));
+        ClusterMembership empty = ClusterMembership.open(data, "a", FOUNDERS, OptionalLong.empty());
+
+        empty.meet("d", ClusterId.upgraded(1), false, 0);
+        empty.meet("d", ClusterId.upgraded(1), false, 60_000);
+        assertThat(empty.cluster()).isEqualTo(ClusterId.NONE);
+        assertThat(empty.problems().toString()).contains("none of its seeds answers");
+        empty.meet("b", ClusterId.NONE, true, 60_010);
+        empty.meet("d", ClusterId.upgraded(1), false, 60_020);
+
+        assertThat(empty.cluster()).isEqualTo(ClusterId.upgraded(1));
     }
 
     @Test
@@ -352,6 +378,11 @@ class GatekeeperTest {
     private TestNode founder(String name) throws IOException {
         Path data = Files.createTempDirectory(directory, name);
         ClusterMembership.format(data);
+        return start(ClusterMembership.open(data, name, FOUNDERS, OptionalLong.empty()), PATIENT);
+    }
+
+    private TestNode empty(String name) throws IOException {
+        Path data = Files.createTempDirectory(directory, name);
         return start(ClusterMembership.open(data, name, FOUNDERS, OptionalLong.empty()), PATIENT);
     }
 
