@@ -6,16 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Which cluster an empty node joins. It goes by the nodes that it has dialed, since a caller may be from a cluster that
  * once had a member at this address, and may have a seed's name.
  */
 final class ClusterChoice {
-    private static final Logger LOG = LoggerFactory.getLogger(ClusterChoice.class);
-
     /** How long to wait for more seeds before going by fewer than half. */
     private static final long SEEDS_WAIT_MILLIS = 2_000;
 
@@ -23,7 +19,7 @@ final class ClusterChoice {
     private final Map<String, ClusterId> dialed = new TreeMap<>();
     private final Map<String, ClusterId> callers = new TreeMap<>();
     private boolean hasHadAnswer;
-    private boolean hasWarned;
+    private boolean hasWaited;
     private long firstMetMillis;
 
     ClusterChoice(Set<String> otherSeeds) {
@@ -41,22 +37,14 @@ final class ClusterChoice {
         List<ClusterId> ofSeeds = otherSeeds.stream()
                 .map(seed -> dialed.getOrDefault(seed, ClusterId.NONE))
                 .toList();
-        if (areMostlyIn(ofSeeds, theirs)) {
-            return true;
-        }
-        if (nowMillis - firstMetMillis < SEEDS_WAIT_MILLIS) {
-            return false;
-        }
-        if (waitsForSeeds() && !hasWarned) {
-            hasWarned = true;
-            LOG.warn("This node {}", silentSeeds());
-        }
-        return !waitsForSeeds() && areMostlyIn(witnesses().values(), theirs);
+        hasWaited = nowMillis - firstMetMillis >= SEEDS_WAIT_MILLIS;
+        return areMostlyIn(ofSeeds, theirs)
+                || (hasWaited && !waitsForSeeds() && areMostlyIn(witnesses().values(), theirs));
     }
 
     List<Problem> problems() {
         if (waitsForSeeds()) {
-            return callers.isEmpty() ? List.of() : List.of(new Problem("other_cluster", silentSeeds()));
+            return hasWaited ? List.of(new Problem("other_cluster", silentSeeds())) : List.of();
         }
         Collection<ClusterId> clusters = witnesses().values();
         return clusters.stream().allMatch(one -> clusters.stream().allMatch(one::agreesWith))
