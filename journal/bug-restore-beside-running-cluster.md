@@ -5,6 +5,6 @@
 - **Cause:** a restored control group waits 5 seconds for nodes that the backup lacks to call. But a node calls its seeds only while it starts. After that it calls its mates, four witnesses of its clock and the control leader, so nobody called a member that was down and held no replica.
 - **Fix:** the control leader calls each member that is down about once a second (`DownCalls`). The callee sees the newer version and fetches the catalog, and so does not reopen. The leader ignores the reply, so the call cannot make it follow a backup that has reopened already. [Retired nodes](bug-restore-onto-retired-nodes.md) are not called.
 - **Cost:** one attempt to connect for each such member and second, and at most 400 a second, so a round of 1,000 takes 2.5 seconds. That was not measured. Each failed attempt asks three peers for the address, and may be logged. If another node has taken a dead member's address, the leader lists a `handshake` problem until that member is decommissioned.
-  Several snapshots that were not marked as restored, and that went on while the cluster was out of reach, turn away each control leader that calls them. With five real nodes paused meanwhile, three exited once they woke. In one run without the fix all five did. After a cut, which was not tried with snapshots, such exits may now come sooner.
+  Several snapshots that were not marked as restored, and that went on while the cluster was out of reach, turn away each control leader that calls them. With five real nodes paused meanwhile, three exited once they woke. In one run without the fix all five did. After a cut of 22 seconds all five exited, in both runs of a later tester, and the snapshots served alone. The message advised only emptying the nodes with the newer data, and now names the other way out too.
 - **Still open:** a restore that no control leader reaches in those 5 seconds, because of a cut, a pause or an election, reopens as before, and wins when the sides meet. The call was the only attempt. Afterwards the disks and messages are those of a wanted restore whose newer nodes come late, and these must give way.
-- **Tests:** `RestoreBesideTest.theRestoredNodesGoOnFromTheRunningCluster` failed for all eight cases without the fix. `norWhenARunningNodeRestarts` is expected to fail, and shows what is open.
+- **Tests:** `RestoreBesideTest.theRestoredNodesGoOnFromTheRunningCluster` failed for all eight cases without the fix. `norWhenARunningNodeRestarts` and `snapshotsThatWentOnOutOfReachTurnAwayNoRunningNode` are expected to fail, and show what is open.

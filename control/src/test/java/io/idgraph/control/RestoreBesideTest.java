@@ -7,6 +7,8 @@ import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +52,18 @@ class RestoreBesideTest {
         assertTheRunningClusterGoesOn(cluster);
     }
 
+    @Test
+    @ExpectedToFail(value = "the running nodes look like the part that was lost", withExceptions = AssertionError.class)
+    void snapshotsThatWentOnOutOfReachTurnAwayNoRunningNode() {
+        BareCluster cluster = restoredOutOfReach(true);
+        byte[] running = new ByteWriter()
+                .add(cluster.control("n3").screen()::describeSelf)
+                .toBytes();
+
+        assertThat(cluster.control("n0").screen().objectionTo("n3", new ByteReader(running)))
+                .isNull();
+    }
+
     private static void assertTheRunningClusterGoesOn(BareCluster cluster) {
         assertThat(cluster.control("n3").directory().generationOf(ShardEntry.CONTROL_GROUP))
                 .isZero();
@@ -57,11 +71,16 @@ class RestoreBesideTest {
     }
 
     private static BareCluster afterARestoreOutOfReach() {
-        BareCluster cluster = withRestoredFounders(1, false);
+        BareCluster cluster = restoredOutOfReach(false);
+        cluster.world.network().heal();
+        cluster.world.runFor(30_000);
+        return cluster;
+    }
+
+    private static BareCluster restoredOutOfReach(boolean asSnapshots) {
+        BareCluster cluster = withRestoredFounders(1, asSnapshots);
         cluster.world.network().isolate(FOUNDERS);
         FOUNDERS.forEach(cluster::start);
-        cluster.world.runFor(30_000);
-        cluster.world.network().heal();
         cluster.world.runFor(30_000);
         return cluster;
     }

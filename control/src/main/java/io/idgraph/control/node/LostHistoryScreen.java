@@ -47,7 +47,8 @@ public record LostHistoryScreen(Loop loop, String self, CatalogCopy copy, Heartb
         if (isForgotten && controlGeneration == control.generation() && lossSeconds < catalog.lossSeconds()) {
             return new Objection(
                     "the cluster has gone on from snapshots that are older than " + peer
-                            + ", whose data belongs to the part that was lost. Start it on an empty directory",
+                            + ", whose data belongs to the part that was lost. Start it on an empty directory."
+                            + " If the snapshots are not wanted, keep its data and empty those instead",
                     true);
         }
         if (controlGeneration == control.generation() || control.generation() == 0 || descendsFromOurs || hasServed) {
