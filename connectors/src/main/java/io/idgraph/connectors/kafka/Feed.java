@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -174,7 +173,7 @@ final class Feed implements ConsumerRebalanceListener {
         unfinished.afterPoll(records.count() >= recordsPerPoll ? records.partitions() : Set.of(), cutShort);
         nextOffsets.forEach((partition, next) -> {
             if (!cutShort.contains(partition)) {
-                backlog.readTo(partition, positions.offset(partition, next.offset(), next.leaderEpoch()));
+                backlog.readTo(partition, positions.reach(partition, next.offset(), next.leaderEpoch()));
             }
         });
     }
@@ -186,20 +185,18 @@ final class Feed implements ConsumerRebalanceListener {
             int partitions,
             List<CompletableFuture<Result>> results) {
         for (ConsumerRecord<byte[], byte[]> record : records) {
-            Optional<Integer> epoch = record.leaderEpoch();
-            OffsetAndMetadata after = positions.offset(partition, record.offset() + 1, epoch);
             if (record.value() == null) {
                 // A compacted topic's tombstone, not an event.
-                backlog.readTo(partition, after);
+                backlog.readTo(partition, positions.pass(partition, record));
             } else if (backlog.hasRoom(partition, record, partitions)) {
                 byte[] event = Framing.unwrap(record.value());
                 results.add(
                         event == null
                                 ? CompletableFuture.completedFuture(Framing.NOT_JSON)
                                 : destination.add(record, event));
-                backlog.add(partition, record, results.getLast(), after);
+                backlog.add(partition, record, results.getLast(), positions.pass(partition, record));
             } else {
-                Membership.ifAssigned(() -> consumer.seek(partition, record.offset()));
+                positions.goBackFor(partition, record);
                 if (record.offset() == records.getFirst().offset()) {
                     turnedAway.add(partition);
                 }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides where each partition is read from, and passes over no record in silence. Every offset that is committed names
- * the ID of its topic, so that it never counts for a later topic of that name.
+ * the ID of its topic, so that it never counts for a later topic of that name. Offsets also keep their leader
+ * epoch: without one, Kafka does not check whether the partition has lost its tail and been written anew from there.
  */
 final class Positions {
     static final Duration TOPIC_CHECK_INTERVAL = Duration.ofSeconds(5);
@@ -34,7 +36,7 @@ final class Positions {
     private static final String ID_PREFIX = "topic-id=";
 
     /** Not the oldest that is left: if Kafka has deleted any, the next poll then says so. */
-    private static final long FIRST_OFFSET = 0;
+    private static final OffsetAndMetadata FIRST_OFFSET = new OffsetAndMetadata(0);
 
     private final Consumer<?, ?> consumer;
     private final TopicIds topicIds;
@@ -45,6 +47,8 @@ final class Positions {
     private final Map<TopicPartition, String> labels = new HashMap<>();
 
     private final Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
+    /** How far each partition has been passed on. The consumer's own position may be a poll ahead. */
+    private final Map<TopicPartition, OffsetAndMetadata> reached = new HashMap<>();
 
     private Instant checkedAt = Instant.EPOCH;
 
@@ -64,6 +68,7 @@ final class Positions {
         partitions.forEach(unchecked::remove);
         partitions.forEach(labels::remove);
         partitions.forEach(starts::remove);
+        partitions.forEach(reached::remove);
     }
 
     /** These must stay paused. */
@@ -71,8 +76,31 @@ final class Positions {
         return unchecked;
     }
 
-    OffsetAndMetadata offset(TopicPartition partition, long offset, Optional<Integer> leaderEpoch) {
-        return new OffsetAndMetadata(offset, leaderEpoch, labels.getOrDefault(partition, ""));
+    /** Notes that the record has been passed on, and gives the offset to commit once it is finished. */
+    OffsetAndMetadata pass(TopicPartition partition, ConsumerRecord<?, ?> record) {
+        return reach(partition, record.offset() + 1, record.leaderEpoch());
+    }
+
+    OffsetAndMetadata reach(TopicPartition partition, long offset, Optional<Integer> leaderEpoch) {
+        OffsetAndMetadata last = reached.get(partition);
+        // A fetch that brought nothing reports the same offset again, with no epoch.
+        Optional<Integer> epoch =
+                leaderEpoch.isEmpty() && last != null && last.offset() == offset ? last.leaderEpoch() : leaderEpoch;
+        var next = new OffsetAndMetadata(offset, epoch, labels.getOrDefault(partition, ""));
+        reached.put(partition, next);
+        return next;
+    }
+
+    /**
+     * Has the first record that was not passed on fetched again. An earlier epoch may end before that record's offset, so
+     * this goes back to the offset that was reached with it. If none is known, the record's own epoch shows a cut too.
+     */
+    void goBackFor(TopicPartition partition, ConsumerRecord<?, ?> record) {
+        OffsetAndMetadata last = reached.get(partition);
+        OffsetAndMetadata back = last != null && last.leaderEpoch().isPresent()
+                ? last
+                : new OffsetAndMetadata(record.offset(), record.leaderEpoch(), "");
+        Membership.ifAssigned(() -> consumer.seek(partition, back));
     }
 
     /** Where partitions begin that have no offset of their own. Uncommitted, the next owner might begin later. */
@@ -104,8 +132,7 @@ final class Positions {
         for (TopicPartition partition : records.partitions()) {
             String label = present.get(partition);
             if (label == null || !labels.containsKey(partition)) {
-                long first = records.records(partition).getFirst().offset();
-                Membership.ifAssigned(() -> consumer.seek(partition, first));
+                goBackFor(partition, records.records(partition).getFirst());
             } else if (!relabel(partition, label)) {
                 confirmed.add(partition);
             }
@@ -129,7 +156,7 @@ final class Positions {
             consumer.beginningOffsets(gap.partitions(), KafkaSettings.CALL_TIMEOUT)
                     .forEach((partition, oldest) -> {
                         warnOfGap(partition, gap.offsetOutOfRangePartitions().getOrDefault(partition, 0L), oldest);
-                        startAt(partition, oldest);
+                        startAt(partition, new OffsetAndMetadata(oldest));
                     });
         } catch (TimeoutException e) {
             LOG.warn("The oldest offsets of {} are not known yet: {}", failure.partitions(), e.getMessage());
@@ -173,33 +200,35 @@ final class Positions {
         if (committed.metadata().startsWith(ID_PREFIX) && !committed.metadata().equals(label)) {
             startAnew(partition);
         } else {
-            consumer.seek(partition, committed);
+            seek(partition, committed);
         }
     }
 
     /** What {@code auto.offset.reset} says of partitions for which the group has no offset. */
-    private Map<TopicPartition, Long> firstStarts(Set<TopicPartition> partitions) {
+    private Map<TopicPartition, OffsetAndMetadata> firstStarts(Set<TopicPartition> partitions) {
         if (settings.stopsWithoutOffset()) {
             throw new NoOffsetForPartitionException(partitions);
         }
         if (settings.startsAtOldest()) {
             return eachWith(partitions, FIRST_OFFSET);
         }
-        Map<TopicPartition, Long> offsets = new HashMap<>(consumer.endOffsets(partitions, KafkaSettings.CALL_TIMEOUT));
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+        consumer.endOffsets(partitions, KafkaSettings.CALL_TIMEOUT)
+                .forEach((partition, end) -> offsets.put(partition, new OffsetAndMetadata(end)));
         Duration age = settings.startingAge();
         if (age != null) {
             long since = Math.max(0, clock.millis() - age.toMillis());
             consumer.offsetsForTimes(eachWith(partitions, since), KafkaSettings.CALL_TIMEOUT)
                     .forEach((partition, first) -> {
                         if (first != null) {
-                            offsets.put(partition, first.offset());
+                            offsets.put(partition, new OffsetAndMetadata(first.offset(), first.leaderEpoch(), ""));
                         }
                     });
         }
         return offsets;
     }
 
-    private static Map<TopicPartition, Long> eachWith(Set<TopicPartition> partitions, long value) {
+    private static <T> Map<TopicPartition, T> eachWith(Set<TopicPartition> partitions, T value) {
         return partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> value));
     }
 
@@ -228,10 +257,16 @@ final class Positions {
         startAt(partition, FIRST_OFFSET);
     }
 
-    private void startAt(TopicPartition partition, long offset) {
-        if (Membership.ifAssigned(() -> consumer.seek(partition, offset)) && labels.containsKey(partition)) {
-            starts.put(partition, offset(partition, offset, Optional.empty()));
+    private void startAt(TopicPartition partition, OffsetAndMetadata offset) {
+        if (Membership.ifAssigned(() -> seek(partition, offset)) && labels.containsKey(partition)) {
+            starts.put(partition, Objects.requireNonNull(reached.get(partition)));
         }
+    }
+
+    private void seek(TopicPartition partition, OffsetAndMetadata offset) {
+        consumer.seek(partition, offset);
+        reached.remove(partition);
+        reach(partition, offset.offset(), offset.leaderEpoch());
     }
 
     private static void warnOfGap(TopicPartition partition, long next, long oldest) {

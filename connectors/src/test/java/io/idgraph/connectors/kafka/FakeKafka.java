@@ -10,11 +10,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -24,6 +26,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 
 /** A consumer whose brokers keep their records, so that they can be read again. A fetch takes 4 MiB a partition. */
 final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
@@ -59,6 +63,13 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     /** What is left of each partition's fetch, oldest first. Only a poll in which it is not paused frees it. */
     final Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> kept = new LinkedHashMap<>();
 
+    /** A poll also names the positions of these, with no epoch, as it does for a fetch that was answered with nothing. */
+    final Set<TopicPartition> answeredEmpty = new HashSet<>();
+
+    /** For each partition, the offset at which each leader epoch ended. */
+    private final Map<TopicPartition, List<Long>> epochEnds = new HashMap<>();
+
+    private final Map<TopicPartition, Integer> epochsOfPositions = new HashMap<>();
     private final List<TopicPartition> fetchOrder = new ArrayList<>();
     private final Map<TopicPartition, List<byte[]>> logs = new HashMap<>();
     private final Map<TopicPartition, Long> oldest = new HashMap<>();
@@ -73,6 +84,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         TopicPartition partition = new TopicPartition(topic, 0);
         ids.put(topic, "id" + topicsMade++);
         logs.put(partition, new ArrayList<>());
+        epochEnds.put(partition, new ArrayList<>());
         fetchOrder.add(partition);
         return partition;
     }
@@ -92,6 +104,13 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
 
     void deleteBefore(TopicPartition partition, long offset) {
         oldest.put(partition, offset);
+    }
+
+    /** A new leader takes over, which has only the records before this offset. */
+    void elect(TopicPartition partition, int end) {
+        logs.get(partition).subList(end, logs.get(partition).size()).clear();
+        epochEnds.get(partition).replaceAll(earlier -> Math.min(earlier, end));
+        epochEnds.get(partition).add((long) end);
     }
 
     Set<String> topics() {
@@ -115,6 +134,18 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         meanwhile = () -> {};
         once.run();
         return assigned;
+    }
+
+    @Override
+    public synchronized void seek(TopicPartition partition, long offset) {
+        seek(partition, new OffsetAndMetadata(offset));
+    }
+
+    @Override
+    public synchronized void seek(TopicPartition partition, OffsetAndMetadata offset) {
+        super.seek(partition, offset);
+        epochsOfPositions.remove(partition);
+        offset.leaderEpoch().ifPresent(epoch -> epochsOfPositions.put(partition, epoch));
     }
 
     @Override
@@ -143,10 +174,12 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
                     : fetch(partition, recordsPerPoll);
             if (!fetched.isEmpty()) {
                 records.put(partition, fetched);
-                next.put(partition, new OffsetAndMetadata(fetched.getLast().offset() + 1));
+                var last = fetched.getLast();
+                next.put(partition, new OffsetAndMetadata(last.offset() + 1, last.leaderEpoch(), ""));
             }
         }
         next.forEach(this::seek);
+        answeredEmpty.forEach(it -> next.putIfAbsent(it, new OffsetAndMetadata(position(it))));
         return new ConsumerRecords<>(records, next);
     }
 
@@ -178,7 +211,10 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     public synchronized Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(Map<TopicPartition, Long> times) {
         Map<TopicPartition, OffsetAndTimestamp> found = new HashMap<>();
         times.forEach((it, millis) -> found.put(
-                it, millis / 1000 < logs.get(it).size() ? new OffsetAndTimestamp(millis / 1000, millis) : null));
+                it,
+                millis / 1000 < logs.get(it).size()
+                        ? new OffsetAndTimestamp(millis / 1000, millis, epochAt(it, millis / 1000))
+                        : null));
         return found;
     }
 
@@ -204,6 +240,21 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         }
         seek(partition, logs.get(partition).size());
         return position(partition);
+    }
+
+    private Optional<Integer> epochAt(TopicPartition partition, long offset) {
+        return Optional.of((int)
+                epochEnds.get(partition).stream().filter(end -> end <= offset).count());
+    }
+
+    /** Kafka's check, which it leaves out for a position that has no epoch. */
+    private void requireUncut(TopicPartition partition) {
+        Integer epoch = epochsOfPositions.get(partition);
+        List<Long> ends = epochEnds.get(partition);
+        if (epoch != null && epoch < ends.size() && ends.get(epoch) < position(partition)) {
+            throw new LogTruncationException(
+                    Map.of(partition, position(partition)), Map.of(partition, new OffsetAndMetadata(ends.get(epoch))));
+        }
     }
 
     private void requireAccess(Collection<TopicPartition> partitions) {
@@ -256,6 +307,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     }
 
     private List<ConsumerRecord<byte[], byte[]>> fetch(TopicPartition partition, int recordsMax) {
+        requireUncut(partition);
         List<byte[]> log = logs.getOrDefault(partition, List.of());
         if (position(partition) < oldest.getOrDefault(partition, 0L)) {
             reset(partition, new OffsetOutOfRangeException(Map.of(partition, position(partition))));
@@ -264,7 +316,18 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         for (int at = (int) position(partition), bytes = 0;
                 at < log.size() && bytes < FETCH_BYTES * compression && fetched.size() < recordsMax;
                 at++) {
-            fetched.add(new ConsumerRecord<>(partition.topic(), 0, at, null, log.get(at)));
+            fetched.add(new ConsumerRecord<>(
+                    partition.topic(),
+                    0,
+                    at,
+                    -1,
+                    TimestampType.NO_TIMESTAMP_TYPE,
+                    -1,
+                    -1,
+                    null,
+                    log.get(at),
+                    new RecordHeaders(),
+                    epochAt(partition, at)));
             fetched.getLast().headers().add("trace", header);
             bytes += log.get(at).length + header.length;
             bytesOfLargestFetch = Math.max(bytesOfLargestFetch, bytes);

@@ -1,64 +1,20 @@
 package io.idgraph.connectors.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.idgraph.client.Result;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Events of the topics named "down…" wait, as those of a tenant that is unavailable. */
-class FeedTest {
-    private static final Result SAVED = new Result(Result.Status.SAVED, 1, null, null, List.of(), List.of(), false);
-    private static final String LARGE = "x".repeat(100_000);
-
-    private final FakeKafka kafka = new FakeKafka();
-    private final TopicPartition well = kafka.create("well");
-    private final TopicPartition down = kafka.create("down");
-    private final List<String> saved = new ArrayList<>();
-    private final List<CompletableFuture<Result>> waiting = new ArrayList<>();
-    private long waitingBytes;
-    private boolean isDown = true;
-    private Instant now = Instant.EPOCH;
-    private Duration timePerRecord = Duration.ZERO;
-    private Feed feed;
-
-    @BeforeEach
-    void start() {
-        start(Map.of());
-    }
-
-    private void start(Map<String, String> properties) {
-        var settings = new KafkaSettings(List.of(), ".*", "group", "refused", properties);
-        kafka.resetsToLatest = "latest".equals(settings.consumer().get("auto.offset.reset"));
-        kafka.recordsPerPoll =
-                Integer.parseInt(settings.consumer().get("max.poll.records").toString());
-        var positions = new Positions(kafka, kafka, settings, () -> now);
-        feed = new Feed(
-                kafka,
-                positions,
-                this::send,
-                new DeadLetters(new MockProducer<>(), "refused"),
-                new DeniedTopics(settings, () -> now),
-                settings.recordsPerPoll(),
-                () -> now);
-        kafka.subscribe(List.of("well", "down", "other"), feed);
-        kafka.rebalanceEagerly();
-    }
-
+class FeedTest extends FeedFixture {
     @Test
     void aRevokedPartitionThatIsStillAssignedIsNotCommitted() {
         kafka.produce(down, 100, "waits");
@@ -380,28 +336,5 @@ class FeedTest {
     private void remakeWell() {
         kafka.delete(well);
         kafka.produce(kafka.create("well"), 25, "new");
-    }
-
-    private void steps(int count) {
-        for (int i = 0; i < count; i++) {
-            feed.step();
-        }
-    }
-
-    private void drain() {
-        isDown = false;
-        waiting.forEach(result -> result.complete(SAVED));
-        steps(20);
-    }
-
-    private CompletableFuture<Result> send(ConsumerRecord<byte[], byte[]> record, byte[] event) {
-        now = now.plus(timePerRecord);
-        if (!record.topic().startsWith("down")) {
-            saved.add(new String(event, UTF_8) + record.offset());
-            return CompletableFuture.completedFuture(SAVED);
-        }
-        waitingBytes += event.length;
-        waiting.add(isDown ? new CompletableFuture<>() : CompletableFuture.completedFuture(SAVED));
-        return waiting.getLast();
     }
 }

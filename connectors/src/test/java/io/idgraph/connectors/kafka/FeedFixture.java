@@ -1,0 +1,78 @@
+package io.idgraph.connectors.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.client.Result;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Events of the topics named "down…" wait, as those of a tenant that is unavailable. */
+abstract class FeedFixture {
+    static final Result SAVED = new Result(Result.Status.SAVED, 1, null, null, List.of(), List.of(), false);
+    static final String LARGE = "x".repeat(100_000);
+
+    final FakeKafka kafka = new FakeKafka();
+    final TopicPartition well = kafka.create("well");
+    final TopicPartition down = kafka.create("down");
+    final List<String> saved = new ArrayList<>();
+    final List<CompletableFuture<Result>> waiting = new ArrayList<>();
+    long waitingBytes;
+    boolean isDown = true;
+    Instant now = Instant.EPOCH;
+    Duration timePerRecord = Duration.ZERO;
+    Feed feed;
+
+    @BeforeEach
+    void start() {
+        start(Map.of());
+    }
+
+    void start(Map<String, String> properties) {
+        var settings = new KafkaSettings(List.of(), ".*", "group", "refused", properties);
+        kafka.resetsToLatest = "latest".equals(settings.consumer().get("auto.offset.reset"));
+        kafka.recordsPerPoll =
+                Integer.parseInt(settings.consumer().get("max.poll.records").toString());
+        var positions = new Positions(kafka, kafka, settings, () -> now);
+        feed = new Feed(
+                kafka,
+                positions,
+                this::send,
+                new DeadLetters(new MockProducer<>(), "refused"),
+                new DeniedTopics(settings, () -> now),
+                settings.recordsPerPoll(),
+                () -> now);
+        kafka.subscribe(List.of("well", "down", "other"), feed);
+        kafka.rebalanceEagerly();
+    }
+
+    void steps(int count) {
+        for (int i = 0; i < count; i++) {
+            feed.step();
+        }
+    }
+
+    void drain() {
+        isDown = false;
+        waiting.forEach(result -> result.complete(SAVED));
+        steps(20);
+    }
+
+    private CompletableFuture<Result> send(ConsumerRecord<byte[], byte[]> record, byte[] event) {
+        now = now.plus(timePerRecord);
+        if (!record.topic().startsWith("down")) {
+            saved.add(new String(event, UTF_8) + record.offset());
+            return CompletableFuture.completedFuture(SAVED);
+        }
+        waitingBytes += event.length;
+        waiting.add(isDown ? new CompletableFuture<>() : CompletableFuture.completedFuture(SAVED));
+        return waiting.getLast();
+    }
+}
