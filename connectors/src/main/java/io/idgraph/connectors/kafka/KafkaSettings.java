@@ -3,11 +3,13 @@ package io.idgraph.connectors.kafka;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.internals.AutoOffsetResetStrategy;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.config.SaslConfigs;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,11 @@ public record KafkaSettings(
     int recordsPerPoll() {
         String given = properties.get(ConsumerConfig.MAX_POLL_RECORDS_CONFIG);
         return given == null ? RECORDS_PER_POLL : Integer.parseInt(given.strip());
+    }
+
+    IsolationLevel isolation() {
+        String level = String.valueOf(consumer().get(ConsumerConfig.ISOLATION_LEVEL_CONFIG));
+        return IsolationLevel.valueOf(level.strip().toUpperCase(Locale.ROOT));
     }
 
     /** Whether a partition with no offset is read from its oldest record. */

@@ -39,7 +39,12 @@ public final class KafkaSource {
                 var consumer = new KafkaConsumer<>(
                         settings.consumer(), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             DeadLetters deadLetters = new DeadLetters(producer, settings.deadLetterTopic());
-            Positions positions = new Positions(consumer, TopicIds.askedOf(admin), settings, InstantSource.system());
+            Positions positions = new Positions(
+                    consumer,
+                    TopicIds.askedOf(admin),
+                    PartitionEnds.askedOf(admin, settings.isolation()),
+                    settings,
+                    InstantSource.system());
             Feed feed = new Feed(
                     consumer,
                     positions,

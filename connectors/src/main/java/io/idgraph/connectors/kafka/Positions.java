@@ -40,6 +40,7 @@ final class Positions {
 
     private final Consumer<?, ?> consumer;
     private final TopicIds topicIds;
+    private final PartitionEnds ends;
     private final KafkaSettings settings;
     private final InstantSource clock;
     private final Set<TopicPartition> unchecked = new HashSet<>();
@@ -52,9 +53,15 @@ final class Positions {
 
     private Instant checkedAt = Instant.EPOCH;
 
-    Positions(Consumer<?, ?> consumer, TopicIds topicIds, KafkaSettings settings, InstantSource clock) {
+    Positions(
+            Consumer<?, ?> consumer,
+            TopicIds topicIds,
+            PartitionEnds ends,
+            KafkaSettings settings,
+            InstantSource clock) {
         this.consumer = consumer;
         this.topicIds = topicIds;
+        this.ends = ends;
         this.settings = settings;
         this.clock = clock;
     }
@@ -212,9 +219,7 @@ final class Positions {
         if (settings.startsAtOldest()) {
             return eachWith(partitions, FIRST_OFFSET);
         }
-        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-        consumer.endOffsets(partitions, KafkaSettings.CALL_TIMEOUT)
-                .forEach((partition, end) -> offsets.put(partition, new OffsetAndMetadata(end)));
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(ends.of(partitions));
         Duration age = settings.startingAge();
         if (age != null) {
             long since = Math.max(0, clock.millis() - age.toMillis());

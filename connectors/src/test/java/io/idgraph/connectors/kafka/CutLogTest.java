@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -21,8 +22,8 @@ class CutLogTest extends FeedFixture {
     }
 
     @Test
-    void whileTheFirstPollAfterALatestStartIsPutBack() {
-        startAtTheLatest();
+    void whileTheFirstPollAfterAnOffsetWithNoEpochIsPutBack() {
+        startAtAnOffsetWithNoEpoch();
         putBackAPoll();
 
         cutAndRefill();
@@ -76,11 +77,20 @@ class CutLogTest extends FeedFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the consumer does not tell the epoch of a partition's end",
-            withExceptions = AssertionError.class)
     void afterALatestStartAndBeforeAnyRecord() {
-        startAtTheLatest();
+        kafka.produce(well, 10, "old");
+        start(Map.of("auto.offset.reset", "latest"));
+        steps(2);
+
+        cutAndRefill();
+
+        assertThat(saved).contains("new5", "new24");
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing says which log the offset was of", withExceptions = AssertionError.class)
+    void afterAnOffsetWithNoEpochAndBeforeAnyRecord() {
+        startAtAnOffsetWithNoEpoch();
 
         cutAndRefill();
 
@@ -99,9 +109,9 @@ class CutLogTest extends FeedFixture {
         assertThat(saved).containsExactly("old0", "old1", "held2", "held3");
     }
 
-    private void startAtTheLatest() {
+    private void startAtAnOffsetWithNoEpoch() {
         kafka.produce(well, 10, "old");
-        start(Map.of("auto.offset.reset", "latest"));
+        kafka.offsets.put(well, new OffsetAndMetadata(10));
         steps(2);
     }
 

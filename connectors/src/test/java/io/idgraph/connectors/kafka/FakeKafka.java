@@ -200,10 +200,11 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         return partitions.stream().collect(Collectors.toMap(it -> it, it -> oldest.getOrDefault(it, 0L)));
     }
 
-    @Override
-    public synchronized Map<TopicPartition, Long> endOffsets(Collection<TopicPartition> partitions) {
-        return partitions.stream()
-                .collect(Collectors.toMap(it -> it, it -> (long) logs.get(it).size()));
+    Map<TopicPartition, OffsetAndMetadata> ends(Set<TopicPartition> partitions) {
+        return partitions.stream().collect(Collectors.toMap(it -> it, it -> {
+            int end = logs.get(it).size();
+            return new OffsetAndMetadata(end, epochAt(it, end), "");
+        }));
     }
 
     /** A record's time is its offset, in seconds. */

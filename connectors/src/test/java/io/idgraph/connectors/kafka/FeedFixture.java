@@ -40,7 +40,7 @@ abstract class FeedFixture {
         kafka.resetsToLatest = "latest".equals(settings.consumer().get("auto.offset.reset"));
         kafka.recordsPerPoll =
                 Integer.parseInt(settings.consumer().get("max.poll.records").toString());
-        var positions = new Positions(kafka, kafka, settings, () -> now);
+        var positions = new Positions(kafka, kafka, kafka::ends, settings, () -> now);
         feed = new Feed(
                 kafka,
                 positions,
