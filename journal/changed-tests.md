@@ -84,7 +84,6 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `IdgraphClientTest.soDoesADecisionButNotALink` | A long upload must now carry `sent_at`, at an exact value. The longer `timeout` only keeps that value from depending on the test's speed |
 | `WriteOrderTest`, behind an overloaded write | It lost its mark, covers both paths, and demands the 429 and the close too. The case that remains open is a new one |
 | Both `SentCall`s, `CallFuzzTest` | They follow a header that is 16 bytes longer, and a renamed call |
-| `ReplayTest`, the current edition's two sums | The stored block list [has one more field](bug-salvage-rejoin-misses-lost-block.md). With that left out, the former sums still come out |
 | `SalvagedBlocksTest`, `SalvagedOutcomesTest`, `LateSuccessorTest`, `SharedPhonesTest`, `SharedValuesTest`, `MemoryNoteTest`, `RepairAfterUnblockTest` | Cases lost only their marks |
 | `MembershipTest`, the bad first disk; `RevocationTest`, the node that hung | Both lost their marks, keep their old assertions and gained more |
 | `TimeLimitTest`, the `PUT` that is saved; `LateCallsTest` | Their filters also catch the call that makes or spreads a tenant, which changed its kind. The assertions are the same |

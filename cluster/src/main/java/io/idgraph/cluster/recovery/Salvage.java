@@ -129,12 +129,7 @@ final class Salvage {
             return Stream.of(event);
         });
         stages.add(new TailBlocks(old, blocks, remains.allHaveLogTo())::readMore);
-        addSources(
-                sources(Part.RETRACTIONS),
-                (unlink, asOf) -> Stream.of(
-                        asOf < end.position()
-                                ? unlink
-                                : SalvagedEvents.lastRetraction(unlink.ts(), unlink.identifiers())));
+        addSources(sources(Part.RETRACTIONS), (event, _) -> Stream.of(event));
         for (Source source : profiles) {
             addSources(List.of(source), (link, asOf) -> Stream.of(link).filter(_ -> stillLinks(link, asOf)));
             stages.add(() -> {

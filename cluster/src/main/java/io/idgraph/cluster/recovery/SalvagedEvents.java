@@ -220,11 +220,6 @@ final class SalvagedEvents {
         return new Event(Op.UNLINK, "salvage-held:" + mark, mark, pair);
     }
 
-    /** Its ID tells that no entry of the old log is newer. */
-    static Event lastRetraction(long mark, List<Identifier> pair) {
-        return new Event(Op.UNLINK, "salvage-last:" + mark, mark, pair);
-    }
-
     private boolean isFull() {
         return events.size() >= EVENTS_PER_PAGE;
     }

@@ -20,6 +20,9 @@ import java.util.stream.Stream;
  * They are stated and not tried, since what a hold keeps follows from how things stood when it began.
  */
 record SalvagedHolds(SalvagedLog made, SalvagedBlocks blocks, long endOfLog) {
+    /** No block list has this position. */
+    private static final long LOST_BLOCK = Long.MAX_VALUE;
+
     /** @param asOf the position of the shard that has the record */
     Stream<Event> ofRecord(Event stated, long asOf) {
         List<Identifier> pair = stated.identifiers();
@@ -54,14 +57,14 @@ record SalvagedHolds(SalvagedLog made, SalvagedBlocks blocks, long endOfLog) {
                 : state(pair, afterCut(pair, known, link.ts(), asOf, block.getAsLong()));
     }
 
-    /** A person's link that a newer list has as held was cut by a block which the home has lost, after its log's end. */
+    /** A person's link that a newer list has as held was cut by a block which the home has lost, and no rejoin knows. */
     Stream<Event> ofLinkThatIsListed(Event link, long asOf) {
         List<Identifier> pair = link.identifiers();
         return pair.size() == 2
                         && made.isRetractedInPlaceOfHold(pair)
                         && pair.stream().anyMatch(end -> made.positionOf(end) == asOf)
                         && pair.stream().anyMatch(end -> made.positionOf(end) > asOf && isLoginOrEmail(end))
-                ? state(pair, PairRecord.cut(made.recordOf(pair).mark(), endOfLog + 1, true))
+                ? state(pair, PairRecord.cut(made.recordOf(pair).mark(), LOST_BLOCK, true))
                 : Stream.empty();
     }
 

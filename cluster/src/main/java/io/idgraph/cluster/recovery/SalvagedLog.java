@@ -27,7 +27,6 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,21 +98,12 @@ final class SalvagedLog {
     }
 
     boolean isRetractedInPlaceOfHold(List<Identifier> pair) {
-        return isRetractedBy(SalvagedEvents::inPlaceOfHold, pair);
-    }
-
-    /** Whether its retraction is from a shard that lacks nothing of the old log. */
-    boolean isRetractedInTheEnd(List<Identifier> pair) {
-        return isRetractedBy(SalvagedEvents::lastRetraction, pair);
-    }
-
-    private boolean isRetractedBy(BiFunction<Long, List<Identifier>, Event> kind, List<Identifier> pair) {
         PairRecord record = recordOf(pair);
         if (!record.isStored() || record.isHeld()) {
             return false;
         }
-        EventCursor retraction =
-                EventBatch.of(List.of(kind.apply(record.mark(), pair))).cursor();
+        EventCursor retraction = EventBatch.of(List.of(SalvagedEvents.inPlaceOfHold(record.mark(), pair)))
+                .cursor();
         return retraction.next() && records().hasOp(Rules.opHash(keys(), retraction));
     }
 

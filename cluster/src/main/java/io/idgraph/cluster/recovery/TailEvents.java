@@ -5,10 +5,8 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.query.Pair;
 import io.idgraph.graph.result.Change;
-import io.idgraph.graph.state.PairRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -32,7 +30,6 @@ final class TailEvents {
     private final TailHolds holds;
     private final KnownGroups groups;
     private final List<Event> events = new ArrayList<>();
-    private final Set<Pair> joinedInPage = new HashSet<>();
 
     TailEvents(SalvagedLog made, TailHolds holds) {
         this.made = made;
@@ -66,9 +63,6 @@ final class TailEvents {
         if (event.op() == Op.UNLINK && !mayHaveSplit && isInPage(event)) {
             return false; // The links that it may cut are not there yet.
         }
-        if (event.op() == Op.RETRY && Pairs.among(event.identifiers()).anyMatch(this::isPairInPage)) {
-            return false; // Its pairs' marks are not there yet.
-        }
         Predicate<Identifier> lacksIt = identifier -> made.positionOf(identifier) < position;
         switch (event.op()) {
             case LINK, RELEASE, RETRY -> join(event, position, fate, known, lacksIt);
@@ -86,7 +80,7 @@ final class TailEvents {
         }
         // A pair that was retried may have lost its hold and its link, which lie on different shards.
         boolean namesLinkedPairs = fate.isExact() || event.identifiers().size() == 2;
-        Op op = event.op();
+        Op op = event.op() == Op.RETRY && namesLinkedPairs ? Op.RELEASE : event.op();
         // Only so can it free a hold that is no older than itself.
         int flags = event.flags() | (op == Op.LINK && hasLinked ? Flags.CONFIRMED : Flags.NONE);
         var model = new Event(op, event.id(), event.ts(), event.identifiers(), flags);
@@ -101,41 +95,10 @@ final class TailEvents {
             });
             for (List<Identifier> linked :
                     without(apart, profile.stream().filter(lacksIt).toList())) {
-                Stream<Event> joins = op == Op.RETRY && namesLinkedPairs
-                        ? Pairs.among(linked).flatMap(pair -> release(event, position, pair))
-                        : naming(model, op, linked);
-                joins.forEach(events::add);
-                if (op != Op.RETRY && fate.isExact()) {
-                    Pairs.among(linked).flatMap(pair -> pastGuess(event, pair)).forEach(events::add);
-                }
-                Pairs.among(linked).map(Pairs::name).forEach(joinedInPage::add);
+                naming(model, op, linked).forEach(events::add);
                 groups.join(linked);
             }
         }
-    }
-
-    /** Links a pair as a retry did, with the mark that it had. Where that is lost, the retry's time is the best guess. */
-    private Stream<Event> release(Event retry, long position, List<Identifier> pair) {
-        if (made.isLinked(pair) || made.isRetractedInTheEnd(pair)) {
-            return Stream.empty();
-        }
-        PairRecord known = made.recordOf(pair);
-        if (!known.isHeld()) {
-            holds.noteGuessedMark(pair);
-        }
-        long mark = known.isHeld() ? Math.max(known.mark(), Marks.NONE + 1) : retry.ts();
-        return Stream.of(new Event(Op.RELEASE, "salvage-retry:" + position, mark, pair));
-    }
-
-    /** A mark that was guessed too high yields to an event that is known to have linked the pair. */
-    private Stream<Event> pastGuess(Event event, List<Identifier> pair) {
-        if (!holds.hasGuessedMark(pair)) {
-            return Stream.empty();
-        }
-        PairRecord known = made.recordOf(pair);
-        return known.isStored() && known.mark() >= event.ts()
-                ? Stream.of(SalvagedEvents.link(known.mark() + 1, pair))
-                : Stream.empty();
     }
 
     /** The group itself, or if some pairs stay apart, each of its identifiers and each of its other pairs. */
@@ -151,10 +114,6 @@ final class TailEvents {
         return events.stream()
                 .anyMatch(earlier ->
                         earlier.op() != Op.UNLINK && !Collections.disjoint(earlier.identifiers(), event.identifiers()));
-    }
-
-    private boolean isPairInPage(List<Identifier> pair) {
-        return holds.isInPage(pair) || joinedInPage.contains(Pairs.name(pair));
     }
 
     private void addCuts(Stream<Event> cuts) {

@@ -10,11 +10,9 @@ import io.idgraph.graph.result.HoldTraits;
 import io.idgraph.graph.rules.Statement;
 import io.idgraph.graph.state.PairRecord;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -40,8 +38,6 @@ final class TailHolds {
     private final boolean isLastWord;
 
     private final Map<Pair, Story> ofPage = new LinkedHashMap<>();
-    /** The pairs of all pages that have a retry's time in place of a mark that is lost. */
-    private final Set<Pair> guessedMarks = new HashSet<>();
 
     TailHolds(SalvagedHolds holds, boolean isLastWord) {
         this.isLastWord = isLastWord;
@@ -51,18 +47,6 @@ final class TailHolds {
 
     int countInPage() {
         return ofPage.size();
-    }
-
-    boolean isInPage(List<Identifier> pair) {
-        return ofPage.containsKey(Pairs.name(pair));
-    }
-
-    void noteGuessedMark(List<Identifier> pair) {
-        guessedMarks.add(Pairs.name(pair));
-    }
-
-    boolean hasGuessedMark(List<Identifier> pair) {
-        return !guessedMarks.isEmpty() && guessedMarks.contains(Pairs.name(pair));
     }
 
     void note(Event event, long position, Map<Pair, HoldTraits> held) {

@@ -7,7 +7,6 @@ import io.idgraph.graph.query.ReadOp.Detail;
 import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.slice.Slice;
-import io.idgraph.graph.state.LastBlocks;
 import io.idgraph.graph.state.PairRecord;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
@@ -39,7 +38,7 @@ public final class HeldWalk {
     private int roundsLeft = ROUNDS_MAX;
     private boolean overtaken;
     private @Nullable Addresses addresses;
-    private @Nullable LastBlocks blocks;
+    private @Nullable Long lastBlock;
     private boolean blocked;
 
     /** Takes the pairs that touch one of the identifiers, or those that touch none. */
@@ -74,8 +73,7 @@ public final class HeldWalk {
 
     /** Goes straight to the pairs if the identifier's profile lists them, and else looks through them all. */
     void listThoseOf(Identifier identifier) {
-        rounds.whenAnswered(() -> passOnLostBlocks(identifier.canonical()));
-        identifier.writeTo(rounds.ask(Placement.HOME, ReadOp.LAST_BLOCK, (in, _) -> blocks = LastBlocks.read(in)));
+        identifier.writeTo(rounds.ask(Placement.HOME, ReadOp.LAST_BLOCK, (in, _) -> lastBlock = in.zigzag()));
         identifier.writeTo(rounds.ask(Placement.HOME, ReadOp.IS_BLOCKED, (in, _) -> blocked = in.bool()));
         List<Finding<Optional<List<Identifier>>>> findings = new ArrayList<>(1);
         rounds.whenAnswered(() -> {
@@ -113,7 +111,7 @@ public final class HeldWalk {
         return new HeldPage(
                 found.respelt(),
                 nextKey == Keys.END ? null : Cursors.text(nextKey),
-                blocks == null ? null : blocks.last(),
+                lastBlock,
                 blocked,
                 rounds.commonPosition());
     }
@@ -150,24 +148,6 @@ public final class HeldWalk {
             taken.addAll(entry.getValue());
         }
         return Keys.END;
-    }
-
-    /** Shows a pair whose block is lost as due to the one that {@link LastBlocks#standsInFor} it. */
-    private void passOnLostBlocks(Identifier identifier) {
-        LastBlocks own = Objects.requireNonNull(blocks);
-        for (int i = 0; i < held.size(); i++) {
-            int place = i;
-            Hold hold = held.get(place);
-            if (own.lastIsFirstAfter(hold.block())) {
-                HeldPair pair = hold.pair();
-                Identifier other = pair.a().equals(identifier) ? pair.b() : pair.a();
-                other.writeTo(rounds.ask(Placement.HOME, ReadOp.LAST_BLOCK, (in, _) -> {
-                    if (own.standsInFor(hold.block(), LastBlocks.read(in))) {
-                        held.set(place, hold.withBlock(own.last()));
-                    }
-                }));
-            }
-        }
     }
 
     private void askNextRange(Filter filter) {

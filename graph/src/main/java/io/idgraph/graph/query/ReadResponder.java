@@ -53,8 +53,7 @@ public final class ReadResponder {
                 case BLOCKED_PAGE ->
                     blockedPage(home, in.smallVarint(), in.smallVarint()).writeTo(out);
                 case IS_BLOCKED -> out.bool(home.blocklist().isBlocked(Identifier.read(in)));
-                case LAST_BLOCK ->
-                    home.blocklist().lastBlocksOf(Identifier.read(in)).writeTo(out);
+                case LAST_BLOCK -> out.zigzag(home.blocklist().lastBlockOf(Identifier.read(in)));
                 case LARGEST_PROFILES -> LargestProfiles.answer(home.giants(), in, out);
                 case HOTSPOTS -> hotspots(home).writeTo(out);
                 case REPAIR_BACKLOG -> RepairBacklog.of(home).writeTo(out);

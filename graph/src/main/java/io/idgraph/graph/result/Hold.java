@@ -32,10 +32,6 @@ public record Hold(HeldPair pair, @Nullable Long ts, boolean wasLinked, Trust tr
         return (wasLinked || pair.reason() == HoldReason.BLOCKED) && block == position;
     }
 
-    public Hold withBlock(long position) {
-        return new Hold(pair, ts, wasLinked, trust, position);
-    }
-
     public Hold respelt(UnaryOperator<Identifier> spelling) {
         HeldPair shown = HeldPair.of(spelling.apply(pair.a()), spelling.apply(pair.b()), pair.reason());
         return new Hold(shown, ts, wasLinked, trust, block);

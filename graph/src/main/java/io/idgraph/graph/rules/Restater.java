@@ -28,7 +28,7 @@ record Restater(Decision decision) {
             return false;
         }
         Blocklist list = decision.home().blocklist();
-        list.restate(end.identifier(), block.position(), ts);
+        list.block(end.identifier(), block.position(), ts);
         if (block.mayBeACustomers()) {
             list.takeForACustomers(end.identifier());
         }

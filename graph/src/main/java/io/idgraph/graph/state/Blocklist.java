@@ -23,16 +23,13 @@ public final class Blocklist {
     private static final int SUSPECTED = 1;
     private static final int DATED = 2;
     private static final int MAY_BE_A_CUSTOMERS = 4;
-    private static final int HAS_EARLIER = 8;
 
     private final IdentifierList identifiers;
     /** Of entries that are spelt as hashes. Respelling one in place would move all the later ones. */
     private final IdentifierList addresses;
     /** For each entry, the position at which its last block began. 0 under earlier editions of the rules. */
     private final LongArrayList blockPositions = new LongArrayList(0);
-    /** For each entry, {@link LastBlocks#earlier}. */
-    private final LongArrayList earlierPositions = new LongArrayList(0);
-    /** For each entry, the highest time that its last block has had, or 0. */
+    /** For each entry, the highest time that a block has had since then, or 0. */
     private final LongArrayList blockTimes = new LongArrayList(0);
 
     private final BitSet blocked = new BitSet(0);
@@ -64,13 +61,6 @@ public final class Blocklist {
     public long lastBlockOf(Identifier identifier) {
         int number = identifiers.indexOf(identifier);
         return number == IdentifierList.ABSENT ? NO_BLOCK : blockPositions.getLong(number);
-    }
-
-    public LastBlocks lastBlocksOf(Identifier identifier) {
-        int number = identifiers.indexOf(identifier);
-        return number == IdentifierList.ABSENT
-                ? new LastBlocks(0, NO_BLOCK)
-                : new LastBlocks(earlierPositions.getLong(number), blockPositions.getLong(number));
     }
 
     /** The first few hubs that have passed a threshold and wait for their block. */
@@ -125,19 +115,12 @@ public final class Blocklist {
     public void block(Identifier identifier, long position, long ts) {
         int number = numberToEdit(identifier);
         if (!blocked.get(number)) {
-            earlierPositions.set(number, blockPositions.getLong(number));
             blockPositions.set(number, position);
             blockTimes.set(number, 0);
             mayBeACustomers.clear(number);
         }
         blockTimes.set(number, Math.max(blockTimes.getLong(number), ts));
         block(identifier);
-    }
-
-    /** For a block of a history that is gone, in which the identifier may have had any before it. */
-    public void restate(Identifier identifier, long position, long ts) {
-        block(identifier, position, ts);
-        earlierPositions.set(numberToEdit(identifier), lastBlockOf(identifier));
     }
 
     /** Notes that what the identifier's block has cut could be one person's. */
@@ -184,7 +167,7 @@ public final class Blocklist {
     }
 
     long bytes() {
-        return identifiers.heapBytes() + addresses.heapBytes() + 3L * Long.BYTES * blockTimes.elements().length;
+        return identifiers.heapBytes() + addresses.heapBytes() + 2L * Long.BYTES * blockTimes.elements().length;
     }
 
     /** Writes the entries in a range of numbers, for {@link #readMore}. */
@@ -196,17 +179,12 @@ public final class Blocklist {
                 get(number).writeTo(out);
             }
             boolean dated = blockPositions.getLong(number) != 0 || blockTimes.getLong(number) != 0;
-            long earlier = earlierPositions.getLong(number);
             out.bool(blocked.get(number)).bool(everUnblocked.get(number));
             out.u8((suspected.get(number) ? SUSPECTED : 0)
                     | (dated ? DATED : 0)
-                    | (earlier != 0 ? HAS_EARLIER : 0)
                     | (mayBeACustomers.get(number) ? MAY_BE_A_CUSTOMERS : 0));
             if (dated) {
                 out.varint(blockPositions.getLong(number)).zigzag(blockTimes.getLong(number));
-            }
-            if (earlier != 0) {
-                out.varint(earlier);
             }
         }
     }
@@ -223,9 +201,6 @@ public final class Blocklist {
                 blockPositions.set(number, in.varint());
                 blockTimes.set(number, in.zigzag());
             }
-            if ((flags & HAS_EARLIER) != 0) {
-                earlierPositions.set(number, in.varint());
-            }
         }
     }
 
@@ -236,7 +211,6 @@ public final class Blocklist {
 
     private int add(Identifier identifier) {
         blockPositions.add(0);
-        earlierPositions.add(0);
         blockTimes.add(0);
         return identifiers.add(identifier.packed(), 0, identifier.packed().length);
     }
