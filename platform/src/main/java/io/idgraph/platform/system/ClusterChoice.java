@@ -28,7 +28,8 @@ final class ClusterChoice {
 
     /** Says whether to join this peer's cluster. */
     boolean isSettledBy(String peer, ClusterId theirs, boolean wasDialed, long nowMillis) {
-        hasHadAnswer |= wasDialed;
+        // Two empty nodes connect, so the one that was called never dials.
+        hasHadAnswer |= wasDialed || (otherSeeds.contains(peer) && !theirs.isKnown());
         if (!theirs.isKnown()) {
             return false;
         }

@@ -133,8 +133,9 @@ class GatekeeperTest {
         assertReaches(empty, member("a", PATIENT));
     }
 
-    @Test
-    void callersDecideOnlyOnceASeedHasAnsweredThatIsEmptyToo() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void callersDecideOnlyOnceASeedHasAnsweredThatIsEmptyToo(boolean seedWasDialed) throws IOException {
         Path data = Files.createDirectory(directory.resolve("a"));
         ClusterMembership empty = ClusterMembership.open(data, "a", FOUNDERS, OptionalLong.empty());
 
@@ -142,7 +143,7 @@ class GatekeeperTest {
         empty.meet("d", ClusterId.upgraded(1), false, 60_000);
         assertThat(empty.cluster()).isEqualTo(ClusterId.NONE);
         assertThat(empty.problems().toString()).contains("none of its seeds answers");
-        empty.meet("b", ClusterId.NONE, true, 60_010);
+        empty.meet("b", ClusterId.NONE, seedWasDialed, 60_010);
         empty.meet("d", ClusterId.upgraded(1), false, 60_020);
 
         assertThat(empty.cluster()).isEqualTo(ClusterId.upgraded(1));
