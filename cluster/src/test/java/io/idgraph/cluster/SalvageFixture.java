@@ -24,9 +24,7 @@ abstract class SalvageFixture extends LossFixture {
     }
 
     void goBackOver(boolean homeGoesBack, Runnable lostOnOneShard) {
-        for (int round = 0; round < 100; round++) {
-            each(i -> link(1, "cookie:" + "long-".repeat(90) + i));
-        }
+        expireTheLog();
         beforeTheLoss();
         cluster.world.runFor(2_000);
         int victim = homeGoesBack ? tenant.home() : tenant.home() % 4 + 1;
@@ -40,6 +38,12 @@ abstract class SalvageFixture extends LossFixture {
         }
         goBackToStarvedNode();
         cluster.awaitSetAside(true);
+    }
+
+    void expireTheLog() {
+        for (int round = 0; round < 100; round++) {
+            each(i -> link(1, "cookie:" + "long-".repeat(90) + i));
+        }
     }
 
     /** Unless this writes to every slice, the one that goes back is as of a position that has left the log. */

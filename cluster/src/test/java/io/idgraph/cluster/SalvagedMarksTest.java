@@ -1,0 +1,70 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.link;
+import static io.idgraph.cluster.TestCluster.operator;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Op;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Each pair was retracted at 30 before a shard went back. Its record may lie there, and its ends elsewhere. */
+class SalvagedMarksTest extends SalvageFixture {
+    private static final String LOGIN = "login:%d";
+    private static final String DEVICE = "device:%d";
+
+    @Override
+    void beforeTheLoss() {
+        linkAll(tenant, 10);
+        unlinkAll(30);
+    }
+
+    @Test
+    void aRetractionKeepsTheMarkOfALaterLinkInTheLog() {
+        goBackOver(false, () -> {
+            linkAll(tenant, 50);
+            unlinkAll(20);
+        });
+        TenantEntry salvaged = salvage();
+
+        linkAll(salvaged, 50);
+        assertThat(together(salvaged, LOGIN, DEVICE)).isZero();
+        linkAll(salvaged, 51);
+        assertThat(together(salvaged, LOGIN, DEVICE)).isEqualTo(PEOPLE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "its time went with the record that was lost", withExceptions = AssertionError.class)
+    void alsoOfOneThatHasLeftTheLog() {
+        goBackOver(false, () -> {
+            linkAll(tenant, 50);
+            expireTheLog();
+            unlinkAll(20);
+        });
+        TenantEntry salvaged = salvage();
+
+        linkAll(salvaged, 50);
+
+        assertThat(together(salvaged, LOGIN, DEVICE)).isZero();
+    }
+
+    @Test
+    void aPairThatWasLinkedOnceMoreStaysLinked() {
+        goBackOver(false, () -> {
+            linkAll(tenant, 50);
+            unlinkAll(20);
+            linkAll(tenant, 51);
+        });
+
+        assertThat(together(salvage(), LOGIN, DEVICE)).isEqualTo(PEOPLE);
+    }
+
+    private void linkAll(TenantEntry to, long ts) {
+        write(to, PEOPLE, i -> link(ts, LOGIN.formatted(i), DEVICE.formatted(i)));
+    }
+
+    private void unlinkAll(long ts) {
+        each(i -> operator(Op.UNLINK, "u" + ts, ts, LOGIN.formatted(i), DEVICE.formatted(i)));
+    }
+}
