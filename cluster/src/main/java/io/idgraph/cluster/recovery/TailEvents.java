@@ -7,7 +7,6 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.query.Pair;
 import io.idgraph.graph.result.Change;
-import io.idgraph.graph.state.PairRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -93,26 +92,12 @@ final class TailEvents {
                 if (!fate.holds(pair) && holds.noteIfCut(event, position, fate, pair)) {
                     apart.add(Pairs.name(pair));
                 }
-                if (!apart.contains(Pairs.name(pair)) && !pair.stream().allMatch(lacksIt)) {
-                    keepMarkOfSkipped(event, pair);
-                }
             });
             for (List<Identifier> linked :
                     without(apart, profile.stream().filter(lacksIt).toList())) {
                 naming(model, op, linked).forEach(events::add);
                 groups.join(linked);
             }
-        }
-    }
-
-    /** A newer end shows that the pair was cut since, but its record may be an earlier retraction's, with a lower mark. */
-    private void keepMarkOfSkipped(Event event, List<Identifier> pair) {
-        if (event.op() == Op.RETRY || made.isLinked(pair)) {
-            return;
-        }
-        PairRecord known = made.recordOf(pair);
-        if (known.isStored() && !known.isHeld() && known.mark() < event.ts()) {
-            events.add(SalvagedEvents.operation(Op.UNLINK, event.ts(), pair));
         }
     }
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Strangers, duplicates and bad certificates, on real sockets. */
 @Timeout(60)
@@ -131,6 +132,23 @@ class GatekeeperTest {
         callUntil(otherB, empty, () -> troubleOf(empty).contains("is called by [a, b]"));
 
         assertReaches(empty, member("a", PATIENT));
+    }
+
+    @Test
+    @ExpectedToFail(value = "an empty caller passes for a seed by its name", withExceptions = AssertionError.class)
+    void norAfterAnEmptyNamesakeHasCalledIt() throws Exception {
+        TestNode empty = empty("d");
+        assertReaches(empty("b"), empty);
+        TestNode otherA = start(TestNode.member(directory, "a", 2), PATIENT);
+        BooleanSupplier hasJoined =
+                () -> empty.inbox.stream().anyMatch(message -> message.from().equals("a"));
+
+        callUntil(
+                otherA,
+                empty,
+                () -> hasJoined.getAsBoolean() || troubleOf(empty).contains("is called by"));
+
+        assertThat(hasJoined.getAsBoolean()).isFalse();
     }
 
     @ParameterizedTest
