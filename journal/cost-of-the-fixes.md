@@ -18,11 +18,14 @@ Those from `ddf3c5c1` to `da6ab7c0`, which put each event's outcome in the log, 
 
 ## The release
 
-Commit `4961b322` against 0.3.0, in the same way on all 32 cores. The only later change to the product takes a check out of the write path.
+Two commits against 0.3.0, in the same way on all 32 cores. The later changes touch only the salvage and the Kafka source.
 
 | | Server CPU, µs an event | Ack p99, ms | Lookup p99, ms |
 |---|---|---|---|
 | 0.3.0 | 30.8, 30.7, 31.2 | 54, 92, 49 | 7.5, 6.6, 6.5 |
-| 0.4.0 | 33.3, 36.7, 33.5 | 57, 74, 92 | 9.2, 10.7, 11.5 |
+| `4961b322` | 33.3, 36.7, 33.5 | 57, 74, 92 | 9.2, 10.7, 11.5 |
+| 0.3.0 | 30.8, 33.3, 32.6 | 75, 57, 53 | 14.7, 6.7, 5.9 |
+| `44e1959f` | 28.8, 38.6, 32.2 | 46, 70, 60 | 7.0, 10.4, 9.0 |
 
-That is 7 to 19% more CPU in each pair, and a slower tail of lookups, which missed the target of 10 ms in two runs. The driver was over 2 ms late at its p99 in all six, so they count as not having kept up.
+The six pairs go from 6% less CPU to 19% more, and their median is 8% more. The tail of lookups was slower in five, and missed the target of 10 ms in three runs, against one of 0.3.0's.
+The driver was over 2 ms late at its p99 in every run, so they count as not having kept up.
