@@ -5,12 +5,17 @@ import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each pair was retracted at 30 before a shard went back. Its record may lie there, and its ends elsewhere. */
 class SalvagedMarksTest extends SalvageFixture {
+    private static final long DATE = 1_700_000_000_000L;
     private static final String LOGIN = "login:%d";
     private static final String DEVICE = "device:%d";
 
@@ -58,6 +63,42 @@ class SalvagedMarksTest extends SalvageFixture {
         });
 
         assertThat(together(salvage(), LOGIN, DEVICE)).isEqualTo(PEOPLE);
+    }
+
+    @Test
+    void aPairThatWasHeldAfterItsRetractionStaysHeld() {
+        goBackOver(false, () -> {
+            unlinkAll(40);
+            each(i -> link(45, "login:ann" + i, DEVICE.formatted(i)));
+            linkAll(tenant, 50);
+            each(i -> link(60, LOGIN.formatted(i)));
+            each(i -> link(60, DEVICE.formatted(i)));
+        });
+        TenantEntry salvaged = salvage();
+
+        assertThat(cluster.call("n1", service -> service.describe(salvaged))
+                        .counts()
+                        .held())
+                .isEqualTo(PEOPLE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the salvage dates the retraction at its mark", withExceptions = AssertionError.class)
+    void aReleaseStillLinksAPairWhoseMarkIsFromAFastClock() {
+        goBackOver(false, () -> {
+            linkAll(tenant, DATE);
+            each(i -> new Event(Op.LINK, null, DATE + 1_000_000, pair(i), Flags.UNSURE));
+            unlinkAll(DATE + 1);
+        });
+        TenantEntry salvaged = salvage();
+
+        write(salvaged, PEOPLE, i -> new Event(Op.RELEASE, "r", DATE + 2, pair(i)));
+
+        assertThat(together(salvaged, LOGIN, DEVICE)).isEqualTo(PEOPLE);
+    }
+
+    private static List<Identifier> pair(int person) {
+        return List.of(Identifier.of(LOGIN.formatted(person)), Identifier.of(DEVICE.formatted(person)));
     }
 
     private void linkAll(TenantEntry to, long ts) {
