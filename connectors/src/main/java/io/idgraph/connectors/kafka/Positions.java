@@ -46,6 +46,8 @@ final class Positions {
     private final Set<TopicPartition> unchecked = new HashSet<>();
     /** For each partition that is being read, the metadata of its offsets. */
     private final Map<TopicPartition, String> labels = new HashMap<>();
+    /** For each topic, the label that it first had here. Kafka forgets a deleted topic together with its offsets. */
+    private final Map<String, String> firstLabels = new HashMap<>();
 
     private final Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
     /** How far each partition has been passed on. The consumer's own position may be a poll ahead. */
@@ -179,11 +181,15 @@ final class Positions {
             Set<TopicPartition> withoutOffset = new HashSet<>();
             present.forEach((partition, label) -> {
                 OffsetAndMetadata offset = committed.get(partition);
-                if (offset == null) {
+                firstLabels.putIfAbsent(partition.topic(), label);
+                if (offset != null) {
+                    checked(partition, label);
+                    Membership.ifAssigned(() -> resume(partition, label, offset));
+                } else if (label.equals(firstLabels.get(partition.topic()))) {
                     withoutOffset.add(partition);
                 } else {
                     checked(partition, label);
-                    Membership.ifAssigned(() -> resume(partition, label, offset));
+                    startAnew(partition);
                 }
             });
             if (!withoutOffset.isEmpty()) {

@@ -69,6 +69,9 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     /** For each partition, the offset at which each leader epoch ended. */
     private final Map<TopicPartition, List<Long>> epochEnds = new HashMap<>();
 
+    /** The newest leader epoch in any offset that the consumer has handled. It fetches from no leader of an older one. */
+    private final Map<TopicPartition, Integer> epochsSeen = new HashMap<>();
+
     private final Map<TopicPartition, Integer> epochsOfPositions = new HashMap<>();
     private final List<TopicPartition> fetchOrder = new ArrayList<>();
     private final Map<TopicPartition, List<byte[]>> logs = new HashMap<>();
@@ -85,6 +88,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         ids.put(topic, "id" + topicsMade++);
         logs.put(partition, new ArrayList<>());
         epochEnds.put(partition, new ArrayList<>());
+        epochsSeen.remove(partition);
         fetchOrder.add(partition);
         return partition;
     }
@@ -144,6 +148,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     @Override
     public synchronized void seek(TopicPartition partition, OffsetAndMetadata offset) {
         super.seek(partition, offset);
+        noteEpoch(partition, offset);
         epochsOfPositions.remove(partition);
         offset.leaderEpoch().ifPresent(epoch -> epochsOfPositions.put(partition, epoch));
     }
@@ -222,6 +227,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     @Override
     public synchronized Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
         requireMember();
+        offsets.forEach(this::noteEpoch);
         return Map.copyOf(offsets);
     }
 
@@ -232,7 +238,12 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
             failedCommits++;
             throw new TimeoutException("unknown topic");
         }
+        reached.forEach(this::noteEpoch);
         offsets.putAll(reached);
+    }
+
+    private void noteEpoch(TopicPartition partition, OffsetAndMetadata offset) {
+        offset.leaderEpoch().ifPresent(epoch -> epochsSeen.merge(partition, epoch, Math::max));
     }
 
     private long reset(TopicPartition partition, InvalidOffsetException failure) {
@@ -308,6 +319,9 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     }
 
     private List<ConsumerRecord<byte[], byte[]>> fetch(TopicPartition partition, int recordsMax) {
+        if (epochsSeen.getOrDefault(partition, 0) > epochEnds.get(partition).size()) {
+            return List.of();
+        }
         requireUncut(partition);
         List<byte[]> log = logs.getOrDefault(partition, List.of());
         if (position(partition) < oldest.getOrDefault(partition, 0L)) {
