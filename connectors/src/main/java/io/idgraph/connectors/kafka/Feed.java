@@ -231,6 +231,7 @@ final class Feed implements ConsumerRebalanceListener {
     private boolean commit() {
         Map<TopicPartition, OffsetAndMetadata> reached = new HashMap<>(backlog.uncommitted());
         reached.keySet().removeIf(denied::contains);
+        reached.replaceAll((_, offset) -> Positions.toStored(offset));
         if (reached.isEmpty()) {
             return false;
         }

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -34,6 +36,7 @@ final class Positions {
 
     private static final Logger LOG = LoggerFactory.getLogger(Positions.class);
     private static final String ID_PREFIX = "topic-id=";
+    private static final Pattern WITH_EPOCH = Pattern.compile("(.*);leader-epoch=(\\d{1,9})");
 
     /** Not the oldest that is left: if Kafka has deleted any, the next poll then says so. */
     private static final OffsetAndMetadata FIRST_OFFSET = new OffsetAndMetadata(0);
@@ -119,6 +122,22 @@ final class Positions {
         return taken;
     }
 
+    /**
+     * An offset may be committed to a later topic of its name. If it had its epoch in Kafka's own field, the consumer
+     * would then take that topic's leader for an outdated one, and never fetch from it.
+     */
+    static OffsetAndMetadata toStored(OffsetAndMetadata offset) {
+        String epoch = offset.leaderEpoch().map(it -> ";leader-epoch=" + it).orElse("");
+        return new OffsetAndMetadata(offset.offset(), offset.metadata() + epoch);
+    }
+
+    private static OffsetAndMetadata fromStored(OffsetAndMetadata stored) {
+        Matcher parts = WITH_EPOCH.matcher(stored.metadata());
+        return parts.matches()
+                ? new OffsetAndMetadata(stored.offset(), Optional.of(Integer.valueOf(parts.group(2))), parts.group(1))
+                : stored;
+    }
+
     /** Starts the partitions that are new here, and starts again those whose topics were made anew. */
     void check() {
         if (!unchecked.isEmpty()) {
@@ -184,7 +203,7 @@ final class Positions {
                 firstLabels.putIfAbsent(partition.topic(), label);
                 if (offset != null) {
                     checked(partition, label);
-                    Membership.ifAssigned(() -> resume(partition, label, offset));
+                    Membership.ifAssigned(() -> resume(partition, label, fromStored(offset)));
                 } else if (label.equals(firstLabels.get(partition.topic()))) {
                     withoutOffset.add(partition);
                 } else {
