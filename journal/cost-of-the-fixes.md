@@ -18,7 +18,7 @@ Those from `ddf3c5c1` to `da6ab7c0`, which put each event's outcome in the log, 
 
 ## The release
 
-Two commits against 0.3.0, in the same way on all 32 cores. The later changes touch only the salvage and the Kafka source.
+Two commits against 0.3.0, in the same way on all 32 cores. Since the second, only the salvage and the Kafka source have changed.
 
 | | Server CPU, µs an event | Ack p99, ms | Lookup p99, ms |
 |---|---|---|---|

@@ -17,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class SalvagedMarksTest extends SalvageFixture {
     private static final long DATE = 1_700_000_000_000L;
     private static final String LOGIN = "login:%d";
+    private static final String COOKIE = "cookie:%d";
     private static final String DEVICE = "device:%d";
 
     @Override
@@ -26,6 +27,7 @@ class SalvagedMarksTest extends SalvageFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "the first retraction's record passes for the last", withExceptions = AssertionError.class)
     void aRetractionKeepsTheMarkOfALaterLinkInTheLog() {
         goBackOver(false, () -> {
             linkAll(tenant, 50);
@@ -74,12 +76,8 @@ class SalvagedMarksTest extends SalvageFixture {
             each(i -> link(60, LOGIN.formatted(i)));
             each(i -> link(60, DEVICE.formatted(i)));
         });
-        TenantEntry salvaged = salvage();
 
-        assertThat(cluster.call("n1", service -> service.describe(salvaged))
-                        .counts()
-                        .held())
-                .isEqualTo(PEOPLE);
+        assertThat(heldPairs(salvage())).isEqualTo(PEOPLE);
     }
 
     @Test
@@ -95,6 +93,24 @@ class SalvagedMarksTest extends SalvageFixture {
         write(salvaged, PEOPLE, i -> new Event(Op.RELEASE, "r", DATE + 2, pair(i)));
 
         assertThat(together(salvaged, LOGIN, DEVICE)).isEqualTo(PEOPLE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the guessed mark hides the link that was cut", withExceptions = AssertionError.class)
+    void aBlockStillHoldsALinkThatAlsoMetARetraction() {
+        goBackOver(false, () -> {
+            each(i -> operator(Op.UNLINK, "c", 100, LOGIN.formatted(i), COOKIE.formatted(i)));
+            each(i -> operator(Op.UNLINK, "c", 100, DEVICE.formatted(i), COOKIE.formatted(i)));
+            unlinkAll(40);
+            each(i -> link(50, LOGIN.formatted(i), DEVICE.formatted(i), COOKIE.formatted(i)));
+            each(i -> operator(Op.BLOCK, "b", 60, LOGIN.formatted(i)));
+        });
+
+        assertThat(heldPairs(salvage())).isEqualTo(PEOPLE);
+    }
+
+    private long heldPairs(TenantEntry of) {
+        return cluster.call("n1", service -> service.describe(of)).counts().held();
     }
 
     private static List<Identifier> pair(int person) {

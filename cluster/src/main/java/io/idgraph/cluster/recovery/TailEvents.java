@@ -143,19 +143,17 @@ final class TailEvents {
 
     /**
      * The link that an unlink has cut may be dated above it, and an end that is newer than both no longer shows that link.
-     * It still knows when it was last seen, which is no earlier. A mark above the unlink proves nothing, as its record may
-     * have gone back to before that link.
+     * It still knows when it was last seen, which is no earlier.
      */
     private Stream<Event> lostMark(Event unlink, List<Identifier> pair, Predicate<Identifier> lacksIt) {
-        long mark = made.recordOf(pair).mark();
-        if (mark == unlink.ts() || made.isLinked(pair)) {
+        if (made.recordOf(pair).mark() >= unlink.ts() || made.isLinked(pair)) {
             return Stream.empty();
         }
         return pair.stream()
                 .filter(lacksIt.negate())
                 .map(made::lastSeen)
                 .min(Long::compare)
-                .filter(seen -> seen > Math.max(mark, unlink.ts()))
+                .filter(seen -> seen > unlink.ts())
                 .map(seen -> SalvagedEvents.operation(Op.UNLINK, seen, pair))
                 .stream();
     }
