@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.idgraph</groupId>
     <artifactId>idgraph-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>idgraph-system-tests</artifactId>
   <description>Tests of the whole product: real processes, a real Kafka broker, and the rules of the architecture</description>

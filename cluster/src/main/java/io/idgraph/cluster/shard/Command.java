@@ -16,7 +16,7 @@ import java.util.List;
  */
 public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] array, int offset, int length) {
     /** Entries travel between nodes, so the version of the file that one lies in says nothing about it. */
-    static final int FORMAT_VERSION = 4;
+    static final int FORMAT_VERSION = 5;
 
     /** In place of a command, says that a {@code MixedBatch} follows. Since version 3. */
     static final int MIXED_BATCH = 0xFE;

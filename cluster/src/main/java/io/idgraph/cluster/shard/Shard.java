@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: hands each committed command to its tenant, and checkpoints them all together. */
 public final class Shard implements StateMachine {
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
     private static final Section[] SECTIONS = Section.values();
 
     /** As in live traffic. A backfill's log takes about three times as long to replay, and a split's far longer. */

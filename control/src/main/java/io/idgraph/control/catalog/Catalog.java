@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalog {
     public static final int TENANTS_MAX = 50_000;
-    private static final int FORMAT = 3;
+    private static final int FORMAT = 4;
     private static final int CHANGES_KEPT = 16_384;
     private static final int GENERATIONS_KEPT = 16;
     private static final int JUST_RESUMED = 1;

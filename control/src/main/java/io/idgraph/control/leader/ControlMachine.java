@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** The control group's state machine. An entry is a list of changes to the catalog. */
 public final class ControlMachine implements StateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(ControlMachine.class);
-    private static final int ENTRY_FORMAT_VERSION = 3;
+    private static final int ENTRY_FORMAT_VERSION = 4;
     private static final int CHUNK_BYTES = 1 << 20;
 
     private final Loop loop;

@@ -14,7 +14,7 @@ import javax.crypto.spec.SecretKeySpec;
  * then a MAC of its role and both hellos, so a proof is of no use on another connection or in the other direction.
  */
 final class Handshake {
-    private static final int PROTOCOL_VERSION = 4;
+    private static final int PROTOCOL_VERSION = 5;
     private static final int NONCE_BYTES = 16;
     private static final String MAC = "HmacSHA256";
     private static final SecureRandom RANDOM = new SecureRandom();

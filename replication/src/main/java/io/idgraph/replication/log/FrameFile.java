@@ -19,7 +19,7 @@ public final class FrameFile {
     public static final int FRAME_HEADER_BYTES = 16;
 
     private static final int MAGIC = 0x52474449; // "IDGR"
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
     private static final int SECTOR_BYTES = 512;
     private static final int SCAN_BYTES = 1 << 20;
 
