@@ -11,6 +11,7 @@ import io.idgraph.testkit.people.Habits;
 import io.idgraph.testkit.people.Score;
 import io.idgraph.testkit.people.ShopYear;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -49,18 +50,18 @@ class RightPeopleTest {
         List<Score> scores = LongStream.range(firstSeed, firstSeed + SEEDS_IN_TABLE)
                 .mapToObj(seed -> score(seed, habits, policy))
                 .toList();
-        var merged = scores.stream().mapToDouble(Score::merged).summaryStatistics();
-        var split = scores.stream().mapToDouble(Score::split).summaryStatistics();
         System.out.printf(
-                "%-8s%-15s merged %.2f%% (%.2f to %.2f), split %.1f%% (%.1f to %.1f)%n",
+                "%-8s%-20s merged %s, split %s, wrong phone %s%n",
                 habits.equals(Habits.TYPICAL) ? "typical" : "harsh",
                 name,
-                merged.getAverage(),
-                merged.getMin(),
-                merged.getMax(),
-                split.getAverage(),
-                split.getMin(),
-                split.getMax());
+                spread(scores, Score::merged),
+                spread(scores, Score::split),
+                spread(scores, Score::wrongPhone));
+    }
+
+    private static String spread(List<Score> scores, ToDoubleFunction<Score> figure) {
+        var all = scores.stream().mapToDouble(figure).summaryStatistics();
+        return "%.3f%% (%.2f to %.2f)".formatted(all.getAverage(), all.getMin(), all.getMax());
     }
 
     private static Score score(long seed, Habits habits, PolicyChange policy) {

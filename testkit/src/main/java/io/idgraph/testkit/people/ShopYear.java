@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A year of one shop's events, day by day, and who truly owns each login and email. No link is sent as confirmed. */
+/** A year of one shop's events, day by day, and who truly owns each login, email and phone. No link is sent as confirmed. */
 public final class ShopYear {
     public static final int DAYS = 365;
 
@@ -35,6 +35,7 @@ public final class ShopYear {
     private final SplittableRandom random;
     private final List<Shopper> shoppers = new ArrayList<>();
     private final Map<String, Integer> owners = new HashMap<>();
+    private final Map<String, Integer> phoneOwners = new HashMap<>();
     private List<Event> events = new ArrayList<>();
     private int outsiders;
     private int day;
@@ -45,7 +46,11 @@ public final class ShopYear {
         boolean household = false;
         for (int number = 0; number < people; number++) {
             household = number % 2 == 0 ? happens(habits.households()) : household;
-            shoppers.add(new Shopper(number, household, habits, random));
+            var shopper = new Shopper(number, household, habits, random);
+            shoppers.add(shopper);
+            if (shopper.phone != null) {
+                phoneOwners.put(shopper.phone, number);
+            }
         }
     }
 
@@ -56,6 +61,10 @@ public final class ShopYear {
     /** The person whose login, address or hash this is. From {@link #people} on they are not customers. */
     public @Nullable Integer ownerOf(String identifier) {
         return owners.get(identifier);
+    }
+
+    public @Nullable Integer ownerOfPhone(String identifier) {
+        return phoneOwners.get(identifier);
     }
 
     /** Call it {@link #DAYS} times. */
