@@ -185,6 +185,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <!-- One JVM for each four cores, and one at least. -->
+          <forkCount>0.25C</forkCount>
         </configuration>
       </plugin>
       <plugin>

@@ -126,14 +126,14 @@ class DecodingTest {
         TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
         cluster.machine("b").kill();
         List<String> names = cluster.drive("b").fileNames();
-        ByteWriter header = new ByteWriter().i32(0x52474449).i32(5).i64(0);
+        ByteWriter header = new ByteWriter().i32(0x52474449).i32(6).i64(0);
         CRC32C crc = new CRC32C();
         crc.update(header.toBytes());
         DiskFile file = cluster.machine("b").start().disk().open(names.getLast());
         file.write(0, header.i32((int) crc.getValue()).toBytes(), 0, header.size());
         cluster.machine("b").kill();
 
-        assertThatThrownBy(() -> cluster.start("b")).hasMessageContaining("format version 5");
+        assertThatThrownBy(() -> cluster.start("b")).hasMessageContaining("format version 6");
         assertThat(cluster.drive("b").fileNames()).isEqualTo(names);
     }
 

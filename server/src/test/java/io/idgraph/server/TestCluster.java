@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.platform.system.ClusterCredentials;
+import io.idgraph.platform.system.FreePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -76,23 +75,12 @@ public final class TestCluster implements AutoCloseable {
         }
     }
 
-    /** Below the range from which Linux hands out ports, so that no other socket takes one before its node does. */
-    static List<InetSocketAddress> freeAddresses(int count) {
-        return new Random()
-                .ints(18_600, 19_000)
-                .distinct()
-                .filter(TestCluster::isFree)
-                .limit(count)
-                .mapToObj(port -> new InetSocketAddress(getLoopbackAddress(), port))
-                .toList();
-    }
-
-    private static boolean isFree(int port) {
-        try (var _ = new ServerSocket(port, 1, getLoopbackAddress())) {
-            return true;
-        } catch (IOException taken) {
-            return false;
+    static List<InetSocketAddress> freeAddresses(int count) throws IOException {
+        List<InetSocketAddress> addresses = new ArrayList<>();
+        while (addresses.size() < count) {
+            addresses.add(new InetSocketAddress(getLoopbackAddress(), FreePorts.claim()));
         }
+        return addresses;
     }
 
     NodeProcess node(int index) {

@@ -22,6 +22,7 @@ record Scenario(
         List<TenantPlan> tenants,
         int clientsPerTenant,
         int clientPauseMillisMax,
+        Fault firstFault,
         List<Fault> faults,
         int faultGapMillis,
         int stormMillis) {
@@ -32,19 +33,23 @@ record Scenario(
     private static final ReplicationSettings RESTLESS =
             new ReplicationSettings(250, 2 << 10, 1 << 10, 8 << 10, 50, 1 << 10, 4 << 20, 4 << 10, 0, false);
 
-    static Scenario draw(World world) {
+    /** Seeds in a row begin with each fault in turn, so that meeting them all takes no luck. */
+    static Scenario draw(World world, long seed) {
+        Fault first = Fault.values()[Math.floorMod(seed, Fault.values().length)];
+        boolean losesNode = first == Fault.DECOMMISSION || first == Fault.DESTRUCTION;
         List<TenantPlan> tenants = IntStream.range(0, world.pick(List.of(1, 1, 2, 3)))
                 .mapToObj(i -> TenantPlan.draw(world, "tenant-" + i))
                 .toList();
         int stormMillis = world.pick(List.of(6_000, 12_000, 24_000));
         return new Scenario(
-                world.pick(List.of(3, 3, 4, 5)),
+                world.pick(losesNode ? List.of(4, 5) : List.of(3, 3, 4, 5)),
                 drawSettings(world),
                 world.chance(0.7) ? NetworkConditions.HEALTHY : SLIGHTLY_FLAKY,
                 world.pick(List.of(0, 100, 100, 1_000, 4_000)),
                 tenants,
                 world.pick(List.of(2, 3, 5)),
                 stormMillis * tenants.size() / world.pick(List.of(50, 100, 200)),
+                first,
                 drawFaults(world),
                 world.pick(List.of(300, 800, 2_000)),
                 stormMillis);

@@ -39,7 +39,7 @@ public final class Simulation {
     }
 
     public static Report run(long seed, @Nullable Consumer<String> trace) {
-        return run(seed, trace, (world, observer) -> new Simulation(world, observer).play());
+        return run(seed, trace, (world, observer) -> new Simulation(world, observer).play(seed));
     }
 
     /** Runs a {@link Drill} instead. */
@@ -61,8 +61,8 @@ public final class Simulation {
         return new Report(seed, failure, world.traceHash(), observer.counts());
     }
 
-    private void play() {
-        Scenario scenario = Scenario.draw(world);
+    private void play(long seed) {
+        Scenario scenario = Scenario.draw(world, seed);
         observer.trace(scenario::toString);
         var cluster = new Cluster(world, observer, scenario.settings(), scenario.nodes());
         var nemesis = new Nemesis(world, observer, cluster, scenario.network(), publications::see);
@@ -79,7 +79,7 @@ public final class Simulation {
 
         clients.forEach(Client::start);
         world.runFor(world.chance(0.8) ? CALM_START_MILLIS : 0);
-        nemesis.start(scenario.faults(), scenario.faultGapMillis());
+        nemesis.start(scenario.firstFault(), scenario.faults(), scenario.faultGapMillis());
         world.runFor(scenario.stormMillis());
         nemesis.heal();
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import java.lang.management.ManagementFactory;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -161,7 +162,7 @@ class NormaliserTest {
                 .hasToString("x:" + "\u1f82".repeat(170));
     }
 
-    /** The least of many tries hides what else the machine does. They take turns, since the compiler speeds up later ones. */
+    /** The least CPU time of many tries hides the machine's other work. They take turns, since the compiler speeds up later ones. */
     private double costRatio(String text, String usual) {
         long leastOfUsual = Long.MAX_VALUE;
         long least = Long.MAX_VALUE;
@@ -173,9 +174,9 @@ class NormaliserTest {
     }
 
     private long nanosToRefuse(String text) {
-        long start = System.nanoTime();
+        long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         Flaw flaw = flawOf(text);
-        long nanos = System.nanoTime() - start;
+        long nanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
         assertThat(flaw).isEqualTo(Flaw.TOO_LONG);
         return nanos;
     }

@@ -8,10 +8,8 @@ import io.idgraph.platform.PeerScreen;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
-import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalLong;
@@ -20,14 +18,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /** A loop and a network on a loopback port, with what they have heard. */
 final class TestNode implements AutoCloseable {
-    /** Below the range from which Linux hands out ports, so that no other socket takes one before its node does. */
-    private static final AtomicInteger NEXT_PORT = new AtomicInteger(19_000);
-
     final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     final BlockingQueue<Received> inbox = new LinkedBlockingQueue<>();
     final BlockingQueue<String> unreachable = new LinkedBlockingQueue<>();
@@ -83,13 +77,7 @@ final class TestNode implements AutoCloseable {
 
     /** Never the same twice, so that no node answers at the address of a stopped one. */
     static int freePort() throws IOException {
-        while (true) {
-            try (var socket = new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
-            } catch (BindException taken) {
-                // The next may be free.
-            }
-        }
+        return FreePorts.claim();
     }
 
     static <T> T next(BlockingQueue<T> queue) throws InterruptedException {

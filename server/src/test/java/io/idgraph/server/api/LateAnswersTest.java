@@ -16,8 +16,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LateAnswersTest {
     private static final String LOOKUP =
             StandInNode.request("GET", "/v1/tenants/t/resolve?identifier=login:a&timeout=50", "key", "");
-    private static final long LATE_MILLIS = 550;
-    private static final long STILL_MILLIS = 700;
+    private static final long STILL_MILLIS = 550;
+
+    private volatile boolean hasMovedOn;
 
     @AutoClose
     private final StandInNode node = new StandInNode();
@@ -63,16 +64,16 @@ class LateAnswersTest {
         }
     }
 
-    private static void assertAnswersInTime(RawClient connection, Runnable asItIsSent) throws IOException {
-        long began = System.nanoTime();
+    private void assertAnswersInTime(RawClient connection, Runnable asItIsSent) throws IOException {
         asItIsSent.run();
         connection.send(LOOKUP).read();
-        assertThat(System.nanoTime() - began).isLessThan(MILLISECONDS.toNanos(LATE_MILLIS));
+        assertThat(hasMovedOn).as("the answer waited for the thread").isFalse();
     }
 
-    private static void standStill() {
+    private void standStill() {
         new CompletableFuture<>()
                 .completeOnTimeout("", STILL_MILLIS, MILLISECONDS)
                 .join();
+        hasMovedOn = true;
     }
 }

@@ -51,6 +51,10 @@ final class Ambushes {
         awaited.add(world.pick(STEPS));
     }
 
+    void layAtEveryStep() {
+        awaited.addAll(STEPS);
+    }
+
     /** Acts once, if a matching message is sent within the time, and before it arrives. The test gets its sender. */
     void onReplication(long millis, BiPredicate<String, Envelope> test, Runnable action) {
         traps.add(new Trap(world.millis() + millis, test, action));

@@ -24,6 +24,7 @@ public final class Nemesis {
     private final Ambushes ambushes;
     private final Losses losses;
     private boolean isHealing;
+    private boolean hasStruck;
 
     /** It shows every call and reply to {@code onCall}, since the network has only one filter. */
     public Nemesis(
@@ -41,11 +42,30 @@ public final class Nemesis {
         world.network().setConditions(usualNetwork);
     }
 
-    public void start(List<Fault> faults, int meanGapMillis) {
+    /** Some faults need a healthy cluster or a node to spare, so the first is tried until it has struck. */
+    public void start(Fault first, List<Fault> faults, int meanGapMillis) {
+        world.schedule(world.random().nextInt(meanGapMillis), () -> {
+            if (isHealing) {
+                return;
+            }
+            if (first == Fault.AMBUSH) {
+                ambushes.layAtEveryStep();
+            } else {
+                inject(first);
+            }
+            if (first == Fault.AMBUSH || hasStruck) {
+                goOn(faults, meanGapMillis);
+            } else {
+                start(first, faults, meanGapMillis);
+            }
+        });
+    }
+
+    private void goOn(List<Fault> faults, int meanGapMillis) {
         world.schedule((long) (world.random().nextExponential() * meanGapMillis), () -> {
             if (!isHealing) {
                 inject(world.pick(faults));
-                start(faults, meanGapMillis);
+                goOn(faults, meanGapMillis);
             }
         });
     }
@@ -108,6 +128,7 @@ public final class Nemesis {
     }
 
     private void strike(Fault fault, Consumer<SimulatedNode> action) {
+        hasStruck = true;
         observer.count("fault: " + fault, 1);
         action.accept(outages.anyNode());
     }
