@@ -18,6 +18,7 @@ import io.idgraph.server.api.Metrics;
 import io.idgraph.server.api.Rehearsal;
 import io.idgraph.server.http.HttpLimits;
 import io.idgraph.server.http.HttpListener;
+import io.idgraph.server.store.Stores;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -170,7 +171,7 @@ public final class NodeProcess implements AutoCloseable {
         saveAtStop = membership::saveAtStop;
         TcpNetwork network = TcpNetwork.start(loop, membership, options.peer(), options.advertisedPeer(), credentials);
         Futures.onSuccess(network.turnedAway(), reason -> stopAsTurnedAway(platformDisk, reason));
-        Platform platform = new Platform(loop, network, disk);
+        Platform platform = new Platform(loop, network, disk, new Stores(loop));
         CompletableFuture<Node> starting = CompletableFuture.supplyAsync(
                 () -> {
                     Node made = newNode(platform);

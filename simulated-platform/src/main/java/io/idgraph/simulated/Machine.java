@@ -44,9 +44,14 @@ public final class Machine {
             throw new IllegalStateException(name + " is already running");
         }
         powered = true;
-        loop = new SimulatedLoop(world, this, clockRate);
+        var started = new SimulatedLoop(world, this, clockRate);
+        loop = started;
         endpoint = new Endpoint(world.network(), name, loop);
-        return new Platform(loop, endpoint, new SimulatedDisk(drive, loop));
+        return new Platform(
+                loop,
+                endpoint,
+                new SimulatedDisk(drive, loop),
+                url -> world.store(url).openOn(started));
     }
 
     public boolean isRunning() {

@@ -20,6 +20,7 @@ public final class World {
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final Map<String, Machine> machines = new LinkedHashMap<>();
+    private final Map<String, SimulatedStore> stores = new LinkedHashMap<>();
     private final SplittableRandom random;
     private final SimulatedNetwork network;
     private FailureHandler failureHandler = (machine, failure) -> {
@@ -63,6 +64,11 @@ public final class World {
 
     public SimulatedNetwork network() {
         return network;
+    }
+
+    /** Any URL names a store, which starts empty. */
+    public SimulatedStore store(String url) {
+        return stores.computeIfAbsent(url, _ -> new SimulatedStore(this));
     }
 
     public RandomGenerator random() {

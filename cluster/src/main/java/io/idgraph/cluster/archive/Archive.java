@@ -1,0 +1,130 @@
+package io.idgraph.cluster.archive;
+
+import io.idgraph.platform.ObjectStore;
+import io.idgraph.platform.StoreException;
+import io.idgraph.platform.StoreException.Kind;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.Checksum;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * The checksummed objects at one URL. Used on the loop. A call is tried once, and fails with a {@link ServiceException}
+ * that names the cause: {@code UNAVAILABLE} if the store is unreachable or full, {@code NOT_FOUND} if the object is
+ * missing, and {@code CONFLICT} if it is damaged.
+ */
+public final class Archive {
+    /** "IDGA", the format, and a checksum of the name and the content. */
+    private static final int HEADER_BYTES = 9;
+
+    public static final int CONTENT_BYTES_MAX = ObjectStore.OBJECT_BYTES_MAX - HEADER_BYTES;
+
+    private static final int MAGIC = 0x41474449;
+    private static final int FORMAT = 1;
+
+    private final String url;
+    private final ObjectStore store;
+    private final Faults faults;
+
+    Archive(String url, ObjectStore store, Faults faults) {
+        this.url = url;
+        this.store = store;
+        this.faults = faults;
+    }
+
+    public String url() {
+        return url;
+    }
+
+    /** May be repeated. Fails with {@code CONFLICT} if the name has other content. */
+    public CompletableFuture<Void> put(String name, ByteWriter content) {
+        return create(name, content).thenAccept(isOurs -> {
+            if (!isOurs) {
+                throw new ServiceException(Failure.CONFLICT, "the archive " + url + " has another " + name);
+            }
+        });
+    }
+
+    /** Whether the name now has this content. Of several callers with different content, at most one gets true. */
+    public CompletableFuture<Boolean> create(String name, ByteWriter content) {
+        if (content.size() > CONTENT_BYTES_MAX) {
+            return ServiceException.failed(Failure.TOO_LARGE, name + " is too large for the archive");
+        }
+        byte[] object = new ByteWriter(HEADER_BYTES)
+                .i32(MAGIC)
+                .u8(FORMAT)
+                .i32(checksum(name, content.array(), 0, content.size()))
+                .followedBy(content.reader());
+        return explained(store.create(name, object)
+                .thenCompose(isNew -> isNew
+                        ? CompletableFuture.completedFuture(true)
+                        : store.get(name).thenApply(found -> Arrays.equals(found, object)))
+                .whenComplete((_, thrown) -> faults.wrote(thrown == null ? null : causeOf(thrown))));
+    }
+
+    public CompletableFuture<ByteReader> get(String name) {
+        return explained(store.get(name).thenApply(object -> open(name, object)));
+    }
+
+    /** See {@link ObjectStore#list}. */
+    public CompletableFuture<List<String>> list(String folder) {
+        return explained(store.list(folder));
+    }
+
+    public CompletableFuture<Void> delete(String name) {
+        return explained(store.delete(name));
+    }
+
+    /** The IDs of the clusters that have written here, in the order in which they began. */
+    public CompletableFuture<List<Long>> clusters() {
+        return list("").thenApply(Layout::numbersAmong);
+    }
+
+    public CompletableFuture<SnapshotListing> snapshots(long cluster, long lineage) {
+        return list(Layout.tenant(cluster, lineage))
+                .thenApply(children -> SnapshotListing.of(cluster, lineage, children));
+    }
+
+    private ByteReader open(String name, byte[] object) {
+        var in = new ByteReader(object);
+        if (object.length >= HEADER_BYTES && in.i32() == MAGIC) {
+            int format = in.u8();
+            if (in.i32() == checksum(name, object, HEADER_BYTES, in.remaining()) && format == FORMAT) {
+                return in;
+            }
+        }
+        throw new CompletionException(new StoreException(Kind.DAMAGED, name + " fails its checksum"));
+    }
+
+    /** With the name, so that an object in another's place is noticed too. */
+    private static int checksum(String name, byte[] bytes, int offset, int length) {
+        byte[] path = name.getBytes(StandardCharsets.UTF_8);
+        return Checksum.of(path, 0, path.length) ^ Checksum.of(bytes, offset, length);
+    }
+
+    private <T> CompletableFuture<T> explained(CompletableFuture<T> call) {
+        return call.exceptionally(thrown -> {
+            StoreException cause = causeOf(thrown);
+            Failure failure = switch (cause.kind()) {
+                case UNREACHABLE, FULL -> Failure.UNAVAILABLE;
+                case MISSING -> Failure.NOT_FOUND;
+                case DAMAGED -> Failure.CONFLICT;
+            };
+            throw new ServiceException(failure, Faults.describe(url, cause));
+        });
+    }
+
+    private static StoreException causeOf(Throwable thrown) {
+        Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+        if (cause instanceof StoreException expected) {
+            return expected;
+        }
+        throw ServiceException.of(thrown);
+    }
+}

@@ -1,0 +1,30 @@
+package io.idgraph.cluster.archive;
+
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** Gives each restore from an archive an era of its own, whatever the clocks say. */
+public final class Eras {
+    /** Room for 8 billion events that never reached the archive. */
+    public static final long MARGIN = 4_096;
+
+    private Eras() {}
+
+    /**
+     * An era that nobody else has got, at least {@code least}, and {@link #MARGIN} past every earlier claim and the highest
+     * era that the caller has on record.
+     */
+    public static CompletableFuture<Long> claim(Archive archive, long least, long onRecord, RandomGenerator random) {
+        return archive.list(Layout.ERAS).thenCompose(children -> {
+            List<Long> claimed = Layout.numbersAmong(children);
+            long highest = Math.max(onRecord, claimed.isEmpty() ? 0 : claimed.getLast());
+            // Two callers that listed at once then want the same era, or ones a whole margin apart.
+            long era = Math.ceilDiv(Math.max(least, highest + MARGIN), MARGIN) * MARGIN;
+            return archive.create(Layout.era(era), new ByteWriter().i64(random.nextLong()))
+                    .thenCompose(isOurs ->
+                            isOurs ? CompletableFuture.completedFuture(era) : claim(archive, least, era, random));
+        });
+    }
+}

@@ -1,0 +1,78 @@
+package io.idgraph.cluster.archive;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * The names of an archive's objects. None is ever overwritten. A number has 16 hex digits, so names sort as numbers do.
+ *
+ * <pre>
+ * eras/ERA                                   claimed by a restore before it serves
+ * CLUSTER/claim                              written by `backup set`
+ * CLUSTER/registers/VERSION                  tenants' names, keys and revocations, at a version of the catalog
+ * CLUSTER/tenants/LINEAGE/SNAPSHOT/PART      a snapshot's parts
+ * CLUSTER/tenants/LINEAGE/SNAPSHOT.POSITION  its manifest, written last
+ * CLUSTER/log/SHARD/...                      committed log records
+ * </pre>
+ */
+public final class Layout {
+    public static final String ERAS = "eras/";
+
+    private static final Pattern NUMBER = Pattern.compile("[0-9a-f]{16}/?");
+
+    private Layout() {}
+
+    public static String era(long era) {
+        return ERAS + number(era);
+    }
+
+    public static String claim(long cluster) {
+        return number(cluster) + "/claim";
+    }
+
+    public static String registers(long cluster) {
+        return number(cluster) + "/registers/";
+    }
+
+    public static String register(long cluster, long version) {
+        return registers(cluster) + number(version);
+    }
+
+    public static String tenants(long cluster) {
+        return number(cluster) + "/tenants/";
+    }
+
+    public static String tenant(long cluster, long lineage) {
+        return tenants(cluster) + number(lineage) + "/";
+    }
+
+    public static String parts(SnapshotId snapshot) {
+        return tenant(snapshot.cluster(), snapshot.lineage()) + snapshot.name() + "/";
+    }
+
+    public static String manifest(SavedSnapshot snapshot) {
+        SnapshotId id = snapshot.id();
+        return tenant(id.cluster(), id.lineage()) + id.name() + "." + number(snapshot.position());
+    }
+
+    public static String logs(long cluster) {
+        return number(cluster) + "/log/";
+    }
+
+    public static String log(long cluster, int shard) {
+        return logs(cluster) + number(shard) + "/";
+    }
+
+    public static String number(long number) {
+        return HexFormat.of().toHexDigits(number);
+    }
+
+    /** Those of a folder's children that are named by a number. Others may have put files there too. */
+    public static List<Long> numbersAmong(List<String> children) {
+        return children.stream()
+                .filter(NUMBER.asMatchPredicate())
+                .map(child -> HexFormat.fromHexDigitsToLong(child, 0, 16))
+                .toList();
+    }
+}

@@ -1,0 +1,17 @@
+package io.idgraph.server.store;
+
+import io.idgraph.platform.ObjectStore;
+import io.idgraph.platform.StoreException;
+import java.util.List;
+
+/** The calls of an {@link ObjectStore}, for any thread that may wait. */
+interface BlockingStore {
+    boolean create(String name, byte[] bytes) throws StoreException;
+
+    byte[] get(String name) throws StoreException;
+
+    /** In any order. */
+    List<String> list(String folder) throws StoreException;
+
+    void delete(String name) throws StoreException;
+}

@@ -1,0 +1,167 @@
+package io.idgraph.simulated;
+
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.ObjectStore;
+import io.idgraph.platform.StoreException;
+import io.idgraph.platform.StoreException.Kind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** An object store that all machines of a world share, and that outlasts them. Calls overtake each other. */
+public final class SimulatedStore {
+    private static final long SILENCE_MILLIS = 2_000;
+
+    private final World world;
+    private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    private boolean full;
+    private boolean unreachable;
+    private double failureRate;
+    private int delayMillisMax = 20;
+    private long calls;
+
+    SimulatedStore(World world) {
+        this.world = world;
+    }
+
+    /** A full store takes no new object, and does all else. */
+    public void setFull(boolean full) {
+        this.full = full;
+    }
+
+    public void setUnreachable(boolean unreachable) {
+        this.unreachable = unreachable;
+    }
+
+    /** This share of calls fails, half of them after taking effect. */
+    public void setFailureRate(double rate) {
+        failureRate = rate;
+    }
+
+    /** Each way of a call takes up to this long. */
+    public void setDelayMillisMax(int millis) {
+        delayMillisMax = millis;
+    }
+
+    /** Sorted. */
+    public List<String> names() {
+        return List.copyOf(objects.keySet());
+    }
+
+    public long calls() {
+        return calls;
+    }
+
+    /** Flips one bit. */
+    public void damage(String name) {
+        byte[] bytes = bytesOf(name).clone();
+        bytes[world.random().nextInt(bytes.length)] ^=
+                (byte) (1 << world.random().nextInt(Byte.SIZE));
+        objects.put(name, bytes);
+    }
+
+    public void cutShort(String name) {
+        byte[] bytes = bytesOf(name);
+        objects.put(name, Arrays.copyOf(bytes, world.random().nextInt(bytes.length)));
+    }
+
+    public void lose(String name) {
+        Objects.requireNonNull(objects.remove(name), name);
+    }
+
+    /** For a cluster in another world that is to be restored from this store. */
+    public void copyTo(SimulatedStore other) {
+        other.objects.putAll(objects);
+    }
+
+    ObjectStore openOn(Loop loop) {
+        return new ObjectStore() {
+            @Override
+            public CompletableFuture<Boolean> create(String name, byte[] bytes) {
+                return call(loop, () -> add(name, bytes));
+            }
+
+            @Override
+            public CompletableFuture<byte[]> get(String name) {
+                return call(loop, () -> find(name));
+            }
+
+            @Override
+            public CompletableFuture<List<String>> list(String folder) {
+                return call(loop, () -> childrenOf(folder));
+            }
+
+            @Override
+            public CompletableFuture<Void> delete(String name) {
+                return call(loop, () -> objects.remove(name) != null).thenAccept(_ -> {});
+            }
+        };
+    }
+
+    private byte[] bytesOf(String name) {
+        return Objects.requireNonNull(objects.get(name), name);
+    }
+
+    private boolean add(String name, byte[] bytes) throws StoreException {
+        if (full) {
+            throw new StoreException(Kind.FULL, "no space is left");
+        }
+        world.trace(Arrays.hashCode(bytes));
+        return objects.putIfAbsent(name, bytes) == null;
+    }
+
+    private byte[] find(String name) throws StoreException {
+        if (!objects.containsKey(name)) {
+            throw new StoreException(Kind.MISSING, name + " is missing");
+        }
+        return bytesOf(name).clone();
+    }
+
+    private List<String> childrenOf(String folder) {
+        List<String> children = new ArrayList<>();
+        String name = objects.ceilingKey(folder);
+        while (name != null && name.startsWith(folder)) {
+            int slash = name.indexOf('/', folder.length());
+            String child = slash < 0 ? name : name.substring(0, slash + 1);
+            children.add(child.substring(folder.length()));
+            name = objects.higherKey(slash < 0 ? name : child + Character.MAX_VALUE);
+        }
+        return children;
+    }
+
+    /** A call takes effect even if its process has died since. */
+    private <T> CompletableFuture<T> call(Loop loop, Effect<T> effect) {
+        calls++;
+        var done = new CompletableFuture<T>();
+        world.schedule(delay(), () -> {
+            try {
+                requireAnswer();
+                T result = effect.apply();
+                requireAnswer();
+                world.schedule(delay(), () -> loop.execute(() -> done.complete(result)));
+            } catch (StoreException failure) {
+                long delay = failure.kind() == Kind.UNREACHABLE ? world.random().nextLong(SILENCE_MILLIS) : delay();
+                world.schedule(delay, () -> loop.execute(() -> done.completeExceptionally(failure)));
+            }
+        });
+        return done;
+    }
+
+    private void requireAnswer() throws StoreException {
+        if (unreachable || world.chance(failureRate / 2)) {
+            throw new StoreException(Kind.UNREACHABLE, "it did not answer");
+        }
+    }
+
+    private long delay() {
+        return world.random().nextInt(delayMillisMax + 1);
+    }
+
+    private interface Effect<T> {
+        T apply() throws StoreException;
+    }
+}
