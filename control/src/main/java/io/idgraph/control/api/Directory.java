@@ -57,6 +57,8 @@ public interface Directory {
     /** Whether a later tenant has taken this one's place, so that its records may be freed once that one holds them. */
     boolean isReplaced(int id, long seed);
 
+    StandIns standIns();
+
     Successions successions();
 
     /** Notes, for placement, that this node was asked to read from the tenant. */

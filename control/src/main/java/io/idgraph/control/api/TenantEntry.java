@@ -3,17 +3,33 @@ package io.idgraph.control.api;
 import java.util.List;
 
 /**
- * What the control group knows of a tenant. Only {@code id}, {@code name} and {@code seed} are facts. The rest is a
+ * What the control group knows of a tenant. Only its ID, name, seed and lineage are facts. The rest is a
  * hint and a wish: the home's own log says where the tenant's data is, and the home works towards the wish.
  *
- * @param seed the secret that keys the tenant's hashes
+ * @param seed the secret that keys the tenant's hashes. Restored copies share it
  * @param home a shard that is, or once was, the home; a former home names its successor
  */
-public record TenantEntry(int id, String name, long seed, int home, int wantedHome, List<Integer> wantedShards) {
+public record TenantEntry(
+        int id, String name, long seed, TenantLineage lineage, int home, int wantedHome, List<Integer> wantedShards) {
     /** Ends a stand-in's name. No other name can have it. */
     public static final String STAND_IN_SUFFIX = "~";
 
-    /** Whether it is being built to replace another tenant. Clients cannot reach it, and it is left where it is. */
+    /** For a tenant that was never restored. */
+    public TenantEntry(int id, String name, long seed, int home, int wantedHome, List<Integer> wantedShards) {
+        this(id, name, seed, TenantLineage.ofSeed(seed), home, wantedHome, wantedShards);
+    }
+
+    /** The name that it has, or that it is to take. */
+    public String clientName() {
+        return isStandIn() ? name.substring(0, name.length() - STAND_IN_SUFFIX.length()) : name;
+    }
+
+    /** This stand-in, once it has taken the name. */
+    public TenantEntry opened() {
+        return new TenantEntry(id, clientName(), seed, lineage, home, wantedHome, wantedShards);
+    }
+
+    /** Whether it is being built by a restore or a recovery. Clients cannot reach it, and it is left where it is. */
     public boolean isStandIn() {
         return name.endsWith(STAND_IN_SUFFIX);
     }

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +44,7 @@ public final class Catalog {
     private final NavigableMap<Integer, ShardEntry> groups = new TreeMap<>();
     private final NavigableMap<Integer, TenantRecord> tenants = new TreeMap<>();
     private final Map<String, TenantRecord> tenantsByName = new ConcurrentHashMap<>();
-    private final Map<String, TenantRecord> standInsByName = new HashMap<>();
+    private final Map<String, TenantRecord> standInsByName = new TreeMap<>();
     private final ApiKeys keys = new ApiKeys();
     private final Cells cells = new Cells();
 
@@ -231,7 +230,16 @@ public final class Catalog {
 
     public @Nullable TenantRecord standInFor(int tenantId) {
         TenantRecord tenant = tenant(tenantId);
-        return tenant == null ? null : standInsByName.get(tenant.entry().name() + TenantEntry.STAND_IN_SUFFIX);
+        return tenant == null ? null : standIn(tenant.entry().name());
+    }
+
+    /** The one that is to take this name. */
+    public @Nullable TenantRecord standIn(String name) {
+        return standInsByName.get(name + TenantEntry.STAND_IN_SUFFIX);
+    }
+
+    public Collection<TenantRecord> standIns() {
+        return Collections.unmodifiableCollection(standInsByName.values());
     }
 
     /** Never a stand-in. */
@@ -300,8 +308,11 @@ public final class Catalog {
                     put(old.withWish(home, shards));
                 }
             }
-            case Change.StandInAsked(int id, int inPlaceOf) -> makeStandIn(id, inPlaceOf);
-            case Change.TenantReplaced(int id, int standIn) -> replace(id, standIn);
+            case Change.StandInAsked(int id, int inPlaceOf) -> new StandInChanges(this).makeFor(id, inPlaceOf);
+            case Change.TenantReplaced(int id, int standIn) -> new StandInChanges(this).replace(id, standIn);
+            case Change.StandInMade(var standIn, int replaces) -> new StandInChanges(this).make(standIn, replaces);
+            case Change.StandInOpened opened -> new StandInChanges(this).open(opened);
+            case Change.StandInGivenUp(int standIn) -> new StandInChanges(this).giveUp(standIn);
             case Change.TenantRecalled recalled -> recall(recalled);
             case Change.TenantGivenUp(int tenant, long seed) -> {
                 if (!isUsed(tenant)) {
@@ -372,14 +383,14 @@ public final class Catalog {
         }
     }
 
-    private int takeTenantId() {
+    int takeTenantId() {
         while (isUsed(nextTenantId)) {
             nextTenantId++;
         }
         return nextTenantId++;
     }
 
-    private boolean isUsed(int tenantId) {
+    boolean isUsed(int tenantId) {
         return tenants.containsKey(tenantId) || replaced.contains(tenantId);
     }
 
@@ -405,34 +416,6 @@ public final class Catalog {
             int home = asked.home();
             var entry = new TenantEntry(takeTenantId(), asked.name(), asked.seed(), home, home, List.of(home));
             put(new TenantRecord(entry, asked.partitions(), 0));
-        }
-    }
-
-    private void makeStandIn(int tenantId, int inPlaceOf) {
-        TenantRecord tenant = tenant(tenantId);
-        TenantRecord earlier = standInFor(tenantId);
-        if (tenant != null
-                && inPlaceOf == (earlier == null ? 0 : earlier.entry().id())) {
-            TenantEntry old = tenant.entry();
-            int home = old.wantedHome();
-            var entry = new TenantEntry(
-                    takeTenantId(), old.name() + TenantEntry.STAND_IN_SUFFIX, old.seed(), home, home, List.of(home));
-            end(inPlaceOf);
-            put(new TenantRecord(entry, 1, 0));
-        }
-    }
-
-    private void replace(int tenantId, int standInId) {
-        TenantRecord tenant = tenant(tenantId);
-        TenantRecord standIn = standInFor(tenantId);
-        if (tenant != null && standIn != null && standIn.entry().id() == standInId) {
-            TenantEntry made = standIn.entry();
-            end(tenantId);
-            former.add(tenantId, made.seed());
-            standInsByName.remove(made.name());
-            var entry = new TenantEntry(
-                    standInId, tenant.entry().name(), made.seed(), made.home(), made.home(), List.of(made.home()));
-            put(new TenantRecord(entry, tenant.partitions(), 0));
         }
     }
 
@@ -480,15 +463,19 @@ public final class Catalog {
                 && (tenant.id() == recalled.inPlaceOf() || wasStandIn || !isUsed(tenant.id()));
     }
 
-    private void end(int tenantId) {
+    void end(int tenantId) {
         TenantRecord ended = tenants.remove(tenantId);
         if (ended != null) {
             replaced.add(tenantId, ended.entry().seed());
+            standInsByName.remove(ended.entry().name());
         }
     }
 
-    private void put(TenantRecord tenant) {
-        tenants.put(tenant.entry().id(), tenant);
+    void put(TenantRecord tenant) {
+        TenantRecord before = tenants.put(tenant.entry().id(), tenant);
+        if (before != null && before.entry().isStandIn()) {
+            standInsByName.remove(before.entry().name());
+        }
         (tenant.entry().isStandIn() ? standInsByName : tenantsByName)
                 .put(tenant.entry().name(), tenant);
     }

@@ -47,6 +47,14 @@ public sealed interface Change {
     /** The tenant ends, and its stand-in takes its name. */
     record TenantReplaced(int tenant, int standIn) implements Change {}
 
+    /** Ends any other stand-in for the name, which must belong to {@code replaces}, or be free if that is 0. */
+    record StandInMade(TenantRecord standIn, int replaces) implements Change {}
+
+    /** The stand-in takes the name, on the same condition, and these keys are made. */
+    record StandInOpened(int standIn, int replaces, int partitions, List<KeyEntry> keys) implements Change {}
+
+    record StandInGivenUp(int standIn) implements Change {}
+
     record CellAssigned(int cell, List<String> nodes, List<Integer> shards) implements Change {}
 
     record KeyCreated(KeyEntry key) implements Change {}
@@ -105,6 +113,9 @@ public sealed interface Change {
             case 26 -> new TenantGivenUp(in.smallVarint(), in.i64());
             case 27 -> new TenantReinstated(TenantRecord.read(in), in.smallVarint());
             case 28 -> new NodeRejoined(NodeInfo.read(in), in.i64());
+            case 40 -> new StandInMade(TenantRecord.read(in), in.smallVarint());
+            case 41 -> new StandInOpened(in.smallVarint(), in.smallVarint(), in.smallVarint(), in.list(KeyEntry::read));
+            case 42 -> new StandInGivenUp(in.smallVarint());
             default -> throw new MalformedException("unknown catalog change " + tag);
         };
     }
@@ -149,6 +160,11 @@ public sealed interface Change {
                 out.u8(20).varint(tenant).varint(inPlaceOf);
             case TenantReplaced(int tenant, int standIn) ->
                 out.u8(21).varint(tenant).varint(standIn);
+            case StandInMade(var standIn, int replaces) ->
+                out.u8(40).add(standIn::writeTo).varint(replaces);
+            case StandInOpened(int standIn, int replaces, int partitions, var keys) ->
+                out.u8(41).varint(standIn).varint(replaces).varint(partitions).list(keys, KeyEntry::writeTo);
+            case StandInGivenUp(int standIn) -> out.u8(42).varint(standIn);
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
         }
     }

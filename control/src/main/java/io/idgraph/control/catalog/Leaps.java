@@ -47,7 +47,7 @@ public final class Leaps {
         return version + random.nextLong(1, VERSION_STEP_MAX);
     }
 
-    private static int anyId(RandomGenerator random) {
+    public static int anyId(RandomGenerator random) {
         return random.nextInt(RANDOM_ID_MIN, RANDOM_ID_MAX);
     }
 }

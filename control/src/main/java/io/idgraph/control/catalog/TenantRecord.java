@@ -1,6 +1,7 @@
 package io.idgraph.control.catalog;
 
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.TenantLineage;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -13,13 +14,21 @@ import java.util.Set;
  * @param homeMoves the most moves that a home of the tenant has been seen to have made
  */
 public record TenantRecord(TenantEntry entry, int partitions, int homeMoves) {
+    /** Where an ID would be, says that a lineage comes first. Without one it follows from the seed. */
+    private static final int HAS_LINEAGE = 0;
+
     static TenantRecord read(ByteReader in) {
-        var entry = new TenantEntry(
-                in.smallVarint(), in.string(), in.i64(), in.smallVarint(), in.smallVarint(), Lists.readShards(in));
+        TenantLineage stored = in.skipIf(HAS_LINEAGE) ? TenantLineage.read(in) : null;
+        int id = in.smallVarint();
+        String name = in.string();
+        long seed = in.i64();
+        TenantLineage lineage = stored == null ? TenantLineage.ofSeed(seed) : stored;
+        var entry = new TenantEntry(id, name, seed, lineage, in.smallVarint(), in.smallVarint(), Lists.readShards(in));
         return new TenantRecord(entry, in.smallVarint(), in.smallVarint());
     }
 
     void writeTo(ByteWriter out) {
+        out.u8(HAS_LINEAGE).add(entry.lineage()::writeTo);
         out.varint(entry.id()).string(entry.name()).i64(entry.seed());
         out.varint(entry.home()).varint(entry.wantedHome());
         Lists.writeShards(entry.wantedShards(), out);
@@ -48,6 +57,7 @@ public record TenantRecord(TenantEntry entry, int partitions, int homeMoves) {
     }
 
     private TenantEntry placed(int home, int wantedHome, List<Integer> wantedShards) {
-        return new TenantEntry(entry.id(), entry.name(), entry.seed(), home, wantedHome, List.copyOf(wantedShards));
+        return new TenantEntry(
+                entry.id(), entry.name(), entry.seed(), entry.lineage(), home, wantedHome, List.copyOf(wantedShards));
     }
 }

@@ -215,7 +215,7 @@ public final class Coordinator {
         }
     }
 
-    private HomeChooser homes() {
+    HomeChooser homes() {
         if (homes == null || homes.shardCount() != catalog.openShards().size()) {
             homes = new HomeChooser(catalog, reports.observe(loop.millis()), settings);
         }

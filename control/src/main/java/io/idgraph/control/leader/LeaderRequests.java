@@ -2,6 +2,8 @@ package io.idgraph.control.leader;
 
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.StandIns;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ApiKeys;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
@@ -76,6 +78,7 @@ public final class LeaderRequests {
     private CompletableFuture<Void> perform(Ask ask, ByteReader in) {
         return switch (ask) {
             case ENSURE_TENANTS -> ensureTenants(in.list(ByteReader::string), in.smallVarint());
+            case MAKE_STAND_INS -> makeStandIns(in);
             case CREATE_KEY -> createKey(KeyEntry.read(in));
             case RECOVER_TENANT -> coordinator.commit(in.list(Change::read));
             case REVOKE_KEY -> commit(new Change.KeyRevoked(KeyHash.read(in)));
@@ -99,10 +102,11 @@ public final class LeaderRequests {
         return Futures.sleep(loop, POLL_MILLIS).thenCompose(_ -> awaitHomes(names, deadline));
     }
 
-    /** Leaves out the names that wait for a lost tenant. Failing would hold up the others. */
+    /** Leaves out the names that wait for a lost tenant or a restore. Failing would hold up the others. */
     private CompletableFuture<Void> commitTenants(List<String> wanted, int partitions) {
         List<String> names = wanted.stream()
                 .filter(name -> !coordinator.awaitsLostTenant(name))
+                .filter(name -> catalog.tenant(name) != null || catalog.standIn(name) == null)
                 .toList();
         if (names.isEmpty()) {
             return CompletableFuture.completedFuture(null);
@@ -134,6 +138,24 @@ public final class LeaderRequests {
             return Futures.sleep(loop, POLL_MILLIS).thenCompose(_ -> awaitShards(name, deadline));
         }
         return CompletableFuture.completedFuture(null);
+    }
+
+    /** Each begins on one shard. The planner gives it the rest, as it does for {@code partitions}. */
+    private CompletableFuture<Void> makeStandIns(ByteReader in) {
+        if (!coordinator.canChooseHome()) {
+            throw ServiceException.tryOtherNode();
+        }
+        return coordinator
+                .commit(in.list(item -> standIn(item.smallVarint(), StandIns.Wish.read(item))))
+                .thenRun(coordinator::hurry);
+    }
+
+    private Change standIn(int id, StandIns.Wish wish) {
+        int shards = Math.max(wish.shardsMin(), coordinator.homes().shardsFor(wish.bytes()));
+        int home = coordinator.homes().next((double) wish.bytes() / shards);
+        String name = wish.name() + TenantEntry.STAND_IN_SUFFIX;
+        var entry = new TenantEntry(id, name, wish.seed(), wish.lineage(), home, home, List.of(home));
+        return new Change.StandInMade(new TenantRecord(entry, shards, 0), wish.replaces());
     }
 
     private CompletableFuture<Void> createKey(KeyEntry key) {

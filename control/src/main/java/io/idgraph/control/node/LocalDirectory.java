@@ -1,6 +1,7 @@
 package io.idgraph.control.node;
 
 import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.Successions;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
@@ -29,6 +30,7 @@ public final class LocalDirectory implements Directory {
     private final ClusterClock clock;
     private final LoadMeter meter;
     private final TenantCreations creations;
+    private final StandIns standIns;
     private final Successions successions;
 
     public LocalDirectory(
@@ -40,6 +42,7 @@ public final class LocalDirectory implements Directory {
         this.clock = clock;
         this.meter = meter;
         creations = new TenantCreations(loop, link, copy);
+        standIns = new LocalStandIns(loop, copy, link);
         successions = new LocalSuccessions(copy, link);
     }
 
@@ -190,6 +193,9 @@ public final class LocalDirectory implements Directory {
     }
 
     private TenantEntry requireCreated(String name) {
+        if (cachedTenant(name) == null && copy.catalog().standIn(name) != null) {
+            throw new ServiceException(Failure.UNAVAILABLE, "a tenant named " + name + " is being restored");
+        }
         if (cachedTenant(name) == null) {
             throw new ServiceException(
                     Failure.UNAVAILABLE,
@@ -237,6 +243,11 @@ public final class LocalDirectory implements Directory {
     @Override
     public boolean isReplaced(int id, long seed) {
         return copy.catalog().isReplaced(id, seed);
+    }
+
+    @Override
+    public StandIns standIns() {
+        return standIns;
     }
 
     @Override

@@ -83,7 +83,7 @@ record LocalSuccessions(CatalogCopy copy, ControlLink link) implements Successio
         if (listed == null) {
             return CompletableFuture.completedFuture(null);
         }
-        var entry = new TenantEntry(former, heir.name(), heir.seed(), home, home, slices);
+        var entry = new TenantEntry(former, heir.name(), heir.seed(), heir.lineage(), home, home, slices);
         var tenant = new TenantRecord(entry, listed.partitions(), homeMoves);
         var reinstated = new Change.TenantReinstated(tenant, heir.id());
         // One that 0.3.0 replaced must first become a former tenant.

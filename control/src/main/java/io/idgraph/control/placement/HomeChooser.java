@@ -10,7 +10,8 @@ import java.util.List;
 /** Deals out shards that have leaders as homes for new tenants, remembering its own choices so that a burst of them spreads. */
 public final class HomeChooser {
     private final int shardCount;
-    private final Weight newcomer;
+    private final Sizing sizing;
+    private final Weight average;
     private final List<Choice> cells = new ArrayList<>();
 
     private record Choice(Bin bin, List<PlannedShard> shards) {}
@@ -21,7 +22,8 @@ public final class HomeChooser {
         // With nothing else to go on, a new tenant is taken to be an average one.
         Weight total = layout.cells.values().stream().map(Cell::load).reduce(Weight.NONE, Weight::plus);
         int count = Math.max(1, layout.tenants.size());
-        newcomer = new Weight(total.bytes() / count, total.work() / count, 1);
+        sizing = layout.sizing;
+        average = new Weight(total.bytes() / count, total.work() / count, 1);
         for (Cell cell : layout.cells.values()) {
             List<PlannedShard> shards = cell.openShards().stream()
                     .filter(shard -> shard.leader != null)
@@ -44,7 +46,20 @@ public final class HomeChooser {
         return cells.isEmpty();
     }
 
+    /** How many shards a tenant of this size should be loaded onto. More than there are would not hold it either. */
+    public int shardsFor(long bytes) {
+        return !sizing.hasSpareNodes() || bytes <= sizing.wholeTenantBytes()
+                ? 1
+                : Math.min(shardCount, sizing.slicesFor(bytes));
+    }
+
     public int next() {
+        return next(0);
+    }
+
+    /** For a tenant that is known to bring at least this much. */
+    public int next(double bytes) {
+        Weight newcomer = average.atLeast(new Weight(bytes, 0, 0));
         Choice cell = Collections.min(
                 cells, Comparator.comparingDouble(choice -> choice.bin().costOf(newcomer)));
         PlannedShard home = Collections.min(

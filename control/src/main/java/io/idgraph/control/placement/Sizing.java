@@ -22,6 +22,8 @@ public record Sizing(double shardBytes, double wholeTenantBytes, boolean hasSpar
     /** All of a node's shards share one thread, so cores beyond the second earn it no more work. */
     private static final int CORES_COUNTED_MAX = 2;
 
+    private static final double SLICE_SHARE_AFTER_WIDENING = 0.5;
+
     private static final int PARTITIONS_ALWAYS_ALLOWED = 64;
     private static final int PARTITIONS_PER_NODE = 4;
 
@@ -39,6 +41,11 @@ public record Sizing(double shardBytes, double wholeTenantBytes, boolean hasSpar
             throw new ServiceException(
                     Failure.INVALID, "partitions may be at most " + most + " in a cluster of this size");
         }
+    }
+
+    /** Enough for a tenant of this size to have room to grow. */
+    int slicesFor(double bytes) {
+        return (int) Math.ceil(bytes / (SLICE_SHARE_AFTER_WIDENING * shardBytes));
     }
 
     static int slots(NodeInfo node) {

@@ -14,10 +14,8 @@ import java.util.stream.Stream;
  * tenants off shards that are full or hot.
  */
 final class TenantPlacement {
-    /** As shares of a shard: a tenant is widened once its slices pass the first, and until they are at the second. */
+    /** A tenant is widened once its slices pass this share of a shard. */
     private static final double SLICE_SHARE_MAX = 0.7;
-
-    private static final double SLICE_SHARE_AFTER_WIDENING = 0.5;
 
     /** Spreading triples a tenant's cost, so fewer slices than this would relieve no node. */
     private static final int SLICES_FOR_LOAD_MIN = 4;
@@ -152,7 +150,7 @@ final class TenantPlacement {
                 ? layout.sizing.wholeTenantBytes()
                 : SLICE_SHARE_MAX * shardBytes * tenant.slices.size();
         double bytes = Math.max(tenant.bytes, asMemory(tenant.slicesSize));
-        return bytes <= limit ? 1 : (int) Math.ceil(bytes / (SLICE_SHARE_AFTER_WIDENING * shardBytes));
+        return bytes <= limit ? 1 : layout.sizing.slicesFor(bytes);
     }
 
     /** The memory that would fill the cell's nodes as much as this does, which may fill their heaps first. */

@@ -1,0 +1,114 @@
+package io.idgraph.control.node;
+
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.StandIns;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.Leaps;
+import io.idgraph.control.catalog.TenantRecord;
+import io.idgraph.control.message.Ask;
+import io.idgraph.control.placement.Sizing;
+import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Asks the control group for the changes to stand-ins, and reads the outcome from this node's copy of the catalog. */
+final class LocalStandIns implements StandIns {
+    private static final long POLL_MILLIS = 50;
+
+    private final Loop loop;
+    private final CatalogCopy copy;
+    private final ControlLink link;
+    private final Batches<Consumer<ByteWriter>> wishes;
+    private final Batches<Change> endings;
+
+    LocalStandIns(Loop loop, CatalogCopy copy, ControlLink link) {
+        this.loop = loop;
+        this.copy = copy;
+        this.link = link;
+        wishes = new Batches<>(
+                link,
+                (all, deadline) ->
+                        link.askLeader(Ask.MAKE_STAND_INS, out -> out.list(all, Consumer::accept), deadline));
+        endings = new Batches<>(
+                link,
+                (all, deadline) -> link.commit(deadline, all.toArray(Change[]::new))
+                        .thenCompose(_ -> link.spread(
+                                link.members(), Ask.CATCH_UP, _ -> {}, loop.millis() + ControlLink.SPREAD_MILLIS)));
+    }
+
+    /** The ID is drawn here, so that a repeat of the request does nothing, and a rival's stand-in is told from this one. */
+    @Override
+    public CompletableFuture<TenantEntry> make(Wish wish, long deadline) {
+        Sizing.requireRoomFor(wish.shardsMin(), copy.catalog().activeNodeCount());
+        int id = Leaps.anyId(loop.random());
+        return wishes.add(out -> wish.writeTo(out.varint(id)), deadline)
+                .thenCompose(_ -> awaitShards(id, wish, deadline));
+    }
+
+    @Override
+    public CompletableFuture<Void> open(
+            TenantEntry standIn, int replaces, int partitions, List<KeyEntry> keys, long deadline) {
+        return endings.add(new Change.StandInOpened(standIn.id(), replaces, partitions, keys), deadline)
+                .thenRun(() -> {
+                    TenantRecord named = copy.catalog().tenant(standIn.clientName());
+                    if (named == null || named.entry().id() != standIn.id()) {
+                        throw overtaken(standIn.clientName());
+                    }
+                });
+    }
+
+    @Override
+    public CompletableFuture<Void> giveUp(TenantEntry standIn, long deadline) {
+        return endings.add(new Change.StandInGivenUp(standIn.id()), deadline);
+    }
+
+    @Override
+    public List<TenantEntry> ofRestores() {
+        return copy.catalog().standIns().stream()
+                .map(TenantRecord::entry)
+                .filter(standIn -> copy.catalog().tenant(standIn.clientName()) == null)
+                .toList();
+    }
+
+    private CompletableFuture<TenantEntry> awaitShards(int id, Wish wish, long deadline) {
+        TenantRecord made = copy.catalog().tenant(id);
+        if (made == null
+                || !made.entry().clientName().equals(wish.name())
+                || !made.entry().isStandIn()) {
+            throw whyNotMade(wish);
+        }
+        if (made.entry().wantedShards().size() >= made.partitions()) {
+            return CompletableFuture.completedFuture(made.entry());
+        }
+        if (loop.millis() + POLL_MILLIS >= deadline) {
+            Futures.detach(giveUp(made.entry(), loop.millis() + ControlLink.SPREAD_MILLIS));
+            throw new ServiceException(
+                    Failure.UNAVAILABLE,
+                    "the cluster found no " + made.partitions()
+                            + " shards with room for the tenant; see idgraph status");
+        }
+        link.refreshSoon();
+        return Futures.sleep(loop, POLL_MILLIS).thenCompose(_ -> awaitShards(id, wish, deadline));
+    }
+
+    private ServiceException whyNotMade(Wish wish) {
+        if (wish.replaces() == NO_TENANT && copy.catalog().tenant(wish.name()) != null) {
+            return new ServiceException(Failure.CONFLICT, "a tenant named " + wish.name() + " exists");
+        }
+        return wish.replaces() == NO_TENANT && copy.catalog().tenants().size() >= Catalog.TENANTS_MAX
+                ? new ServiceException(
+                        Failure.CONFLICT, "a cluster may have at most " + Catalog.TENANTS_MAX + " tenants")
+                : overtaken(wish.name());
+    }
+
+    private static ServiceException overtaken(String name) {
+        return new ServiceException(Failure.CONFLICT, "another restore or recovery of " + name + " has taken over");
+    }
+}
