@@ -21,3 +21,5 @@
   - It missed [a retry with another of the event's times](bug-ignored-ts-misses-timestamp.md).
 - **Still open:** a salvage forgets these hashes, as it does event IDs. `SalvagedIgnoredTimesTest` is expected to fail. An event that 0.3.0 refused left nothing to remember.
 - **Tests:** in `SegmentCallsTest`, `aLateRetryWhoseTimeOfSendingShowsAFastClockDoesNotUndoAnUnlink` and those about a clock that is days or over a month fast; `OlderEventsTest.norDoesOneThatCameBeforeTheUnlink`; `IgnoredTimesTest`; `EpochTest.aRepeatWhoseTimeIsIgnoredIsRemembered`. Neither model of the rules knows `unsure` or `ignored_ts`, since their traffic has no fast clocks.
+
+**Settled in 0.5.0.** Salvage and its tests are gone: a tenant comes back as [an exact prefix of its log](exact-prefix.md), or not at all.

@@ -10,3 +10,5 @@
   [Two other restores of only some nodes](bug-salvage-across-recovery.md) still lose links.
 - **Cost:** one byte in two replies between nodes. Such a salvage asks every shard once for each former tenant, and waits for a stalled one.
 - **Test:** `ReinstatedSalvageTest`. Without the fix it kept 13 of 60 links, and with it all. `anHeirThatWasSalvagedGivesWhatItHas` demands over three quarters, and `andNoOldLinkIsLostWithIt`, which demands all, is expected to fail.
+
+**Settled in 0.5.0.** Salvage and its tests are gone: a tenant comes back as [an exact prefix of its log](exact-prefix.md), or not at all.

@@ -12,3 +12,5 @@
   2. Reading a former tenant's slices where the salvaged one has none brought back 31 of 60 links that a `--discard` had removed.
 - **Left to try:** store with each recovery which tenant it continues, up to which position, and whether it discarded, in the directory and on every slice. That changes stored formats, and does not help earlier recoveries.
 - **Tests:** in `HalfRestoredSalvageTest`, `anHeirThatTheDirectoryNeverListedGivesItsSlices` and `aPredecessorGivesTheSlicesThatCameBack` are expected to fail. `suchAnHeirUndoesNoRetraction` and `butNotIfItWasDiscarded` pass, and fail with the attempts.
+
+**Settled in 0.5.0.** Salvage and its tests are gone: a tenant comes back as [an exact prefix of its log](exact-prefix.md), or not at all.

@@ -5,3 +5,5 @@
 - **Cause,** from reading the code: the salvage guesses the retraction's mark from its ends' last sighting, which is that link's time. The log says that the link met a retraction, but not in which pair, so the pair stays retracted.
 - **No fix was tried.** It would take each pair's outcome in the log. It was found in the last hour, after four small changes to the salvage had each brought in a wrong merge.
 - **Test,** expected to fail: `SalvagedMarksTest.aBlockStillHoldsALinkThatAlsoMetARetraction`.
+
+**Settled in 0.5.0.** Salvage and its tests are gone: a tenant comes back as [an exact prefix of its log](exact-prefix.md), or not at all.

@@ -14,3 +14,5 @@
 - **A hold that the log lacks too** is retracted if the profile of either end lists it, as of when that end was last seen. That costs one more pass over the profiles, and a lost confirmation of such a pair needs a `release`. Giants' lists are not read, and a member with over about 450 holds has none, so only the other end's counts there.
 - **No fix is possible** where the pair's record, its log entry and both lists are lost. The disks are then just as if the link had never been sent, and holding such links would keep out everything that must be sent again.
 - **Tests:** `SalvagedOutcomesTest`, `RandomSalvageTest`, and in `SalvageTest`, `theEndOfTheLogJoinsNobodyWhomItHadLeftApart`, `theEndOfTheLogCutsNothingThatWasLinkedAgain`, `theEndOfTheLogKeepsConfirmations`, `aGiftStaysApartFromABuyerWhoseProfileIsLost`, `aLinkWhoseHoldIsLostStaysHeldWhenItIsSentAgain` and `soDoesOneThatOnlyAProfileRemembers`. `soDoesOneThatIsLostWithBothItsEnds` is expected to fail.
+
+**Settled in 0.5.0.** Salvage and its tests are gone: a tenant comes back as [an exact prefix of its log](exact-prefix.md), or not at all.

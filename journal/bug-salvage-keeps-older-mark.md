@@ -7,3 +7,5 @@
 - **Second attempt** (e90c804b): the guess was skipped only if the record had just the time of the `unlink`. Neither tester's case then joined any. But more guesses [drop more of a block's cuts](bug-salvage-guess-drops-cut.md): a third tester gave a stranger her phone in 130 to 135 of 150 cases, against 71 to 85 before. It was undone too.
 - **Neither helped** if the link has left the log, and no record or newer end has its time. With an `unlink` that is dated before the link, 11 to 25 of 150 such pairs join, and about 70 if they were held and the `unlink` comes after the salvage.
 - **Tests,** expected to fail: in `SalvagedMarksTest`, `aRetractionKeepsTheMarkOfALaterLinkInTheLog` and `alsoOfOneThatHasLeftTheLog`.
+
+**Settled in 0.5.0.** Salvage and its tests are gone: a tenant comes back as [an exact prefix of its log](exact-prefix.md), or not at all.

@@ -6,3 +6,5 @@
 - **Failed attempt:** the piece kept its new version. A rejoin then left all such pieces apart (`SalvagedBlocksTest.aRejoinStillBringsBackAPieceThatIsAsTheBlockLeftIt`), which is worse.
 - **What it would take:** a field of its own in each profile or held pair. That was not built.
 - **Test,** expected to fail: `SalvagedBlocksTest.aPieceThatABlockCutHasAVersionFromTheNewLog`.
+
+**Settled in 0.5.0.** Salvage and its tests are gone: a tenant comes back as [an exact prefix of its log](exact-prefix.md), or not at all.

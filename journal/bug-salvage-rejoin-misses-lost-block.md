@@ -6,3 +6,5 @@
 - **Failed attempt** (ade63c03). The block list kept each identifier's block before the last, and such a pair counted as due to the first later block of either end. On real nodes 26 of 26 held pairs then came back, against 2 of 22.
   But if a placeholder's lost block was never sent again, a block and rejoin of each of two strangers' identifiers joined them through it, in 19 and 22 of 32 cases, against none before. That is worse, so it was undone.
 - **Test,** expected to fail: `SalvagedBlocksTest.aLostBlockThatIsSentAgainCanBeUndoneByARejoin`.
+
+**Settled in 0.5.0.** Salvage and its tests are gone: a tenant comes back as [an exact prefix of its log](exact-prefix.md), or not at all.

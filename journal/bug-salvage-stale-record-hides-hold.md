@@ -8,3 +8,5 @@
 - **Cost.** A lost link that would have confirmed such a pair by coming another day does not, when it is sent again.
 - **Open:** if the record, the log entry and both ends went back, the newer mark is on no disk. A shard that went back less far than the home keeps its marks too.
 - **Tests.** `SalvageTest.evenIfAnOlderShardStillHasThePairAsRetracted` and `orAsHeldWithALowerMark`. `alsoIfThatShardHasBothItsEnds` is expected to fail.
+
+**Settled in 0.5.0.** Salvage and its tests are gone: a tenant comes back as [an exact prefix of its log](exact-prefix.md), or not at all.

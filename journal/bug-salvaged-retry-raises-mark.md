@@ -7,3 +7,5 @@
   But a shard that has gone back can have a hold or link whose mark was raised by an entry that has left the log, and the retry's time is the only trace of that. A tester showed that a link which was sent again then undid a retraction, for 14 to 51 of 150 pairs, against none before.
   A split is better than that, so it was undone. Trusting the time of automatic retries alone was not tried, since manual ones showed it too.
 - **Test,** expected to fail: `SalvagedRetriesTest.alsoAfterARetryWithALaterTime`.
+
+**Settled in 0.5.0.** Salvage and its tests are gone: a tenant comes back as [an exact prefix of its log](exact-prefix.md), or not at all.

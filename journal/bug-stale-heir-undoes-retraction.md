@@ -8,3 +8,5 @@
   The heirs' fix stays, since without it this story kept only half of the other links, and before that none.
 - **Cost:** none.
 - **Tests:** in `ReinstatedSalvageTest`, `aRetractionInTheLogCutsTheLinkOfAnHeirThatNeverSawIt` and `butNotOneThatTheHeirHasMadeAgainSince`. `alsoOneThatIsDatedNoLaterThanTheLink` and `alsoOneThatHasLeftTheLog` are expected to fail.
+
+**Settled in 0.5.0.** Salvage and its tests are gone: a tenant comes back as [an exact prefix of its log](exact-prefix.md), or not at all.

@@ -165,18 +165,6 @@ public final class Tenant {
         return recoverWith(Map.of("discard", discard, "policy", policyIfLost));
     }
 
-    /**
-     * Recovers a tenant exactly if it can, and else keeps what its shards still have, under new profile IDs.
-     *
-     * @param policyIfLost may be empty
-     */
-    public TenantInfo salvage(Map<String, ?> policyIfLost) {
-        return recoverWith(
-                policyIfLost.isEmpty()
-                        ? Map.of("discard", false, "salvage", true)
-                        : Map.of("discard", false, "salvage", true, "policy", policyIfLost));
-    }
-
     private TenantInfo recoverWith(Map<String, ?> body) {
         Request request = Request.of("POST", "recover").withJson(body);
         boolean done = false;

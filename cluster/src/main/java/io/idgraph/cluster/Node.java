@@ -23,7 +23,6 @@ import io.idgraph.cluster.recovery.AgreementChecks;
 import io.idgraph.cluster.recovery.FormerTenants;
 import io.idgraph.cluster.recovery.LogReplay;
 import io.idgraph.cluster.recovery.RecordCopy;
-import io.idgraph.cluster.recovery.Salvages;
 import io.idgraph.cluster.recovery.SetAsideTenants;
 import io.idgraph.cluster.recovery.SliceCopy;
 import io.idgraph.cluster.request.RecentResults;
@@ -118,7 +117,6 @@ public final class Node {
         control.reportProblems(sequencers::problems);
         gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), questions, shards);
 
-        new Salvages(homes, shards, gateway::readHistory).serve(calls);
         shards.start(replicas, sequencers::leadershipChanged);
         control.start(replicas, groups, shards::loads);
         replicas.start();

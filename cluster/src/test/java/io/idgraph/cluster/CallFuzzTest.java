@@ -13,8 +13,6 @@ import io.idgraph.cluster.api.Refusal;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
-import io.idgraph.cluster.recovery.LogEnd;
-import io.idgraph.cluster.recovery.Remains;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.FormerHome;
@@ -210,12 +208,6 @@ class CallFuzzTest {
                         .add(policy::writeTo));
         add(Method.ASK_COPYABLE, home.request());
         add(Method.COPY_RECORDS, new TenantRef(903, 7).writeTo(home.request().varint(tenant.home())));
-        add(Method.READ_REMAINS, home.request().u8(2).varint(0).varint(0).varint(0));
-        add(
-                Method.SALVAGE,
-                new Remains(tenant.home(), List.of(), List.of(), List.of(), 0, false, false)
-                        .writeTo(new LogEnd(1, 0, Policy.DEFAULT)
-                                .writeTo(new TenantRef(905, 7).writeTo(home.request()))));
         add(Method.KEEP_HOME, home.request());
         add(Method.ASK_TAKEOVER, home.request().varint(spare.id()));
         add(

@@ -223,7 +223,7 @@ class GrownClusterLossTest extends GrownClusterFixture {
     }
 
     @Test
-    void aTenantWhoseHomeHasNoCopyIsSalvagedFromItsSlices() {
+    void aTenantWhoseHomeHasNoCopyCanBeDiscardedAndReusesNoPosition() {
         int lost = grow();
         TenantEntry born = tenantBornOn(lost);
         cluster.wish(born, lost, List.of(tenant.home()));
@@ -233,12 +233,12 @@ class GrownClusterLossTest extends GrownClusterFixture {
 
         RecoveryProgress progress;
         do {
-            progress = cluster.call("n1", service -> service.salvage(born, PolicyChange.NONE));
+            progress = cluster.call("n1", service -> service.recover(born, true, PolicyChange.NONE));
         } while (!progress.done());
 
         assertThat(progress.position()).isGreaterThan(position);
         assertThat(idOf(cluster.call("n1", service -> service.tenant(born.name())), "cookie:a"))
-                .isNotNull();
+                .isNull();
     }
 
     @Test

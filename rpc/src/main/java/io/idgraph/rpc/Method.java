@@ -44,8 +44,6 @@ public enum Method {
     COPY_RECORDS,
     SURVEY_SLICE,
     COPY_SLICE,
-    SALVAGE,
-    READ_REMAINS,
     KEEP_HOME,
     ASK_PREDECESSOR,
     STOP_PREDECESSOR,

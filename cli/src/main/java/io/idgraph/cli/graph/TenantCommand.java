@@ -82,22 +82,12 @@ public final class TenantCommand {
         @Option(names = "--discard", description = "Delete its graph instead, and keep only its policy and keys.")
         private boolean discard;
 
-        @Option(
-                names = "--salvage",
-                description = "If it cannot be rebuilt exactly, keep what is left, under new profile IDs.")
-        private boolean salvage;
-
         @Mixin
         private PolicyOptions policy = new PolicyOptions();
 
         @Override
         Request request(Tenant tenant) {
-            if (salvage && discard) {
-                throw new IllegalArgumentException("give only one of --salvage and --discard");
-            }
-            if (salvage) {
-                tenant.salvage(policy.fields());
-            } else if (policy.fields().isEmpty()) {
+            if (policy.fields().isEmpty()) {
                 tenant.recover(discard);
             } else {
                 tenant.recover(discard, policy.fields());

@@ -80,9 +80,6 @@ public interface IdentityService {
     CompletableFuture<RecoveryProgress> recover(
             TenantEntry tenant, boolean discard, @Nullable PolicyChange policyIfLost);
 
-    /** The same, but if neither its log nor its records give it back exactly, it is made from what its shards still have. */
-    CompletableFuture<RecoveryProgress> salvage(TenantEntry tenant, @Nullable PolicyChange policyIfLost);
-
     /** Keeps a refusal for the operator to see, in memory and as far as there is room. */
     void noteRefusal(TenantEntry tenant, Refusal refusal);
 

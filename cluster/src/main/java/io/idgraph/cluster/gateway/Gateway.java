@@ -6,8 +6,6 @@ import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.Refusal;
 import io.idgraph.cluster.api.TenantInfo;
-import io.idgraph.cluster.history.HistoryRecord;
-import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.request.RequestIds;
 import io.idgraph.cluster.shard.Shards;
@@ -91,12 +89,6 @@ public final class Gateway {
     /** How many lookups with a least position, and without members, this node could not answer by itself at once. */
     public long lookupsWaited() {
         return lookupsWaited;
-    }
-
-    /** Also of a tenant that is set aside. */
-    public CompletableFuture<List<HistoryRecord>> readHistory(
-            TenantEntry tenant, HistoryRequest request, long deadline) {
-        return recovery.read(tenant, request, deadline);
     }
 
     public void endWaits() {
@@ -209,12 +201,7 @@ public final class Gateway {
         @Override
         public CompletableFuture<RecoveryProgress> recover(
                 TenantEntry tenant, boolean discard, @Nullable PolicyChange policyIfLost) {
-            return recovery.advance(tenant, discard ? Recovery.Loss.ALL : Recovery.Loss.NONE, policyIfLost, deadline());
-        }
-
-        @Override
-        public CompletableFuture<RecoveryProgress> salvage(TenantEntry tenant, @Nullable PolicyChange policyIfLost) {
-            return recovery.advance(tenant, Recovery.Loss.SOME, policyIfLost, deadline());
+            return recovery.advance(tenant, discard, policyIfLost, deadline());
         }
 
         @Override

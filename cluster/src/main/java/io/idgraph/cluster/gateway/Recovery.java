@@ -7,7 +7,6 @@ import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.recovery.LogEnd;
 import io.idgraph.cluster.recovery.RecordCopy;
 import io.idgraph.cluster.recovery.Remains;
-import io.idgraph.cluster.recovery.Salvages;
 import io.idgraph.cluster.recovery.StandInProgress;
 import io.idgraph.cluster.recovery.Takeover;
 import io.idgraph.cluster.state.Address;
@@ -50,26 +49,19 @@ record Recovery(
     private static final int EVENTS_PER_PAGE = 5_000;
     private static final long REST_MILLIS = 20;
 
-    /** What the caller agrees to lose. With {@code ALL}, only the policy and the keys are left. */
-    enum Loss {
-        NONE,
-        SOME,
-        ALL
-    }
-
     private interface Way extends Function<Run, CompletableFuture<RecoveryProgress>> {}
 
     CompletableFuture<RecoveryProgress> advance(
-            TenantEntry tenant, Loss loss, @Nullable PolicyChange policyIfLost, long deadline) {
+            TenantEntry tenant, boolean discards, @Nullable PolicyChange policyIfLost, long deadline) {
         long pauseAt = loop.millis() + REPLAY_MILLIS_PER_CALL;
-        return requireSetAside(tenant, loss, deadline)
+        return requireSetAside(tenant, discards, deadline)
                 .thenCompose(_ -> requireNotRecovered(tenant, deadline))
-                .thenCompose(_ -> chooseWay(tenant, loss, deadline))
+                .thenCompose(_ -> chooseWay(tenant, discards, deadline))
                 .thenCompose(way -> router.toLeader(
                                 tenant, Method.STOP_HOME, (out, _) -> out.i64(tenant.seed()), deadline)
                         .thenApply(reply -> withPolicy(LogEnd.read(reply), policyIfLost))
                         .thenCompose(end -> directory
-                                .ensureStandIn(tenant, loss == Loss.ALL, deadline)
+                                .ensureStandIn(tenant, discards, deadline)
                                 .thenCompose(
                                         standIn -> way.apply(new Run(this, tenant, standIn, end, pauseAt, deadline)))));
     }
@@ -93,8 +85,8 @@ record Recovery(
     }
 
     /** The log is best, since the stand-in then has it too, and none of a failed command's causes in its records. */
-    private CompletableFuture<Way> chooseWay(TenantEntry tenant, Loss loss, long deadline) {
-        if (loss == Loss.ALL) {
+    private CompletableFuture<Way> chooseWay(TenantEntry tenant, boolean discards, long deadline) {
+        if (discards) {
             return CompletableFuture.completedFuture(Run::finish);
         }
         return router.toLeader(tenant, Method.ASK_COPYABLE, (_, _) -> {}, deadline)
@@ -102,9 +94,6 @@ record Recovery(
                 .thenCompose(remains -> isLogWhole(tenant, remains, deadline).<Way>thenApply(isWhole -> {
                     if (remains.isCopyable()) {
                         return isWhole ? run -> run.copyOrReplay(remains.needsItsShards()) : Run::copy;
-                    }
-                    if (!isWhole && loss == Loss.SOME) {
-                        return run -> run.salvage(remains);
                     }
                     // A replay that has begun may be past the part that has expired, but only a home knows where it
                     // ends.
@@ -145,7 +134,7 @@ record Recovery(
     }
 
     /** A home does not know when one of its slices is. */
-    private CompletableFuture<Void> requireSetAside(TenantEntry tenant, Loss loss, long deadline) {
+    private CompletableFuture<Void> requireSetAside(TenantEntry tenant, boolean discards, long deadline) {
         return describer
                 .latest(tenant, deadline)
                 .thenCompose(info -> Futures.all(Stream.of(
@@ -164,7 +153,7 @@ record Recovery(
                                     Failure.CONFLICT, "the tenant is not set aside, so there is nothing to recover")
                             : ServiceException.of(thrown);
                     // A home that is lost without trace sets nothing aside, and may yet have left slices.
-                    boolean hasNoHome = loss == Loss.SOME && failure.failure() == Failure.UNKNOWN_TENANT;
+                    boolean hasNoHome = discards && failure.failure() == Failure.UNKNOWN_TENANT;
                     if (failure.failure() != Failure.SET_ASIDE && !hasNoHome) {
                         throw failure;
                     }
@@ -204,7 +193,7 @@ record Recovery(
         return new ServiceException(
                 Failure.CONFLICT,
                 "the tenant's log is no longer kept whole, and its shards do not show one moment; "
-                        + "with salvage it keeps what they still have, under new profile IDs, and with discard it starts empty");
+                        + "with discard it starts empty");
     }
 
     private record Run(
@@ -261,27 +250,6 @@ record Recovery(
                         return recovery.loop.millis() < pauseAt
                                 ? copy()
                                 : CompletableFuture.completedFuture(unfinished(share));
-                    });
-        }
-
-        CompletableFuture<RecoveryProgress> salvage(Remains remains) {
-            ByteWriter request = new TenantRef(standIn.id(), standIn.seed())
-                    .writeTo(new Address(standIn.home(), tenant.id()).request());
-            return recovery.groups
-                    .toLeader(standIn.home(), Method.SALVAGE, remains.writeTo(end.writeTo(request)), deadline)
-                    .exceptionallyCompose(Recovery::explain)
-                    .thenApply(ByteReader::zigzag)
-                    .thenCompose(percent -> {
-                        if (percent == Salvages.PERCENT) {
-                            return send(0, List.of()).thenCompose(this::takeOver);
-                        }
-                        if (percent == Salvages.SPOILT) {
-                            return startAfresh();
-                        }
-                        return recovery.loop.millis() < pauseAt
-                                ? salvage(remains)
-                                : CompletableFuture.completedFuture(
-                                        unfinished(end.position() * percent / Salvages.PERCENT));
                     });
         }
 

@@ -1,9 +1,7 @@
 package io.idgraph.cluster.history;
 
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.result.Changes;
-import io.idgraph.graph.result.Outcomes;
 import io.idgraph.wire.ByteReader;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +18,13 @@ public record Cut(long droppedThrough, HistoryRecord rest) {
             return null;
         }
         EventBatch newest = batch.slice(batch.count() - eventsKept, batch.count());
-        Outcomes all = LogEntry.outcomesOf(record);
-        Outcomes ofNewest = all.slice(Math.max(0, all.count() - eventsKept), all.count());
         return new Cut(
                 record.lastPosition() - eventsKept,
                 new HistoryRecord(
                         record.tenant(),
                         record.lastPosition(),
                         eventsKept,
-                        LogEntry.encode(newest, ProfileIds.NONE, ofNewest).reader()));
+                        LogEntry.encode(newest).reader()));
     }
 
     /** A position's changes stay together. */

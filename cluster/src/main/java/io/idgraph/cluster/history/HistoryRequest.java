@@ -8,9 +8,7 @@ public record HistoryRequest(Feed feed, long after, long weight) {
     /** The ordinal is sent. */
     public enum Feed {
         LOG,
-        CHANGES,
-        /** The same, of a tenant that is set aside. */
-        CHANGES_FOR_SALVAGE
+        CHANGES
     }
 
     public static HistoryRequest read(ByteReader in) {

@@ -5,7 +5,6 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.ProfileIds;
-import io.idgraph.graph.result.Outcomes;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -17,28 +16,20 @@ public sealed interface LogEntry {
     /** Before the flag that tells events from a policy, says that a gap in the profile IDs comes first. */
     int AFTER_ID_GAP = 2;
 
-    /** Outcomes of this many bytes could make a record too large to be replayed. */
-    int OUTCOME_BYTES_MAX = 1 << 20;
-
     long position();
 
     /** The content of a {@link HistoryRecord} in the log. */
     static ByteWriter encode(EventBatch batch) {
-        return encode(batch, ProfileIds.NONE, Outcomes.NONE);
+        return encode(batch, ProfileIds.NONE);
     }
 
-    /** The outcomes are those of the batch's last events. Only a salvage reads them, and it can do without. */
-    static ByteWriter encode(EventBatch batch, long endOfIdGap, Outcomes outcomes) {
-        boolean keepsOutcomes = outcomes.count() > 0 && outcomes.byteSize() <= OUTCOME_BYTES_MAX;
-        var content = new ByteWriter(batch.byteSize() + (keepsOutcomes ? outcomes.byteSize() : 0) + 32);
+    static ByteWriter encode(EventBatch batch, long endOfIdGap) {
+        var content = new ByteWriter(batch.byteSize() + 32);
         if (endOfIdGap != ProfileIds.NONE) {
             content.u8(AFTER_ID_GAP).varint(endOfIdGap);
         }
         content.bool(false);
         batch.writeTo(content);
-        if (keepsOutcomes) {
-            outcomes.writeTo(content);
-        }
         return content;
     }
 
@@ -48,18 +39,9 @@ public sealed interface LogEntry {
         return content.bool(isUpgrade);
     }
 
-    /** Null if the record is of a policy. */
+    /** Null if the record is of a policy. In records of 0.4.0 the events' outcomes follow, which nothing reads. */
     static @Nullable EventBatch eventsOf(HistoryRecord record) {
-        return readEvents(record.content().fork());
-    }
-
-    /** Those of the record's last events, or none. Releases before 0.4.0 kept none. */
-    static Outcomes outcomesOf(HistoryRecord record) {
         ByteReader in = record.content().fork();
-        return readEvents(in) != null && in.hasMore() ? Outcomes.read(in) : Outcomes.NONE;
-    }
-
-    private static @Nullable EventBatch readEvents(ByteReader in) {
         readEndOfIdGap(in);
         return in.bool() ? null : EventBatch.of(in);
     }

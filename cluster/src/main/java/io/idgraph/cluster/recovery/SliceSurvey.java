@@ -3,7 +3,6 @@ package io.idgraph.cluster.recovery;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.Address;
-import io.idgraph.cluster.state.CopiedSlice;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -11,7 +10,6 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** How far one shard's records of a tenant have got, and what they weigh. */
 record SliceSurvey(long epoch, long position, long bytes, boolean isFreed) {
@@ -34,16 +32,6 @@ record SliceSurvey(long epoch, long position, long bytes, boolean isFreed) {
 
     static SliceSurvey read(ByteReader in) {
         return new SliceSurvey(in.varint(), in.varint(), in.varint(), in.bool());
-    }
-
-    /** A copy that is only begun has its source's stamp for a position, and must not pass for the newer one. */
-    boolean isNewerThan(SliceSurvey other) {
-        return position
-                > (epoch < CopiedSlice.COMPLETE ? CopiedSlice.stampOf(other.epoch, other.position) : other.position);
-    }
-
-    boolean isAt(@Nullable SliceSurvey other) {
-        return other != null && epoch == other.epoch && position == other.position;
     }
 
     ByteWriter writeTo(ByteWriter out) {

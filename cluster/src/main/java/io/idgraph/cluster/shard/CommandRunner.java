@@ -293,7 +293,7 @@ final class CommandRunner {
         if (piece.eventCount() > 0) {
             outcomes.add(piece.outcomes());
             histories.decided(
-                    tenant, batch, firstEvent, piece, ownership.require().idGap(), outcomes);
+                    tenant, batch, firstEvent, piece, ownership.require().idGap());
         }
         histories.countWork(piece.work());
         work += piece.work();

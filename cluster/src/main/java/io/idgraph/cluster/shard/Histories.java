@@ -9,9 +9,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Decided;
-import io.idgraph.graph.result.Outcomes;
 import io.idgraph.wire.ByteWriter;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -56,12 +54,8 @@ public final class Histories {
         changes.dropThrough(tenant, position);
     }
 
-    /**
-     * A batch may be decided in several pieces. It enters the log with the last.
-     *
-     * @param outcomes the command's, which end with this piece's. A checkpoint does not keep those before it
-     */
-    void decided(int tenant, EventBatch batch, int firstEvent, Decided piece, IdGap gap, List<Outcomes> outcomes) {
+    /** A batch may be decided in several pieces. It enters the log with the last. */
+    void decided(int tenant, EventBatch batch, int firstEvent, Decided piece, IdGap gap) {
         long lastPosition = piece.firstPosition() + piece.eventCount() - 1;
         // Under the position of their last change, which is all that a reader who has them knows.
         Changes.forEachRun(piece.changes(), RECORD_BYTES_WANTED, (run, position) -> {
@@ -72,17 +66,9 @@ public final class Histories {
             }
         });
         if (firstEvent + piece.eventCount() == batch.count()) {
-            ByteWriter content = LogEntry.encode(batch, gap.takeUnloggedEnd(), last(batch.count(), outcomes));
+            ByteWriter content = LogEntry.encode(batch, gap.takeUnloggedEnd());
             appendToLog(tenant, lastPosition, batch.count(), content);
         }
-    }
-
-    private static Outcomes last(int events, List<Outcomes> pieces) {
-        int first = pieces.size();
-        for (int found = 0; found < events && first > 0; ) {
-            found += pieces.get(--first).count();
-        }
-        return Outcomes.concat(pieces.subList(first, pieces.size()));
     }
 
     void policyChanged(int tenant, long position, Policy policy, boolean isUpgrade) {

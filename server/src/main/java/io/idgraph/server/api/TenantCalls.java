@@ -43,7 +43,7 @@ record TenantCalls(Tenants tenants) {
 
     /** The field is required, so that the caller says what may become of the tenant's data. */
     private CompletableFuture<Response> recover(Call call) {
-        JsonNode body = JsonBody.read(call, List.of("discard", "salvage", "policy"));
+        JsonNode body = JsonBody.read(call, List.of("discard", "policy"));
         JsonNode discard = body.path("discard");
         JsonNode policy = body.path("policy");
         JsonBody.require(
@@ -54,15 +54,7 @@ record TenantCalls(Tenants tenants) {
                 "policy must be an object with only the fields " + PolicyJson.FIELDS);
         PolicyChange policyIfLost = policy.isObject() ? PolicyJson.read(policy) : null;
         JsonBody.require(discard.isBoolean(), "discard must be true or false");
-        JsonNode salvage = body.path("salvage");
-        JsonBody.require(salvage.isMissingNode() || salvage.isBoolean(), "salvage must be true or false");
-        boolean salvages = salvage.isBoolean() && salvage.booleanValue();
-        JsonBody.require(!salvages || !discard.booleanValue(), "salvage and discard cannot both be true");
-        return tenants.onLoop(
-                        call,
-                        (service, tenant) -> salvages
-                                ? service.salvage(tenant, policyIfLost)
-                                : service.recover(tenant, discard.booleanValue(), policyIfLost))
+        return tenants.onLoop(call, (service, tenant) -> service.recover(tenant, discard.booleanValue(), policyIfLost))
                 .thenApply(progress -> Response.json(json -> {
                     json.writeBooleanField("done", progress.done());
                     json.writeNumberField("position", progress.position());
