@@ -3,6 +3,7 @@ package io.idgraph.cluster;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.epoch.Delivery;
 import io.idgraph.cluster.epoch.Drafting;
 import io.idgraph.cluster.epoch.Helpers;
@@ -82,6 +83,8 @@ public final class Node {
                 group -> group == ShardEntry.CONTROL_GROUP ? control.newMachine() : shards.create(group));
 
         var groups = new GroupCalls(loop, calls, replicas, control.directory()::nodesOf);
+        var archives = new Archives(platform, control.directory().backups()::setting);
+        control.reportProblems(archives::problems);
         var meter = new ReadMeter(loop);
         var questions = new SliceQuestions(
                 shards, calls, groups, meter, settings.shards().localQuestionBytes());

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
 
 /**
  * The checksummed objects at one URL. Used on the loop. A call is tried once, and fails with a {@link ServiceException}
@@ -61,7 +62,8 @@ public final class Archive {
                 .u8(FORMAT)
                 .i32(checksum(name, content.array(), 0, content.size()))
                 .followedBy(content.reader());
-        return explained(store.create(name, object)
+        return explained(requireClaim(name)
+                .thenCompose(_ -> store.create(name, object))
                 .thenCompose(isNew -> isNew
                         ? CompletableFuture.completedFuture(true)
                         : store.get(name).thenApply(found -> Arrays.equals(found, object)))
@@ -86,9 +88,31 @@ public final class Archive {
         return list("").thenApply(Layout::numbersAmong);
     }
 
+    /** Draws an ID that sorts after every other here. Nothing can be written under an ID that was not claimed. */
+    public CompletableFuture<Long> claim(RandomGenerator random) {
+        return clusters().thenCompose(earlier -> {
+            long turn = earlier.isEmpty() ? 1 : (earlier.getLast() >>> Integer.SIZE) + 1;
+            long cluster = turn << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
+            return put(Layout.claim(cluster), new ByteWriter()).thenApply(_ -> cluster);
+        });
+    }
+
     public CompletableFuture<SnapshotListing> snapshots(long cluster, long lineage) {
         return list(Layout.tenant(cluster, lineage))
                 .thenApply(children -> SnapshotListing.of(cluster, lineage, children));
+    }
+
+    /** For damage that no single call shows. */
+    public ServiceException damaged(String how) {
+        return new ServiceException(Failure.CONFLICT, Faults.describe(url, new StoreException(Kind.DAMAGED, how)));
+    }
+
+    /** A node whose shared directory is not mounted would otherwise fill its own disk, and take that for the archive. */
+    private CompletableFuture<?> requireClaim(String name) {
+        List<Long> cluster = Layout.numbersAmong(List.of(name.substring(0, name.indexOf('/') + 1)));
+        return cluster.isEmpty() || name.equals(Layout.claim(cluster.getFirst()))
+                ? CompletableFuture.completedFuture(null)
+                : store.get(Layout.claim(cluster.getFirst()));
     }
 
     private ByteReader open(String name, byte[] object) {

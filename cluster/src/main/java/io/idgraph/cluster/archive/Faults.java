@@ -36,8 +36,14 @@ final class Faults {
         if (last == null || now - firstAt < PATIENCE_MILLIS || now - lastAt > REMEMBERED_MILLIS) {
             return List.of();
         }
-        String kind = last.kind() == StoreException.Kind.FULL ? "archive_full" : "archive_unreachable";
-        return List.of(new Problem(kind, describe(url, last) + ". Writes go on, but are not backed up"));
+        String what = describe(url, last) + ". Writes go on, but are not backed up";
+        return List.of(
+                switch (last.kind()) {
+                    case FULL -> new Problem("archive_full", what);
+                    case UNREACHABLE -> new Problem("archive_unreachable", what);
+                    case MISSING, DAMAGED ->
+                        new Problem("archive_damaged", what + ". Mount it, or run `idgraph backup set` if it is lost");
+                });
     }
 
     static String describe(String url, StoreException failure) {

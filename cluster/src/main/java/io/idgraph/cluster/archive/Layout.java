@@ -10,7 +10,8 @@ import java.util.regex.Pattern;
  * <pre>
  * eras/ERA                                   claimed by a restore before it serves
  * CLUSTER/claim                              written by `backup set`
- * CLUSTER/registers/VERSION                  tenants' names, keys and revocations, at a version of the catalog
+ * CLUSTER/rivals/CLUSTER                     a later cluster that began while this one was still writing
+ * CLUSTER/registers/VERSION-COPY             tenants' names, keys and revocations, at a version of the catalog
  * CLUSTER/tenants/LINEAGE/SNAPSHOT/PART      a snapshot's parts
  * CLUSTER/tenants/LINEAGE/SNAPSHOT.POSITION  its manifest, written last
  * CLUSTER/log/SHARD/...                      committed log records
@@ -35,8 +36,16 @@ public final class Layout {
         return number(cluster) + "/registers/";
     }
 
-    public static String register(long cluster, long version) {
-        return registers(cluster) + number(version);
+    public static String register(long cluster, long version, long copy) {
+        return registers(cluster) + number(version) + "-" + number(copy);
+    }
+
+    static boolean isRegister(String child) {
+        return child.matches("[0-9a-f]{16}-[0-9a-f]{16}");
+    }
+
+    public static String rivals(long cluster) {
+        return number(cluster) + "/rivals/";
     }
 
     public static String tenants(long cluster) {

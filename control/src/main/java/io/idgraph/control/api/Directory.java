@@ -59,6 +59,8 @@ public interface Directory {
 
     StandIns standIns();
 
+    BackupCatalog backups();
+
     Successions successions();
 
     /** Notes, for placement, that this node was asked to read from the tenant. */

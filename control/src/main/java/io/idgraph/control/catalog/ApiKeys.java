@@ -6,6 +6,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,10 @@ public final class ApiKeys {
         return List.copyOf(byTenant.getOrDefault(tenant, List.of()));
     }
 
+    public List<KeyEntry> all() {
+        return byTenant.values().stream().flatMap(List::stream).toList();
+    }
+
     public @Nullable KeyHash findRevoked(String id) {
         return revokedById.get(id);
     }
@@ -43,8 +48,8 @@ public final class ApiKeys {
         return revokedById.containsKey(hash.id());
     }
 
-    Collection<KeyHash> revoked() {
-        return revokedById.values();
+    public Collection<KeyHash> revoked() {
+        return Collections.unmodifiableCollection(revokedById.values());
     }
 
     void add(KeyEntry key) {
@@ -73,7 +78,7 @@ public final class ApiKeys {
     }
 
     void writeTo(ByteWriter out) {
-        out.list(byTenant.values().stream().flatMap(List::stream).toList(), KeyEntry::writeTo);
+        out.list(all(), KeyEntry::writeTo);
         out.list(revoked(), KeyHash::writeTo);
     }
 }

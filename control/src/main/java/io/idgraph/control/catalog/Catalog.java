@@ -1,5 +1,6 @@
 package io.idgraph.control.catalog;
 
+import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.NodeEntry.Standing;
@@ -56,6 +57,7 @@ public final class Catalog {
     private final Map<String, Long> retiredAt = new TreeMap<>();
     private final List<Long> earlierGenerations = new ArrayList<>();
     private final Deque<Step> recent = new ArrayDeque<>();
+    private BackupSetting backup = BackupSetting.NONE;
     private int storedFormat = FORMAT;
     private long version;
     private int lossSeconds;
@@ -99,6 +101,7 @@ public final class Catalog {
             catalog.nextTenantId = catalog.idAfter(catalog.tenants);
             catalog.nextShardId = catalog.idAfter(catalog.groups);
         }
+        catalog.backup = catalog.storedFormat > 3 ? BackupSetting.read(in) : BackupSetting.NONE;
         return catalog;
     }
 
@@ -122,7 +125,7 @@ public final class Catalog {
         replaced.writeTo(out);
         out.list(
                 retiredAt.entrySet(), (node, item) -> item.string(node.getKey()).varint(node.getValue()));
-        return former.writeTo(out);
+        return former.writeTo(out).add(backup::writeTo);
     }
 
     /** The format that it was read from. */
@@ -266,6 +269,10 @@ public final class Catalog {
         return cells;
     }
 
+    public BackupSetting backup() {
+        return backup;
+    }
+
     public ApiKeys keys() {
         return keys;
     }
@@ -329,6 +336,7 @@ public final class Catalog {
                 nextShardId = leapt.nextShardId() > 0 ? leapt.nextShardId() : nextShardId;
                 skipUsedShardIds();
             }
+            case Change.BackupSet(var setting) -> backup = setting;
             case Change.KeyCreated(var key) -> keys.add(key);
             case Change.KeyRevoked(var hash) -> keys.revoke(hash);
         }

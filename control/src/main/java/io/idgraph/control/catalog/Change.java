@@ -1,5 +1,6 @@
 package io.idgraph.control.catalog;
 
+import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.NodeInfo;
@@ -83,6 +84,8 @@ public sealed interface Change {
     /** Moves the version forward, and the counters of IDs elsewhere. A number that is 0 changes nothing. */
     record Leapt(long version, int nextTenantId, int nextShardId, int lossSeconds) implements Change {}
 
+    record BackupSet(BackupSetting setting) implements Change {}
+
     /** The version that this change makes of another. */
     default long versionAfter(long before) {
         return Math.max(before + 1, this instanceof Leapt leapt ? leapt.version() : 0);
@@ -116,6 +119,7 @@ public sealed interface Change {
             case 40 -> new StandInMade(TenantRecord.read(in), in.smallVarint());
             case 41 -> new StandInOpened(in.smallVarint(), in.smallVarint(), in.smallVarint(), in.list(KeyEntry::read));
             case 42 -> new StandInGivenUp(in.smallVarint());
+            case 60 -> new BackupSet(BackupSetting.read(in));
             default -> throw new MalformedException("unknown catalog change " + tag);
         };
     }
@@ -165,6 +169,7 @@ public sealed interface Change {
             case StandInOpened(int standIn, int replaces, int partitions, var keys) ->
                 out.u8(41).varint(standIn).varint(replaces).varint(partitions).list(keys, KeyEntry::writeTo);
             case StandInGivenUp(int standIn) -> out.u8(42).varint(standIn);
+            case BackupSet(var setting) -> setting.writeTo(out.u8(60));
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
         }
     }

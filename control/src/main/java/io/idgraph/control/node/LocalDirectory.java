@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.Successions;
@@ -243,6 +244,11 @@ public final class LocalDirectory implements Directory {
     @Override
     public boolean isReplaced(int id, long seed) {
         return copy.catalog().isReplaced(id, seed);
+    }
+
+    @Override
+    public BackupCatalog backups() {
+        return new LocalBackupCatalog(loop, copy, link);
     }
 
     @Override

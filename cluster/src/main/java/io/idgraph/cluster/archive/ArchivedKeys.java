@@ -1,0 +1,38 @@
+package io.idgraph.cluster.archive;
+
+import io.idgraph.control.api.BackupCatalog;
+import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps revoked keys revoked when a cluster or a tenant goes back. */
+public record ArchivedKeys(Loop loop, Archives archives, BackupCatalog catalog) {
+    private static final long COMMIT_MILLIS = 10_000;
+
+    /**
+     * For a cluster that has gone back: all that its archive knows of. It fails while the archive is out of reach, or has
+     * no register, as when a directory is not mounted.
+     */
+    public CompletableFuture<Collection<KeyHash>> revocations() {
+        return Futures.attempt(() -> {
+            Archive archive = archives.open(catalog.setting().url());
+            return Registers.read(archive).thenApply(registers -> {
+                if (registers.isEmpty()) {
+                    throw archive.damaged("it has no register of keys");
+                }
+                return registers.revoked();
+            });
+        });
+    }
+
+    /** For a restore, before any tenant opens. A cluster without an archive then has this one, to read. */
+    public CompletableFuture<Void> apply(String url, Registers registers) {
+        return catalog.revoke(registers.revoked(), loop.millis() + COMMIT_MILLIS)
+                .thenCompose(_ -> catalog.setting().hasArchive()
+                        ? CompletableFuture.completedFuture(null)
+                        : catalog.set(new BackupSetting(url, 0, 0), loop.millis() + COMMIT_MILLIS));
+    }
+}

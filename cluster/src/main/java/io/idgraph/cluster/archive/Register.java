@@ -1,0 +1,114 @@
+package io.idgraph.cluster.archive;
+
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.TenantLineage;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a restore needs of a cluster's catalog: its tenants' names, its keys' hashes, and what must not come back. Each
+ * is whole, and replaces the one before. Later kinds of record, such as deletions, are further lists.
+ *
+ * @param isLone for {@code backup now -o}. Such an archive cannot know of later revocations, and so has no keys
+ */
+public record Register(boolean isLone, List<Tenant> tenants, List<KeyEntry> keys, Collection<KeyHash> revoked) {
+    private static final int FORMAT = 1;
+
+    /** No tenant can be restored without it, and it is small. */
+    private static final int COPIES = 2;
+
+    private static final int LISTINGS_MAX = 5;
+
+    /** A name, and whose snapshots and log it stands for. */
+    public record Tenant(String name, TenantLineage lineage) {}
+
+    public static List<Tenant> namesOf(List<TenantEntry> tenants) {
+        return tenants.stream()
+                .map(tenant -> new Tenant(tenant.name(), tenant.lineage()))
+                .toList();
+    }
+
+    /** The cluster's newest, or none if it has archived nothing. It never falls back on an older one, which lacks revocations. */
+    public static CompletableFuture<Optional<Register>> fetch(Archive archive, long cluster) {
+        return fetch(archive, cluster, LISTINGS_MAX);
+    }
+
+    /** Gives the names of the copies, once they have replaced all that are older. */
+    public CompletableFuture<List<String>> save(Archive archive, long cluster, long version, RandomGenerator random) {
+        ByteWriter content = new ByteWriter().u8(FORMAT).bool(isLone);
+        content.list(tenants, (tenant, out) -> out.string(tenant.name()).add(tenant.lineage()::writeTo));
+        content.list(keys, KeyEntry::writeTo).list(revoked, KeyHash::writeTo);
+        List<String> copies = random.longs(COPIES)
+                .mapToObj(nonce -> Layout.register(cluster, version, nonce))
+                .toList();
+        String folder = Layout.registers(cluster);
+        return Futures.all(
+                        copies.stream().map(copy -> archive.put(copy, content)).toList())
+                .thenCompose(_ -> archive.list(folder))
+                .thenCompose(children -> Futures.all(children.stream()
+                        .filter(child -> child.compareTo(Layout.number(version)) < 0 && Layout.isRegister(child))
+                        .map(child -> archive.delete(folder + child))
+                        .toList()))
+                .thenApply(_ -> copies);
+    }
+
+    private static CompletableFuture<Optional<Register>> fetch(Archive archive, long cluster, int listingsLeft) {
+        String folder = Layout.registers(cluster);
+        return archive.list(folder).thenCompose(children -> {
+            List<String> all = children.stream().filter(Layout::isRegister).toList();
+            if (all.isEmpty()) {
+                return listingsLeft > 1
+                        ? fetch(archive, cluster, listingsLeft - 1)
+                        : requireNoTenants(archive, cluster);
+            }
+            String newest = all.getLast().substring(0, all.getLast().indexOf('-'));
+            List<String> copies = all.stream()
+                    .filter(child -> child.startsWith(newest))
+                    .map(child -> folder + child)
+                    .toList();
+            // A running cluster may have replaced it since the listing.
+            return firstReadable(archive, copies)
+                    .exceptionallyCompose(
+                            thrown -> ServiceException.of(thrown).failure() == Failure.NOT_FOUND && listingsLeft > 1
+                                    ? fetch(archive, cluster, listingsLeft - 1)
+                                    : CompletableFuture.failedFuture(thrown));
+        });
+    }
+
+    private static CompletableFuture<Optional<Register>> firstReadable(Archive archive, List<String> copies) {
+        CompletableFuture<Optional<Register>> first =
+                archive.get(copies.getFirst()).thenApply(in -> Optional.of(read(in)));
+        return copies.size() == 1
+                ? first
+                : first.exceptionallyCompose(_ -> firstReadable(archive, copies.subList(1, copies.size())));
+    }
+
+    /** A register is written before any snapshot. */
+    private static CompletableFuture<Optional<Register>> requireNoTenants(Archive archive, long cluster) {
+        return archive.list(Layout.tenants(cluster)).thenApply(tenants -> {
+            if (!tenants.isEmpty()) {
+                throw archive.damaged(Layout.registers(cluster) + " is empty, so revoked keys cannot be told");
+            }
+            return Optional.empty();
+        });
+    }
+
+    private static Register read(ByteReader in) {
+        in.requireVersion("the archive's register", FORMAT);
+        return new Register(
+                in.bool(),
+                in.list(item -> new Tenant(item.string(), TenantLineage.read(item))),
+                in.list(KeyEntry::read),
+                in.list(KeyHash::read));
+    }
+}

@@ -1,0 +1,30 @@
+package io.idgraph.control.api;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What backups read from this node's copy of the catalog, and what they change in it. */
+public interface BackupCatalog {
+    BackupSetting setting();
+
+    /** Completes once every reachable node knows. */
+    CompletableFuture<Void> set(BackupSetting setting, long deadline);
+
+    /** In order of ID, without stand-ins. */
+    List<TenantEntry> tenants();
+
+    /** Of all tenants. */
+    List<KeyEntry> keys();
+
+    Collection<KeyHash> revoked();
+
+    /** False only if the tenants' names, the keys and the revocations are as they were at that version. */
+    boolean mayHaveChangedSince(long version);
+
+    /** Revokes those that are not yet, even unknown ones, and completes once every reachable node knows. */
+    CompletableFuture<Void> revoke(Collection<KeyHash> hashes, long deadline);
+
+    /** The nodes that have not been retired. */
+    List<String> nodes();
+}

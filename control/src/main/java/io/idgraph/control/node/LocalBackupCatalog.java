@@ -1,0 +1,90 @@
+package io.idgraph.control.node;
+
+import io.idgraph.control.api.BackupCatalog;
+import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.TenantRecord;
+import io.idgraph.control.message.Ask;
+import io.idgraph.platform.Loop;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** See {@link BackupCatalog}. */
+record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link) implements BackupCatalog {
+    private static final int REVOKED_AT_ONCE_MAX = 10_000;
+
+    @Override
+    public BackupSetting setting() {
+        return copy.catalog().backup();
+    }
+
+    @Override
+    public CompletableFuture<Void> set(BackupSetting setting, long deadline) {
+        return link.commit(deadline, new Change.BackupSet(setting)).thenCompose(_ -> spread(deadline));
+    }
+
+    @Override
+    public List<TenantEntry> tenants() {
+        return copy.catalog().tenants().stream()
+                .map(TenantRecord::entry)
+                .filter(tenant -> !tenant.isStandIn())
+                .toList();
+    }
+
+    @Override
+    public List<KeyEntry> keys() {
+        return copy.catalog().keys().all();
+    }
+
+    @Override
+    public Collection<KeyHash> revoked() {
+        return List.copyOf(copy.catalog().keys().revoked());
+    }
+
+    @Override
+    public boolean mayHaveChangedSince(long version) {
+        List<Change> changes = copy.catalog().changesAfter(version);
+        return changes == null || !changes.stream().allMatch(LocalBackupCatalog::isPlacement);
+    }
+
+    @Override
+    public CompletableFuture<Void> revoke(Collection<KeyHash> hashes, long deadline) {
+        List<KeyHash> missing = hashes.stream()
+                .filter(hash -> copy.catalog().keys().findRevoked(hash.id()) == null)
+                .toList();
+        if (missing.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> committed = CompletableFuture.completedFuture(null);
+        for (int from = 0; from < missing.size(); from += REVOKED_AT_ONCE_MAX) {
+            Change[] some = missing.stream()
+                    .skip(from)
+                    .limit(REVOKED_AT_ONCE_MAX)
+                    .map(Change.KeyRevoked::new)
+                    .toArray(Change[]::new);
+            committed = committed.thenCompose(_ -> link.commit(deadline, some));
+        }
+        return committed.thenCompose(_ -> spread(deadline));
+    }
+
+    @Override
+    public List<String> nodes() {
+        return link.members();
+    }
+
+    private CompletableFuture<Void> spread(long deadline) {
+        long until = Math.min(deadline, loop.millis() + ControlLink.SPREAD_MILLIS);
+        return link.spread(link.members(), Ask.CATCH_UP, _ -> {}, until).thenAccept(_ -> {});
+    }
+
+    private static boolean isPlacement(Change change) {
+        return change instanceof Change.HomeSeen
+                || change instanceof Change.PlacementWanted
+                || change instanceof Change.ReplicasSeen
+                || change instanceof Change.ReplicasWanted;
+    }
+}
