@@ -60,3 +60,6 @@ Call that position *p*. A mirror sends nothing but *p*, so a fix must change one
 
 So no fix is possible while one round of syncs acknowledges a write. The second was not tried: besides a longer wait for every write, it has replicas
 drop synced entries after an ordinary power loss, where a mistake would lose acknowledged writes to mend a case that `mark-restored` avoids.
+
+**Settled in 0.5.0** by the third row: feeds and exports give a cursor with [a digest of the log](exact-prefix.md), and Alice's gets 410. A bare position can still repeat, as shown above.
+`OverwrittenWriteTest.norDoesItPassForTheOtherWriteWithAReaderWhoHasItsDigest` replaces `norAPosition`.

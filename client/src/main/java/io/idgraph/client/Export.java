@@ -23,12 +23,12 @@ public final class Export implements AutoCloseable {
     private static final String END = "{\"end\":";
     private static final String ERROR = "{\"error\":";
 
-    private record Head(long asOf) {}
+    private record Head(long asOf, String cursor) {}
 
     private final InputStream stream;
     private final BufferedReader lines;
     private final String firstLine;
-    private final long asOf;
+    private final Head head;
     private @Nullable String lineAhead;
     private long profilesRead;
 
@@ -37,7 +37,7 @@ public final class Export implements AutoCloseable {
         this.lines = new BufferedReader(new InputStreamReader(stream, UTF_8));
         try {
             this.firstLine = readLine();
-            this.asOf = parse(firstLine, Head.class).asOf();
+            this.head = parse(firstLine, Head.class);
         } catch (IdgraphException e) {
             close();
             throw e;
@@ -45,7 +45,12 @@ public final class Export implements AutoCloseable {
     }
 
     public long asOf() {
-        return asOf;
+        return head.asOf();
+    }
+
+    /** From which {@link Tenant#changes(String, java.time.Duration)} carries on. */
+    public String cursor() {
+        return head.cursor();
     }
 
     public void forEach(Consumer<Profile> action) {

@@ -28,8 +28,6 @@ public final class Tenant {
 
     private record Explanation(List<String> path) {}
 
-    private record Changes(List<Change> changes) {}
-
     private final Caller caller;
     private final String name;
     private final Request path;
@@ -140,8 +138,16 @@ public final class Tenant {
 
     /** The next changes after a position. If there are none, waits for some as {@link Request#waiting} says. */
     public List<Change> changes(long after, Duration wait) {
-        return call(Request.get("changes").with("after", after).waiting(wait), Changes.class)
+        return call(Request.get("changes").with("after", after).waiting(wait), ChangePage.class)
                 .changes();
+    }
+
+    /**
+     * The same, after the cursor of an export or of the last page. Unlike a position, a cursor always gets 410 if the
+     * tenant has gone back from what the caller has read.
+     */
+    public ChangePage changes(String cursor, Duration wait) {
+        return call(Request.get("changes").with("cursor", cursor).waiting(wait), ChangePage.class);
     }
 
     /** Streams every profile at one position, from which {@link #changes} can carry on. Close it after use. */

@@ -13,13 +13,15 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader dies with Bob's write, the others give its position to Alice, and then the shard goes back. */
 class OverwrittenWriteTest extends LossFixture {
     private final TenantEntry tenant = tenantWithHistory(1);
     private final long kept = write(tenant, "cookie:last");
     private final String keptId = idOf(tenant, "cookie:last");
+
+    private List<Long> digestsOfAlice = List.of();
+    private List<Long> digestsBefore = List.of();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -48,9 +50,19 @@ class OverwrittenWriteTest extends LossFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the write may as well have been acknowledged", withExceptions = AssertionError.class)
-    void norAPosition() {
-        assertFeedsAreGone(tenant, assertBobTakesNoIdOfAlice((_, snapshots) -> rebootOn(snapshots)));
+    void norDoesItPassForTheOtherWriteWithAReaderWhoHasItsDigest() {
+        long alice = assertBobTakesNoIdOfAlice((_, snapshots) -> rebootOn(snapshots));
+
+        assertThat(digestsAt("n1", alice)).doesNotContainAnyElementsOf(digestsOfAlice);
+        assertThat(digestsAt("n1", kept)).isEqualTo(digestsBefore);
+    }
+
+    /** Of the log and of the changes, as a reader who has got that far is checked. */
+    private List<Long> digestsAt(String node, long position) {
+        return List.of(
+                cluster.call(node, service -> service.log(tenant, position, 1)).digestAt(position),
+                cluster.call(node, service -> service.changes(tenant, position, 1))
+                        .digestAt(position));
     }
 
     /** Returns Alice's position. */
@@ -66,6 +78,9 @@ class OverwrittenWriteTest extends LossFixture {
         String other = others(leader).getFirst();
         long lost = cluster.write(other, tenant, link(1, "login:alice")).position(0);
         String lostId = idOf(other, tenant, "login:alice");
+
+        digestsOfAlice = digestsAt(other, lost);
+        digestsBefore = digestsAt(other, kept);
 
         goBack.accept(leader, backups);
 

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
         name = "export",
         description = {
             "Write every profile at one position, as JSON Lines.",
-            "The first line has that position, from which 'changes --after' carries on."
+            "The first line has that position, and the cursor from which 'changes --after' carries on."
         })
 public final class ExportCommand extends TenantScoped {
     @Option(

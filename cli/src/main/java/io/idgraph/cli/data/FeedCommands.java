@@ -27,10 +27,8 @@ public final class FeedCommands {
 
     @Command(name = "log", description = "Print the saved events, in order.")
     public static final class Log extends Feed {
-        @Override
-        JsonNode page(Tenant tenant, long after, long limit) {
-            return tenant.call(Request.get("log").with("after", after).with("limit", limit))
-                    .path("events");
+        Log() {
+            super("log", "events");
         }
     }
 
@@ -41,27 +39,42 @@ public final class FeedCommands {
         @Option(names = "--follow", description = "Keep waiting for more.")
         private boolean follow;
 
+        Changes() {
+            super("changes", "changes");
+        }
+
         @Override
-        JsonNode page(Tenant tenant, long after, long limit) {
-            Request request = Request.get("changes").with("after", after).with("limit", limit);
-            JsonNode changes;
+        JsonNode page(Tenant tenant, Request request) {
+            JsonNode page;
             do {
-                changes = tenant.call(follow ? request.waiting(LONG_POLL) : request)
-                        .path("changes");
-            } while (follow && changes.isEmpty());
-            return changes;
+                page = tenant.call(follow ? request.waiting(LONG_POLL) : request);
+            } while (follow && page.path("changes").isEmpty());
+            return page;
         }
     }
 
     abstract static class Feed extends TenantScoped {
-        @Option(names = "--after", paramLabel = "POSITION", description = "Start after this position. Default: 0.")
-        private long start;
+        private final String path;
+        private final String field;
+
+        @Option(
+                names = "--after",
+                paramLabel = "POSITION|CURSOR",
+                description = "Start after this position, or at a cursor such as an export's. Default: 0.")
+        private String start = "0";
 
         @Option(names = "--limit", paramLabel = "N", description = "Stop after about N entries. Default: at the end.")
         private long wanted = Long.MAX_VALUE;
 
-        /** Empty at the end. */
-        abstract JsonNode page(Tenant tenant, long after, long limit);
+        Feed(String path, String field) {
+            this.path = path;
+            this.field = field;
+        }
+
+        /** It has no entries at the end. */
+        JsonNode page(Tenant tenant, Request request) {
+            return tenant.call(request);
+        }
 
         @Override
         public Integer call() throws IOException {
@@ -73,20 +86,22 @@ public final class FeedCommands {
                     .withRootValueSeparator("\n")
                     .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
                     .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
-            for (JsonNode page = join(next); !page.isEmpty(); page = join(next)) {
-                left -= page.size();
+            for (JsonNode page = join(next); !page.path(field).isEmpty(); page = join(next)) {
+                left -= page.path(field).size();
                 // The next page is fetched while this one is printed.
-                next = fetch(tenant, page.get(page.size() - 1).path("position").asLong(), left);
-                if (!print(json, page)) {
+                next = fetch(tenant, page.path("cursor").asText(), left);
+                if (!print(json, page.path(field))) {
                     return Exit.FAILED;
                 }
             }
             return Exit.OK;
         }
 
-        private CompletableFuture<JsonNode> fetch(Tenant tenant, long after, long left) {
-            return CompletableFuture.supplyAsync(
-                    () -> left > 0 ? page(tenant, after, Math.min(left, PAGE)) : MissingNode.getInstance());
+        private CompletableFuture<JsonNode> fetch(Tenant tenant, String after, long left) {
+            Request request = Request.get(path)
+                    .with(after.matches("[cl]\\d.*") ? "cursor" : "after", after)
+                    .with("limit", Math.min(left, PAGE));
+            return CompletableFuture.supplyAsync(() -> left > 0 ? page(tenant, request) : MissingNode.getInstance());
         }
 
         private static JsonNode join(CompletableFuture<JsonNode> page) {

@@ -2,6 +2,7 @@ package io.idgraph.cluster.api;
 
 import java.util.AbstractList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -9,12 +10,19 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryPage<T> extends AbstractList<T> {
     private final long packedBytes;
     private final Supplier<List<T>> unpack;
+    private final LongUnaryOperator digests;
     private @Nullable List<T> unpacked;
 
     /** There are no entries exactly if there are no bytes. */
-    public HistoryPage(long packedBytes, Supplier<List<T>> unpack) {
+    public HistoryPage(long packedBytes, Supplier<List<T>> unpack, LongUnaryOperator digests) {
+        this.digests = digests;
         this.packedBytes = packedBytes;
         this.unpack = unpack;
+    }
+
+    /** The feed's digest at the position that the page follows, or at that of an entry. Any thread. */
+    public long digestAt(long position) {
+        return digests.applyAsLong(position);
     }
 
     public long packedBytes() {

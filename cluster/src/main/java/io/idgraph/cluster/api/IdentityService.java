@@ -90,6 +90,9 @@ public interface IdentityService {
     interface Export {
         long asOf();
 
+        /** That of the changes at {@link #asOf}. */
+        long changesDigest();
+
         /**
          * The next profiles, perhaps none, or null after the last. One call at a time. A giant comes again and again, with
          * more of its members, until there are as many as its size.

@@ -32,6 +32,7 @@ final class ExportStream implements IdentityService.Export {
     private final GroupCalls groups;
     private final int home;
     private final long asOf;
+    private final long changesDigest;
     private final Deque<Source> sources = new ArrayDeque<>();
 
     /** Of a giant that comes in pieces, which must follow one another. */
@@ -46,6 +47,7 @@ final class ExportStream implements IdentityService.Export {
         this.groups = groups;
         this.calls = calls;
         asOf = opened.varint();
+        changesDigest = opened.i64();
         opened.list(Pin::read).forEach(pin -> sources.add(new Source(pin, 0)));
         usedAtMillis = loop.millis();
         loop.schedule(ExportPins.KEEP_MILLIS, this::keepPins);
@@ -54,6 +56,11 @@ final class ExportStream implements IdentityService.Export {
     @Override
     public long asOf() {
         return asOf;
+    }
+
+    @Override
+    public long changesDigest() {
+        return changesDigest;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.HistoryPage;
+import io.idgraph.cluster.history.FeedPage;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
@@ -15,21 +16,20 @@ import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads a tenant's log and changes. They travel packed, and stay so until they are looked at. */
 record HistoryReader(HomeRouter router, GroupCalls groups) {
     CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int limit, long deadline) {
         return page(tenant, new HistoryRequest(HistoryRequest.Feed.LOG, after, limit), deadline)
-                .thenApply(records -> new HistoryPage<>(
-                        bytesOf(records),
-                        () -> records.stream()
+                .thenApply(page -> new HistoryPage<>(
+                        page.contentBytes(),
+                        () -> page.records().stream()
                                 .flatMap(record -> LogEntry.decode(record).stream())
                                 .filter(entry -> entry.position() > after)
                                 .limit(limit)
-                                .toList()));
+                                .toList(),
+                        position -> page.digestAt(HistoryRequest.Feed.LOG, position)));
     }
 
     CompletableFuture<HistoryPage<Change>> changes(
@@ -40,50 +40,42 @@ record HistoryReader(HomeRouter router, GroupCalls groups) {
 
     private CompletableFuture<HistoryPage<Change>> changes(
             TenantEntry tenant, Keys keys, HistoryRequest request, int limit, long deadline) {
-        return page(tenant, request, deadline).thenCompose(records -> {
-            var packed = new ByteWriter(bytesOf(records));
-            for (HistoryRecord record : records) {
+        return page(tenant, request, deadline).thenCompose(page -> {
+            var packed = new ByteWriter(page.contentBytes());
+            for (HistoryRecord record : page.records()) {
                 ByteReader content = record.content();
                 packed.raw(content.array(), content.position(), content.remaining());
             }
             byte[] selected = Changes.select(packed.array(), request.after(), limit);
             // A record can reach past the position asked for and yet hold no later change.
-            return selected.length == 0 && !records.isEmpty()
-                    ? changes(tenant, keys, request.from(records.getLast().lastPosition()), limit, deadline)
-                    : CompletableFuture.completedFuture(
-                            new HistoryPage<>(selected.length, () -> Changes.decode(keys, selected)));
+            return selected.length == 0 && !page.records().isEmpty()
+                    ? changes(
+                            tenant, keys, request.from(page.records().getLast().lastPosition()), limit, deadline)
+                    : CompletableFuture.completedFuture(new HistoryPage<>(
+                            selected.length,
+                            () -> Changes.decode(keys, selected),
+                            position -> page.digestAt(HistoryRequest.Feed.CHANGES, position)));
         });
     }
 
-    private static int bytesOf(List<HistoryRecord> records) {
-        return records.stream().mapToInt(record -> record.content().remaining()).sum();
-    }
-
-    CompletableFuture<List<HistoryRecord>> page(TenantEntry tenant, HistoryRequest request, long deadline) {
+    CompletableFuture<FeedPage> page(TenantEntry tenant, HistoryRequest request, long deadline) {
         return router.toLeader(tenant, Method.READ_HISTORY, (out, _) -> request.writeTo(out), deadline)
                 .thenCompose(reply -> {
+                    long endDigest = reply.i64();
                     FormerHome former = reply.optional(FormerHome::read);
                     return former != null
                             ? formerPage(tenant, request, former, deadline)
-                            : CompletableFuture.completedFuture(records(reply));
+                            : CompletableFuture.completedFuture(FeedPage.read(endDigest, reply));
                 });
     }
 
-    private CompletableFuture<List<HistoryRecord>> formerPage(
+    private CompletableFuture<FeedPage> formerPage(
             TenantEntry tenant, HistoryRequest request, FormerHome former, long deadline) {
         var body = request.writeTo(new Address(former.shard(), tenant.id()).request())
                 .varint(former.throughPosition());
         return groups.toLeader(former.shard(), Method.READ_FORMER_HISTORY, body, deadline)
                 .thenCompose(reply -> reply.hasMore()
-                        ? CompletableFuture.completedFuture(records(reply))
+                        ? CompletableFuture.completedFuture(FeedPage.read(0, reply))
                         : page(tenant, request.from(former.throughPosition()), deadline));
-    }
-
-    private static List<HistoryRecord> records(ByteReader reply) {
-        List<HistoryRecord> records = new ArrayList<>();
-        while (reply.hasMore()) {
-            records.add(HistoryRecord.read(reply));
-        }
-        return records;
     }
 }

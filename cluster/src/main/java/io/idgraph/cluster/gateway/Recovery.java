@@ -1,6 +1,7 @@
 package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.RecoveryProgress;
+import io.idgraph.cluster.history.FeedPage;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
@@ -168,6 +169,7 @@ record Recovery(
 
     CompletableFuture<List<HistoryRecord>> read(TenantEntry tenant, HistoryRequest request, long deadline) {
         return history.page(tenant, request, deadline)
+                .thenApply(FeedPage::records)
                 // One page can use up the tenant's share of a node, and the call must get on to the next.
                 .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.OVERLOADED
                         ? Futures.sleep(loop, REST_MILLIS).thenCompose(_ -> read(tenant, request, deadline))

@@ -28,7 +28,7 @@ final class Block {
     }
 
     boolean hasRoomFor(HistoryRecord record) {
-        return inMemory != null && inMemory.size() + record.content().remaining() < BYTES_WANTED - 32;
+        return inMemory != null && inMemory.size() + record.content().remaining() < BYTES_WANTED - 64;
     }
 
     void add(HistoryRecord record) {

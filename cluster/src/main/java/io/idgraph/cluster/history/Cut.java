@@ -1,6 +1,5 @@
 package io.idgraph.cluster.history;
 
-import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.wire.ByteReader;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,18 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Cut(long droppedThrough, HistoryRecord rest) {
     public static @Nullable Cut ofEvents(HistoryRecord record, int eventsKept) {
-        EventBatch batch = LogEntry.eventsOf(record);
-        if (batch == null) {
-            return null;
-        }
-        EventBatch newest = batch.slice(batch.count() - eventsKept, batch.count());
-        return new Cut(
-                record.lastPosition() - eventsKept,
-                new HistoryRecord(
-                        record.tenant(),
-                        record.lastPosition(),
-                        eventsKept,
-                        LogEntry.encode(newest).reader()));
+        long droppedThrough = record.lastPosition() - eventsKept;
+        return LogEntry.eventsOf(record) == null
+                ? null
+                : new Cut(droppedThrough, LogEntry.part(record, droppedThrough, record.lastPosition()));
     }
 
     /** A position's changes stay together. */
@@ -42,7 +33,11 @@ public record Cut(long droppedThrough, HistoryRecord rest) {
                 : new Cut(
                         droppedThrough.get(),
                         new HistoryRecord(
-                                record.tenant(), record.lastPosition(), newest.length, new ByteReader(newest)));
+                                record.tenant(),
+                                record.lastPosition(),
+                                newest.length,
+                                record.link().ofRest(),
+                                new ByteReader(newest)));
     }
 
     /** Knows the format of a history's records. */

@@ -6,15 +6,36 @@ import io.idgraph.wire.ByteWriter;
 /**
  * What happened to a tenant over some consecutive positions.
  *
- * @param weight how much of the retention limit it uses
+ * @param weight how much of the retention limit it uses. In the log that is its number of positions
  */
-public record HistoryRecord(int tenant, long lastPosition, int weight, ByteReader content) {
+public record HistoryRecord(int tenant, long lastPosition, int weight, ChainLink link, ByteReader content) {
+    /** In place of a tenant's number, says that a link comes first. Since version 5. */
+    private static final int LINKED = 0;
+
+    public HistoryRecord(int tenant, long lastPosition, int weight, ByteReader content) {
+        this(tenant, lastPosition, weight, ChainLink.NONE, content);
+    }
+
     public static HistoryRecord read(ByteReader in) {
-        return new HistoryRecord(in.smallVarint(), in.varint(), in.smallVarint(), in.nested());
+        ChainLink link = in.skipIf(LINKED) ? ChainLink.read(in) : ChainLink.NONE;
+        return new HistoryRecord(in.smallVarint(), in.varint(), in.smallVarint(), link, in.nested());
     }
 
     public void writeTo(ByteWriter out) {
+        if (!link.isNone()) {
+            link.writeTo(out.u8(LINKED));
+        }
         out.varint(tenant).varint(lastPosition).varint(weight).varint(content.remaining());
         out.raw(content.array(), content.position(), content.remaining());
+    }
+
+    /** For a record of the log: the position just before its first. */
+    public long before() {
+        return lastPosition - weight;
+    }
+
+    /** For a linked record of the log: where the record before it ends. */
+    public long follows() {
+        return before() - link.skipped();
     }
 }

@@ -9,6 +9,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One position of a tenant's log. */
@@ -46,6 +47,22 @@ public sealed interface LogEntry {
         return in.bool() ? null : EventBatch.of(in);
     }
 
+    /** The events of the record that lie in {@code (after, through]}. The part keeps the digest of the whole. */
+    static HistoryRecord part(HistoryRecord record, long after, long through) {
+        int from = (int) Math.max(0, after - record.before());
+        int to = (int) Math.min(record.weight(), through - record.before());
+        if (to - from == record.weight()) {
+            return record;
+        }
+        EventBatch events = Objects.requireNonNull(eventsOf(record)).slice(from, to);
+        return new HistoryRecord(
+                record.tenant(),
+                record.before() + to,
+                to - from,
+                from == 0 ? record.link() : record.link().ofRest(),
+                encode(events, from == 0 ? endOfIdGap(record) : ProfileIds.NONE).reader());
+    }
+
     /** {@link ProfileIds#NONE} if no gap comes before the record. */
     static long endOfIdGap(HistoryRecord record) {
         return readEndOfIdGap(record.content().fork());
@@ -56,7 +73,7 @@ public sealed interface LogEntry {
     }
 
     static List<LogEntry> decode(HistoryRecord record) {
-        ByteReader in = record.content();
+        ByteReader in = record.content().fork();
         readEndOfIdGap(in);
         if (in.bool()) {
             return List.of(new OfPolicy(record.lastPosition(), Policy.read(in), in.hasMore() && in.bool()));

@@ -10,6 +10,7 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.LogChain;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
@@ -63,7 +64,10 @@ public final class HistoryReads {
                     .filter(candidate -> candidate.throughPosition() > request.after())
                     .findFirst()
                     .orElse(null);
-            var reply = new ByteWriter().optional(former, FormerHome::writeTo);
+            LogChain chain = home.chain();
+            var reply = new ByteWriter()
+                    .i64(request.feed() == HistoryRequest.Feed.LOG ? chain.digest() : chain.changesDigest())
+                    .optional(former, FormerHome::writeTo);
             return former != null
                     ? CompletableFuture.completedFuture(reply)
                     : page(shard, address, request, Long.MAX_VALUE, reply);

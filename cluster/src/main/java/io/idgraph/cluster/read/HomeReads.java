@@ -172,7 +172,9 @@ public final class HomeReads {
                 (tenant, _) -> sequencers
                         .of(shards.leader(address.shard()), tenant)
                         .readExclusively(home -> {
-                            var reply = new ByteWriter().varint(home.rules().position());
+                            var reply = new ByteWriter()
+                                    .varint(home.rules().position())
+                                    .i64(home.chain().changesDigest());
                             return exports.pinAll(address.shard(), tenant, home, context.deadline())
                                     .thenApply(pins -> reply.list(pins, ExportPins.Pin::writeTo));
                         }));

@@ -200,6 +200,7 @@ final class CommandRunner {
         EventBatch events = LogEntry.eventsOf(record);
         if (isBetweenCommands()) {
             home.prepareReplay(after, record.lastPosition() - (events == null ? 1 : events.count()));
+            home.chain().expect(List.of(record.link()));
         }
         if (events != null) {
             readyForEvents().idGap().leaveThrough(LogEntry.endOfIdGap(record), home.rules());
@@ -292,8 +293,7 @@ final class CommandRunner {
     private void record(EventBatch batch, int firstEvent, Decided piece) {
         if (piece.eventCount() > 0) {
             outcomes.add(piece.outcomes());
-            histories.decided(
-                    tenant, batch, firstEvent, piece, ownership.require().idGap());
+            histories.decided(tenant, batch, firstEvent, piece, ownership.require());
         }
         histories.countWork(piece.work());
         work += piece.work();
@@ -321,6 +321,6 @@ final class CommandRunner {
         Home rules = home.rules();
         home.recent().interrupt();
         home.receipts().policyChangedAt(rules.position());
-        histories.policyChanged(tenant, rules.position(), rules.policy(), isUpgrade);
+        histories.policyChanged(tenant, home, isUpgrade);
     }
 }

@@ -1,15 +1,19 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.history.ChainLink;
 import io.idgraph.cluster.history.Cut;
 import io.idgraph.cluster.history.History;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
-import io.idgraph.cluster.state.IdGap;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.LogChain;
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Decided;
+import io.idgraph.graph.state.Home;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.Checksum;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -55,32 +59,38 @@ public final class Histories {
     }
 
     /** A batch may be decided in several pieces. It enters the log with the last. */
-    void decided(int tenant, EventBatch batch, int firstEvent, Decided piece, IdGap gap) {
+    void decided(int tenant, EventBatch batch, int firstEvent, Decided piece, HomeReplica home) {
+        LogChain chain = home.chain();
+        if (firstEvent == 0) {
+            chain.begin(
+                    home.rules().edition(), piece.firstPosition(), home.idGap().unloggedEnd(), batch.checksum());
+        }
         long lastPosition = piece.firstPosition() + piece.eventCount() - 1;
         // Under the position of their last change, which is all that a reader who has them knows.
         Changes.forEachRun(piece.changes(), RECORD_BYTES_WANTED, (run, position) -> {
+            ChainLink link = chain.linkOfChanges();
             if (run.remaining() > Changes.AT_ONCE_BYTES_MAX) {
                 changes.dropThrough(tenant, position);
             } else {
-                changes.append(new HistoryRecord(tenant, position, run.remaining(), run));
+                changes.append(new HistoryRecord(tenant, position, run.remaining(), link, run));
             }
         });
         if (firstEvent + piece.eventCount() == batch.count()) {
-            ByteWriter content = LogEntry.encode(batch, gap.takeUnloggedEnd());
-            appendToLog(tenant, lastPosition, batch.count(), content);
+            ByteWriter content = LogEntry.encode(batch, home.idGap().takeUnloggedEnd());
+            log.append(new HistoryRecord(tenant, lastPosition, batch.count(), chain.end(), content.reader()));
         }
     }
 
-    void policyChanged(int tenant, long position, Policy policy, boolean isUpgrade) {
-        appendToLog(tenant, position, 1, LogEntry.encode(policy, isUpgrade));
+    void policyChanged(int tenant, HomeReplica home, boolean isUpgrade) {
+        Home rules = home.rules();
+        ByteWriter content = LogEntry.encode(rules.policy(), isUpgrade);
+        int checksum = Checksum.of(content.array(), 0, content.size());
+        home.chain().begin(rules.edition(), rules.position(), ProfileIds.NONE, checksum);
+        log.append(new HistoryRecord(tenant, rules.position(), 1, home.chain().end(), content.reader()));
     }
 
     void close() {
         log.close();
         changes.close();
-    }
-
-    private void appendToLog(int tenant, long lastPosition, int events, ByteWriter content) {
-        log.append(new HistoryRecord(tenant, lastPosition, events, content.reader()));
     }
 }

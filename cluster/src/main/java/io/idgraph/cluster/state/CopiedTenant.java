@@ -4,6 +4,7 @@ import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -61,6 +62,7 @@ public record CopiedTenant(HomeReplica home) {
         var epochs = new TreeMap<>(Map.of(target, finalEpochOf(target)));
         shards().forEach(shard -> epochs.put(shard, finalEpochOf(shard)));
         var copy = new HomeReplica(target, home.rules(), home.receipts());
+        copy.chain().restore(new ByteWriter().add(home.chain()::writeTo).reader());
         copy.beginAsCopy(new View(
                 view.position(),
                 CopiedSlice.raised(view.epoch()),

@@ -29,6 +29,7 @@ public final class HomeReplica {
     private final RecentEpochs recent = new RecentEpochs();
     private final LostPositions lost = new LostPositions();
     private final IdGap idGap = new IdGap();
+    private final LogChain chain = new LogChain();
     private View view;
 
     /** Asked for every batch, and four cache misses away in the view. */
@@ -126,6 +127,10 @@ public final class HomeReplica {
 
     public IdGap idGap() {
         return idGap;
+    }
+
+    public LogChain chain() {
+        return chain;
     }
 
     public RecentEpochs recent() {
@@ -276,6 +281,7 @@ public final class HomeReplica {
         unearnedPositions = shift.positions();
         if (pendingLeap != null) {
             lost.add(rules.position(), positionAfter(0));
+            chain.leapt(positionAfter(0) - rules.position());
             pendingLeap.applyTo(rules);
             pendingLeap = null;
             idGap.leapt(rules);
@@ -345,6 +351,7 @@ public final class HomeReplica {
         Snapshot overflows = recent.saveOverflows(ledger);
         ledger.varint(unearnedPositions);
         idGap.writeTo(ledger);
+        chain.writeTo(ledger);
         return Snapshots.concat(
                 List.of(Snapshots.of(ledger), overflows, Snapshots.of(rules.scan()), Snapshots.onClose(hold())));
     }
@@ -390,6 +397,9 @@ public final class HomeReplica {
         }
         if (in.hasMore()) {
             idGap.restore(in);
+        }
+        if (in.hasMore()) { // Version 4 ends here.
+            chain.restore(in);
         }
     }
 

@@ -48,6 +48,11 @@ public final class IdGap {
     }
 
     /** The ID counter before the batch that now enters the log, or {@link ProfileIds#NONE} if no gap came first. */
+    public long unloggedEnd() {
+        return unloggedEnd;
+    }
+
+    /** The same, once the batch has ended. */
     public long takeUnloggedEnd() {
         long end = unloggedEnd;
         unloggedEnd = ProfileIds.NONE;

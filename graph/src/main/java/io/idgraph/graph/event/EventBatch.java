@@ -6,6 +6,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedText;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.Checksum;
 import io.idgraph.wire.LittleEndian;
 import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;
@@ -76,6 +77,10 @@ public final class EventBatch {
 
     public void writeTo(ByteWriter out) {
         out.varint(length).raw(bytes, offset, length);
+    }
+
+    public int checksum() {
+        return Checksum.of(bytes, offset, length);
     }
 
     public byte[] toBytes() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.history.HistoryRequest.Feed;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
@@ -34,7 +35,7 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
 
     private static final long UNPACKED_BYTES_MAX = 12 << 20;
 
-    private record TenantPage<T>(TenantEntry tenant, HistoryPage<T> entries) {}
+    private record TenantPage<T>(TenantEntry tenant, FeedCursor after, HistoryPage<T> entries) {}
 
     List<Route> routes() {
         return List.of(
@@ -44,13 +45,13 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
     }
 
     private CompletableFuture<Response> log(Call call) {
-        long after = call.number("after", 0, 0);
+        var after = FeedCursor.of(call, Feed.LOG);
         int limit = call.limit(DEFAULT_PAGE, PAGE_MAX);
         ReadFloors floors = tenants.floors().of(call);
         return tenants.onLoop(
                         call,
-                        (service, tenant) -> service.log(tenant, after, limit)
-                                .thenApply(entries -> new TenantPage<>(tenant, entries)))
+                        (service, tenant) -> service.log(tenant, after.position(), limit)
+                                .thenApply(entries -> new TenantPage<>(tenant, after, after.requireLeadsTo(entries))))
                 .thenApply(page -> answer(
                         page,
                         floors,
@@ -59,13 +60,13 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
     }
 
     private CompletableFuture<Response> changes(Call call) {
-        long after = call.number("after", 0, 0);
+        var after = FeedCursor.of(call, Feed.CHANGES);
         int limit = call.limit(DEFAULT_PAGE, PAGE_MAX);
         long waitMillis = 1000 * Math.min(call.number("wait", 0, 0), WAIT_SECONDS_MAX);
         ReadFloors floors = tenants.floors().of(call);
         return ReadShares.ifRoom(
                 call.request(),
-                poll(call, after, limit, after, waitMillis)
+                poll(call, after, limit, after.position(), waitMillis)
                         .thenCompose(page -> authenticator.ifKeyStands(call, () -> completedFuture(page)))
                         .thenApply(page -> answer(
                                 page,
@@ -76,14 +77,16 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
     }
 
     /** A poll holds no turn while it waits, and takes a new one when it is woken. */
-    private CompletableFuture<TenantPage<Change>> poll(Call call, long after, int limit, long seen, long waitMillis) {
+    private CompletableFuture<TenantPage<Change>> poll(
+            Call call, FeedCursor after, int limit, long seen, long waitMillis) {
         return shares.step(
                         call,
                         () -> tenants.onLoop(
                                 call,
                                 waitMillis,
-                                (service, tenant) -> service.changes(tenant, after, limit)
-                                        .thenApply(entries -> new TenantPage<>(tenant, entries))))
+                                (service, tenant) -> service.changes(tenant, after.position(), limit)
+                                        .thenApply(entries ->
+                                                new TenantPage<>(tenant, after, after.requireLeadsTo(entries)))))
                 .thenCompose(page -> {
                     long left = waitMillis - call.request().ageMillis();
                     if (!page.entries().isEmpty() || left <= 0) {
@@ -100,10 +103,15 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
     private static <T> Response answer(
             TenantPage<T> page, ReadFloors floors, ToLongFunction<T> position, JsonFields entries) {
         JsonFields fields = json -> {
+            long reached = page.after().position();
             if (!page.entries().isEmpty()) {
-                floors.raise(page.tenant(), position.applyAsLong(page.entries().getLast()));
+                reached = position.applyAsLong(page.entries().getLast());
+                floors.raise(page.tenant(), reached);
             }
             entries.write(json);
+            var next =
+                    new FeedCursor(page.after().feed(), reached, page.entries().digestAt(reached));
+            json.writeStringField("cursor", next.text());
         };
         long packed = page.entries().packedBytes();
         long heldBytes = 2 * packed + Math.min(UNPACKED_PER_BYTE * packed, UNPACKED_BYTES_MAX);
@@ -121,7 +129,11 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
                                 floors.noting(tenant, service.export(tenant), IdentityService.Export::asOf))
                 .thenApply(export -> {
                     ByteWriter firstLine = new ByteWriter();
-                    JsonFields asOf = json -> json.writeNumberField("as_of", export.asOf());
+                    var cursor = new FeedCursor(Feed.CHANGES, export.asOf(), export.changesDigest());
+                    JsonFields asOf = json -> {
+                        json.writeNumberField("as_of", export.asOf());
+                        json.writeStringField("cursor", cursor.text());
+                    };
                     asOf.appendTo(firstLine);
                     return Response.of("application/x-ndjson", firstLine.u8('\n'))
                             .followedBy(new ExportLines(call, authenticator, export, withEndLine));

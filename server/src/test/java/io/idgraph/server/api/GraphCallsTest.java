@@ -45,6 +45,32 @@ class GraphCallsTest {
     }
 
     @Test
+    void aCursorLeadsThroughEveryEntryAndAWrongOneIsGone() {
+        send("{ts:1, identifiers:['cookie:a']}, {ts:1, identifiers:['cookie:b']}, {ts:1, identifiers:['cookie:a']}");
+        String ofExport = TestClient.json(
+                        admin.get(tenant + "/export").body().lines().findFirst().orElseThrow())
+                .get("cursor")
+                .asText();
+        send("{ts:1, identifiers:['cookie:c']}, {ts:1, identifiers:['cookie:d']}");
+        assertThat(get("/changes?cursor=" + ofExport).get("changes")).hasSize(2);
+
+        for (String feed : List.of("changes", "log")) {
+            String field = feed.equals("log") ? "events" : feed;
+            String cursor = get("/" + feed + "?limit=1").get("cursor").asText();
+            for (JsonNode entry :
+                    get("/" + feed).get(field).valueStream().skip(1).toList()) {
+                JsonNode page = get("/" + feed + "?limit=1&cursor=" + cursor);
+                assertThat(page.get(field)).containsExactly(entry);
+                cursor = page.get("cursor").asText();
+                String wrong = cursor.substring(0, cursor.length() - 16) + "0123456789abcdef";
+                admin.get(tenant + "/" + feed + "?cursor=" + wrong).fails(410, "gone");
+            }
+            assertThat(get("/" + feed + "?cursor=" + cursor).get("cursor").asText())
+                    .isEqualTo(cursor);
+        }
+    }
+
+    @Test
     void givesEachEventItsOwnResultInOrder() {
         JsonNode results = send("""
                 {ts:1, identifiers:['login:a','device:k','cookie:c']},
@@ -232,6 +258,8 @@ class GraphCallsTest {
             GET  | /resolve?identifier=x:a&members=y | ''                           | members
             GET  | /log?after=-1                     | ''                           | after
             GET  | /changes?limit=0                  | ''                           | limit
+            GET  | /changes?cursor=7                 | ''                           | cursor
+            GET  | /log?cursor=c1-0123456789abcdef   | ''                           | cursor
             GET  | /held?cursor=nonsense             | ''                           | cursor
             """)
     void aBadRequestIsToldWhatIsWrong(String method, String path, String body, String named) {

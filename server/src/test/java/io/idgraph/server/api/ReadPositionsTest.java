@@ -80,8 +80,8 @@ class ReadPositionsTest {
         var change = new Change(SEEN, Change.Kind.CREATED, List.of(), List.of("p"), Map.of(), List.of());
         var entry = new LogEntry.OfPolicy(SEEN, Policy.DEFAULT, false);
         return Stream.of(
-                arguments("/changes", "changes", new HistoryPage<>(1, () -> List.of(change))),
-                arguments("/log", "log", new HistoryPage<>(1, () -> List.of(entry))),
+                arguments("/changes", "changes", new HistoryPage<>(1, () -> List.of(change), _ -> 0)),
+                arguments("/log", "log", new HistoryPage<>(1, () -> List.of(entry), _ -> 0)),
                 arguments("/blocked", "read", new BlockedPage(SEEN, List.of(), null)),
                 arguments("/held", "read", new HeldPage(List.of(), null, null, false, SEEN)),
                 arguments("", "describe", new TenantInfo(Policy.DEFAULT, SEEN, new Counts(0, 0, 0), 1, List.of(1))));

@@ -67,6 +67,11 @@ final class StandInNode implements AutoCloseable {
     static IdentityService.Export exportOf(Supplier<CompletableFuture<List<ProfileView>>> pages) {
         return new IdentityService.Export() {
             @Override
+            public long changesDigest() {
+                return 0;
+            }
+
+            @Override
             public long asOf() {
                 return 1;
             }

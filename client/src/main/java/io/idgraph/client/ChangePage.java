@@ -1,0 +1,10 @@
+package io.idgraph.client;
+
+import java.util.List;
+
+/**
+ * Some of a tenant's changes, in order.
+ *
+ * @param cursor where the next page begins. Save it together with the copy that the changes were applied to
+ */
+public record ChangePage(List<Change> changes, String cursor) {}
