@@ -32,6 +32,8 @@ import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.WorkScheduler;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.slice.SliceWrites;
+import io.idgraph.cluster.snapshot.SnapshotLoads;
+import io.idgraph.cluster.snapshot.SnapshotUploads;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.NodeHealth;
@@ -103,6 +105,8 @@ public final class Node {
         exports = new ExportPins(loop, calls, groups, questions, meter);
         new HomeReads(homes, shards, sequencers, exports).serve(calls);
 
+        new SnapshotUploads(homes, shards, sequencers, archives, self.id()).serve(calls);
+        new SnapshotLoads(homes, shards, archives).serve(calls);
         new HistoryReads(shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
         new AgreementChecks(homes, shards).start(calls);

@@ -7,8 +7,8 @@ public final class Counters {
     private static final long START_OF_2025_SECONDS = 1_735_689_600;
     private static final int SECONDS_MAX = 1 << 30;
 
-    /** About 18 hours. */
-    private static final int SECONDS_SPREAD = 1 << 16;
+    /** The most by which a leap passes one that is ahead of the clock. About 18 hours. */
+    public static final int SECONDS_SPREAD = 1 << 16;
 
     private Counters() {}
 

@@ -49,6 +49,11 @@ public enum Method {
     STOP_PREDECESSOR,
     ASK_TAKEOVER,
     FINISH_STAND_IN,
+    OPEN_SNAPSHOT,
+    PIN_SNAPSHOT,
+    UPLOAD_SNAPSHOT,
+    LOAD_RECORDS,
+    LOAD_HOME,
     /** As {@link #CONTROL}, for a change that an operator has asked for. */
     CONTROL_CHANGE;
 

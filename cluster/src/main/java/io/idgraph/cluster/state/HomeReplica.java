@@ -60,7 +60,7 @@ public final class HomeReplica {
         view = new View(0, leap.pastEpoch(0), 0, view.placement(), view.sliceEpochs());
     }
 
-    /** See {@link CopiedTenant}. */
+    /** See {@link CopiedTenant} and {@link LoadedTenant}. */
     void beginAsCopy(View copied) {
         setView(copied);
         formerHomes.add(new FormerHome(shard, copied.position()));
@@ -73,7 +73,7 @@ public final class HomeReplica {
     }
 
     /** The seconds of its latest leap, taken or not. */
-    long era() {
+    public long era() {
         return Math.max(
                 Math.max(Leap.eraOf(rules.position()), view.epoch() / Leap.LEAST),
                 pendingLeap == null ? 0 : pendingLeap.seconds());
@@ -352,8 +352,23 @@ public final class HomeReplica {
         ledger.varint(unearnedPositions);
         idGap.writeTo(ledger);
         chain.writeTo(ledger);
-        return Snapshots.concat(
-                List.of(Snapshots.of(ledger), overflows, Snapshots.of(rules.scan()), Snapshots.onClose(hold())));
+        return Snapshots.concat(List.of(Snapshots.of(ledger), overflows, snapshotOfRules()));
+    }
+
+    /** With {@link #writeContinuity}, all that outlasts the shards where it lies now. */
+    public Snapshot snapshotOfRules() {
+        return Snapshots.concat(List.of(Snapshots.of(rules.scan()), Snapshots.onClose(hold())));
+    }
+
+    /** What a copy needs, beside the rules' state, to go on with the same positions, IDs and digests. */
+    public void writeContinuity(ByteWriter out) {
+        out.optional(pendingLeap, Leap::writeTo).add(lost::writeTo).add(idGap::writeTo);
+    }
+
+    void readContinuity(ByteReader in) {
+        pendingLeap = in.optional(Leap::read);
+        lost.restore(in);
+        idGap.restore(in);
     }
 
     /** Keeps it from being freed until the result is run. */

@@ -3,6 +3,8 @@ package io.idgraph.cluster.state;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.state.Home;
 import io.idgraph.replication.Counters;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.stream.Stream;
@@ -27,6 +29,9 @@ public record Leap(long seconds, boolean isLegacy) {
     /** How far past a whole second a leap ends, by which a log's gap shows that it was no legacy one. */
     private static final long MARK = 1;
 
+    /** Keeps positions below 2^53, and the numbers of IDs below 2^46. */
+    private static final long ERAS = 1L << 31;
+
     private static final long SKEW_SECONDS_MAX = 60;
     private static final long STORED_IF_NOT_LEGACY = 1L << 40;
 
@@ -37,6 +42,24 @@ public record Leap(long seconds, boolean isLegacy) {
     /** For a tenant that takes over from one that had reached this position, and may have given out more. */
     public static long firstPositionAfter(long position, long wallMillis) {
         return justAfter(eraOf(position), Counters.secondsSince2025(wallMillis)).pastPosition(position) + 1;
+    }
+
+    /** For a tenant that goes on in this era, from this position. */
+    public static long firstPositionIn(long era, long after) {
+        return new Leap(era).pastPosition(after) + 1;
+    }
+
+    /** The least era for a copy of a tenant. It also passes a leap that the tenant may have made since it was in this one. */
+    public static long eraPast(long onRecord, long wallMillis) {
+        long pastUnknownLeap = onRecord + Counters.SECONDS_SPREAD;
+        return requireUsable(Counters.secondsPast(pastUnknownLeap, Counters.secondsSince2025(wallMillis)));
+    }
+
+    public static long requireUsable(long era) {
+        if (era >= ERAS) {
+            throw new ServiceException(Failure.CONFLICT, "the tenant has no unused positions left to go on from");
+        }
+        return era;
     }
 
     /** For a tenant that is made now, and may have existed in what the directory has lost. */

@@ -89,7 +89,7 @@ public final class Snapshots {
                 });
     }
 
-    private static Snapshot of(Fragments.Source chunks, Runnable release) {
+    public static Snapshot of(Fragments.Source chunks, Runnable release) {
         return new Snapshot() {
             @Override
             public byte @Nullable [] next() {

@@ -49,6 +49,20 @@ public final class Placement {
         return new Placement(new long[] {0}, new int[] {shard});
     }
 
+    /** One equal range for each. */
+    public static Placement even(List<Integer> shards) {
+        long[] starts = new long[shards.size()];
+        Arrays.setAll(starts, i -> Keys.POINTS * i / starts.length);
+        return new Placement(
+                starts, shards.stream().sorted().mapToInt(shard -> shard).toArray());
+    }
+
+    /** The same ranges, on as many other shards. */
+    public Placement on(List<Integer> others) {
+        return new Placement(
+                starts, Arrays.stream(ownerIndexes).map(others::get).toArray());
+    }
+
     /** The shards that hold any range, in rising order. */
     public List<Integer> shards() {
         return shards;

@@ -222,9 +222,7 @@ public final class Home implements AutoCloseable {
         }
         ArrayDeque<byte[]> ready = new ArrayDeque<>();
         ready.add(summary());
-        ready.add(lookupCoverage
-                .writeTo(new ByteWriter().constant(Chunk.LOOKUP_COVERAGE))
-                .toBytes());
+        ready.add(chunkOf(lookupCoverage));
         if (!refillOfLargest.isBlank()) {
             ready.add(refillOfLargest
                     .writeTo(new ByteWriter().constant(Chunk.REFILL))
@@ -256,6 +254,12 @@ public final class Home implements AutoCloseable {
                 giantsScan.close();
             }
         };
+    }
+
+    /** Replaces the coverage that the earlier chunks of a {@link #scan} gave. */
+    public static byte[] chunkOf(LookupCoverage coverage) {
+        return coverage.writeTo(new ByteWriter().constant(Chunk.LOOKUP_COVERAGE))
+                .toBytes();
     }
 
     public void restore(byte[] chunk) {

@@ -1,0 +1,22 @@
+package io.idgraph.cluster.snapshot;
+
+import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Eras;
+import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.state.Leap;
+import java.util.concurrent.CompletableFuture;
+
+/** Chooses the era in which a tenant goes on after it has gone back. */
+public record NewEras(LeaderContext context) {
+    private static final long PATIENCE_MILLIS = 30_000;
+
+    /** One that passes the clock, the era on record and every claim in the archive, and that is claimed there. */
+    public CompletableFuture<Long> claim(Archive archive, long onRecord) {
+        return new Patience(context.loop(), PATIENCE_MILLIS)
+                .with(() -> {
+                    long least = Leap.eraPast(onRecord, context.directory().roughMillis());
+                    return Eras.claim(archive, least, onRecord, context.loop().random());
+                })
+                .thenApply(Leap::requireUsable);
+    }
+}

@@ -1,0 +1,121 @@
+package io.idgraph.cluster.snapshot;
+
+import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.epoch.ChunkSender;
+import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.state.LoadedTenant;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.state.View;
+import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.cluster.transfer.Fragments;
+import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.slice.ScanFilter;
+import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.LookupCoverage;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The shards' side of a {@link SnapshotLoader}: a leader fetches one object, and commits its own share of it. */
+public final class SnapshotLoads {
+    private final LeaderContext context;
+    private final Shards shards;
+    private final Archives archives;
+    private final ObjectBudget budget;
+
+    private interface Commit {
+        CompletableFuture<ByteWriter> of(Shard shard, TenantRef standIn, ByteReader content, ByteReader request);
+    }
+
+    public SnapshotLoads(LeaderContext context, Shards shards, Archives archives) {
+        this.context = context;
+        this.shards = shards;
+        this.archives = archives;
+        budget = new ObjectBudget(context.loop());
+    }
+
+    public void serve(Calls calls) {
+        calls.serve(Method.LOAD_RECORDS, (_, in) -> Setbacks.carry(load(in, this::commitRecords)));
+        calls.serve(Method.LOAD_HOME, (_, in) -> Setbacks.carry(load(in, SnapshotLoads::commitHome)));
+    }
+
+    private CompletableFuture<ByteWriter> load(ByteReader in, Commit commit) {
+        int shard = shards.leader(in.smallVarint()).id();
+        var standIn = TenantRef.read(in);
+        Archive archive = archives.open(in.string());
+        var object = SnapshotObject.read(in);
+        return budget.holding(object.aboutBytes(), () -> {
+            requireRoom(shard, standIn);
+            return archive.get(object.name())
+                    .thenCompose(content -> commit.of(shards.leader(shard), standIn, content, in));
+        });
+    }
+
+    private void requireRoom(int shard, TenantRef standIn) {
+        context.capacity().requireDiskFor(shard);
+        if (context.capacity().roomForCopies(shard, standIn.id()) <= 0) {
+            throw new ServiceException(
+                    Failure.OVERLOADED,
+                    "shard " + shard + " has no room for the rest of the tenant; "
+                            + "add nodes, give them more memory or disk, or ask for more partitions");
+        }
+    }
+
+    private CompletableFuture<ByteWriter> commitRecords(
+            Shard shard, TenantRef standIn, ByteReader content, ByteReader request) {
+        long epoch = request.varint();
+        long position = request.varint();
+        var placement = Placement.read(request);
+        boolean keepsLookups = LoadedTenant.keepsLookupTable(placement);
+        ByteWriter records = ScanFilter.keep(
+                content,
+                (table, key) -> placement.shardOfKey(key) == shard.id() && (keepsLookups || table != Table.LOOKUP));
+        var writeSet = new ArrayDeque<>(List.of(LoadedTenant.writeSet(epoch, position, records.reader())));
+        return new ChunkSender(context, standIn, shard.id(), Method.DELIVER_WRITE_SET, epoch)
+                .send(writeSet::poll)
+                .thenApply(_ -> new ByteWriter());
+    }
+
+    /** Replies with the index of the next chunk. */
+    private static CompletableFuture<ByteWriter> commitHome(
+            Shard shard, TenantRef standIn, ByteReader content, ByteReader request) {
+        int index = request.smallVarint();
+        boolean isLastObject = request.bool();
+        var loaded = new LoadedTenant(View.read(request, null), request.blob());
+        List<CompletableFuture<?>> proposed = new ArrayList<>();
+        List<Fragments.Fragment> fragments = new ArrayList<>();
+        if (index == 0) {
+            proposed.add(shard.propose(Command.of(Command.Kind.BEGIN_STAND_IN, standIn, new ByteWriter(0))));
+            fragments.add(new Fragments.Fragment(loaded.ledgerOn(shard.id()), true));
+        }
+        while (content.hasMore()) {
+            boolean endsArray = content.bool();
+            fragments.add(new Fragments.Fragment(content.blob(), endsArray));
+        }
+        if (isLastObject && !LoadedTenant.keepsLookupTable(loaded.view().placement())) {
+            fragments.add(new Fragments.Fragment(Home.chunkOf(LookupCoverage.NONE), true));
+        }
+        for (int i = 0; i < fragments.size(); i++) {
+            Fragments.Fragment fragment = fragments.get(i);
+            Chunk.Ends ends = fragment.endsArray() ? Chunk.Ends.ARRAY : Chunk.Ends.NOTHING;
+            boolean isLast = isLastObject && i == fragments.size() - 1;
+            var chunk = new Chunk(LoadedTenant.MOVE, 0, index++, isLast ? Chunk.Ends.TRANSFER : ends, fragment.bytes());
+            proposed.add(shard.propose(Command.of(Command.Kind.ADOPT, standIn, chunk.writeTo(new ByteWriter()))));
+        }
+        ByteWriter reply = new ByteWriter().varint(index);
+        return Futures.all(proposed).thenApply(_ -> reply);
+    }
+}
