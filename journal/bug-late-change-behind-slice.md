@@ -1,4 +1,4 @@
-# A change that got 503 entered the log when a slice came back (partly open)
+# A change that got 503 entered the log when a slice came back
 
 - **Found by** a model that checked its record of clients' requests against the promises.
 - **It showed** on five nodes, with two paused so that one slice of a spread tenant had no majority. A `PUT` with `sent_at` got 503, was not
@@ -14,3 +14,6 @@
 - **Cost:** none.
 - **Test:** `LateBehindSliceTest`, whose two cases of drafted events are expected to fail, and `LateCallsTest.norATenant`. `TimeLimitTest.aPutThatIsSavedIsNeverSaidToHaveChangedNothing` now refuses
   both kinds of call to the control group, since the one that it is after has changed its kind.
+- **Settled in 0.5.0:** the leader takes late writes out of the finished draft just before it proposes, and drafts nothing again, so it cannot spin. What was read for them stays in the
+  read set, where it does no harm. Marking them void in the entry would have needed a new stored field for the same effect. Both cases of `LateBehindSliceTest` pass, and a third checks that
+  the repeats around a late write keep their own marks.

@@ -1,4 +1,6 @@
 package io.idgraph.cluster;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.result.Status;
 
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,7 +63,6 @@ class LateBehindSliceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a draft is not checked again", withExceptions = AssertionError.class)
     void draftedEventsThatFailedStayOutOfTheLog() {
         long position = stallDeliveries();
         var late = write(within(1_000), "late");
@@ -74,7 +75,6 @@ class LateBehindSliceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a draft is not checked again", withExceptions = AssertionError.class)
     void theRestOfTheirDraftIsSavedOnce() {
         stallDeliveries();
         // Holds the turn, so that the next three share a draft.
@@ -92,6 +92,27 @@ class LateBehindSliceTest {
 
         assertThat(List.of(ahead, before, after)).allMatch(write -> write.state() == Future.State.SUCCESS);
         assertThat(describe().position()).isEqualTo(position + 2);
+    }
+
+    @Test
+    void repeatsAroundALateWriteRaiseTheirOwnMarks() {
+        for (String name : List.of("before", "late", "after")) {
+            cluster.write(leader, tenant, link(1, "login:" + name, "cookie:" + name));
+        }
+        stallDeliveries();
+        var _ = write(cluster.service(leader), "ahead");
+        cluster.world.runFor(100);
+        var _ = repeat(cluster.service(leader), "before", 10);
+        var late = repeat(within(3_500), "late", 20);
+        cluster.world.runFor(100);
+        var _ = repeat(cluster.service(leader), "after", 30);
+        cluster.world.runFor(3_500);
+        assertThat(late).isCompletedExceptionally();
+
+        heal();
+
+        assertThat(List.of(relink("before", 10), relink("late", 20), relink("after", 30)))
+                .containsExactly(Status.STALE, Status.APPLIED, Status.STALE);
     }
 
     @Test
@@ -134,6 +155,16 @@ class LateBehindSliceTest {
         String[] cookies =
                 IntStream.range(0, 12).mapToObj(i -> "cookie:" + name + "-" + i).toArray(String[]::new);
         return service.write(tenant, "", EventBatch.of(List.of(link(1, cookies))));
+    }
+
+    private CompletableFuture<Outcomes> repeat(IdentityService service, String name, long ts) {
+        return service.write(tenant, "", EventBatch.of(List.of(link(ts, "login:" + name, "cookie:" + name))));
+    }
+
+    /** Retracts the pair, and sends a link that is stale if the pair's mark had reached its time. */
+    private Status relink(String name, long ts) {
+        String[] pair = {"login:" + name, "cookie:" + name};
+        return cluster.write(leader, tenant, TestCluster.operator(Op.UNLINK, name, 2, pair), link(ts, pair)).status(1);
     }
 
     private TenantInfo describe() {

@@ -119,6 +119,14 @@ public final class Write {
 
     /** Some consecutive events of a write. */
     public record Part(Write write, EventBatch events, RequestPart request, long weight) {
+        /** Fails the write if its time is over, and says whether it has failed, now or before. */
+        public boolean giveUpIfLate() {
+            if (write.hasExpired()) {
+                write.giveUp();
+            }
+            return write.result.isCompletedExceptionally();
+        }
+
         void putBack() {
             write.taken -= events.count();
         }

@@ -1,4 +1,6 @@
 package io.idgraph.cluster.epoch;
+import java.util.BitSet;
+import java.util.ArrayList;
 
 import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.admission.WriteQueue;
@@ -230,11 +232,29 @@ public final class Epochs {
         }
         eventsMax = Math.min(context.settings().epochEventsMax(), eventsMax + eventsMax / 4 + 1);
         drafts.removeFirst();
+        // A draft can wait seconds for a slice. Drafting again without the late writes would only make others late.
+        List<Write.Part> parts = new ArrayList<>();
+        var inTime = new BitSet();
+        for (int i = 0; i < draft.parts().size(); i++) {
+            if (!draft.parts().get(i).giveUpIfLate()) {
+                parts.add(draft.parts().get(i));
+                inTime.set(i);
+            }
+        }
+        if (parts.size() == draft.parts().size()) {
+            propose(home, parts, draft.afterEpoch(), found);
+        } else if (!parts.isEmpty()) {
+            propose(home, parts, draft.afterEpoch(), new EpochDraft(found.plan().keeping(inTime::get), found.footprint()));
+        }
+    }
+
+    private void propose(HomeReplica home, List<Write.Part> parts, long draftedAfter, EpochDraft found) {
+        int events = found.plan().events();
         EpochHeader header = proposed.isEmpty() ? EpochHeader.after(home.view()) : proposed.getLast();
         proposed.add(header.next(proposed.isEmpty() ? home.positionAfter(events) : header.afterPosition() + events));
-        Command command = command(header, draft, found);
+        Command command = command(header, draftedAfter, found).carrying(Write.requests(parts));
         var committed = Futures.attempt(() -> shard.propose(command));
-        Write.answer(draft.parts(), committed);
+        Write.answer(parts, committed);
         Futures.whenDone(committed, turns, (_, thrown) -> {
             proposed.removeFirst();
             if (thrown != null) {
@@ -246,18 +266,17 @@ public final class Epochs {
         });
     }
 
-    private Command command(EpochHeader header, Draft draft, EpochDraft found) {
+    private Command command(EpochHeader header, long draftedAfter, EpochDraft found) {
         var overlap = new Overlap(
-                Math.clamp(header.afterEpoch() - draft.afterEpoch(), 0, Integer.MAX_VALUE),
-                Math.min(draft.afterEpoch(), sender.deliveredEpoch()),
+                Math.clamp(header.afterEpoch() - draftedAfter, 0, Integer.MAX_VALUE),
+                Math.min(draftedAfter, sender.deliveredEpoch()),
                 found.footprint());
         ByteWriter body = header.writeTo(new ByteWriter());
         body.reserve(found.plan().byteSize() + overlap.byteSize());
         return Command.of(
                         Command.Kind.EPOCH,
                         tenant.ref(),
-                        body.add(found.plan()::writeTo).add(overlap::writeTo))
-                .carrying(Write.requests(draft.parts()));
+                        body.add(found.plan()::writeTo).add(overlap::writeTo));
     }
 
     /** The slices answer with at least the epoch named. The result is empty if it would be too large. */

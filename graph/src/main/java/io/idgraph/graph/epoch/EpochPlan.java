@@ -1,4 +1,6 @@
 package io.idgraph.graph.epoch;
+import java.util.function.IntPredicate;
+import java.util.ArrayList;
 
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.placement.RangeMove;
@@ -76,6 +78,33 @@ public final class EpochPlan {
 
     public List<EventBatch> batches() {
         return batches;
+    }
+
+    /** The plan for only some of its batches. The rest of the read set does no harm, since it is only read. */
+    public EpochPlan keeping(IntPredicate isKept) {
+        List<EventBatch> keptBatches = new ArrayList<>();
+        var keptSettled = new BitSet();
+        var keptRepeats = new ByteWriter(repeats.remaining());
+        var walk = new SettledRepeats(repeats);
+        int event = 0;
+        int keptEvents = 0;
+        for (int i = 0; i < batches.size(); i++) {
+            boolean keeps = isKept.test(i);
+            for (int end = event + batches.get(i).count(); event < end; event++) {
+                if (settled.get(event)) {
+                    walk.next();
+                    if (keeps) {
+                        walk.copyTo(keptRepeats);
+                        keptSettled.set(keptEvents);
+                    }
+                }
+                keptEvents += keeps ? 1 : 0;
+            }
+            if (keeps) {
+                keptBatches.add(batches.get(i));
+            }
+        }
+        return ofEvents(keptBatches, keptSettled, keptRepeats.reader(), readSet);
     }
 
     public boolean fillsLookupTable() {
