@@ -24,20 +24,29 @@ class LauncherTest {
     @CsvSource({"--memory 1g, 128, 64", "--memory=2048M, 256, 128", "--memory 4g, 512, 256"})
     void aNodesHeapIsSizedByItsMemoryAndNotByItsMachines(String option, long initialMebibytes, long youngMebibytes)
             throws IOException {
+        String flags = flagsOf("node " + option, "");
+
+        assertThat(mebibytes(flags, "InitialHeapSize")).isEqualTo(initialMebibytes);
+        assertThat(mebibytes(flags, "MaxNewSize")).isEqualTo(youngMebibytes);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"node, UseG1GC", "node, UseZGC", "node, UseSerialGC", "up, UseG1GC", "bench, UseParallelGC"})
+    void aChosenCollectorReplacesTheUsualOne(String command, String collector) throws IOException {
+        assertThat(flagsOf(command, "-XX:+" + collector)).containsPattern(" " + collector + " += true");
+    }
+
+    private String flagsOf(String arguments, String javaOptions) throws IOException {
         Path lib = Files.createDirectory(release.resolve("lib"));
         Files.createFile(lib.resolve("idgraph-cli.jar"));
         Files.copy(Path.of("../cli/src/main/resources/node.jvm-options"), lib.resolve("node.jvm-options"));
         Path script = Files.copy(Path.of("../idgraph"), release.resolve("idgraph"), StandardCopyOption.COPY_ATTRIBUTES);
-        List<String> command = new ArrayList<>(List.of(script.toString(), "node"));
-        command.addAll(List.of(option.split(" ", -1)));
+        List<String> command = new ArrayList<>(List.of(script.toString()));
+        command.addAll(List.of(arguments.split(" ", -1)));
         var launcher = new ProcessBuilder(command).redirectErrorStream(true);
         launcher.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        launcher.environment().put("IDGRAPH_JAVA_OPTIONS", "-XX:+PrintFlagsFinal -version");
-
-        String flags = new String(launcher.start().getInputStream().readAllBytes(), UTF_8);
-
-        assertThat(mebibytes(flags, "InitialHeapSize")).isEqualTo(initialMebibytes);
-        assertThat(mebibytes(flags, "MaxNewSize")).isEqualTo(youngMebibytes);
+        launcher.environment().put("IDGRAPH_JAVA_OPTIONS", javaOptions + " -XX:+PrintFlagsFinal -version");
+        return new String(launcher.start().getInputStream().readAllBytes(), UTF_8);
     }
 
     private static long mebibytes(String flags, String name) {

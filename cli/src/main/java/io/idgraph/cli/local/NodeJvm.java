@@ -1,4 +1,5 @@
 package io.idgraph.cli.local;
+import java.util.regex.Pattern;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -20,6 +21,9 @@ final class NodeJvm {
     /** These nodes share a machine, and wait too little for one another to need a large young generation. */
     private static final List<String> SMALL_HEAP = List.of("-Xms96m", "-Xmn64m");
 
+    /** The JVM refuses to start with two. */
+    private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
+
     private NodeJvm() {}
 
     /** A detached node gets its own session, where the system offers that, so the terminal's signals miss it. */
@@ -34,6 +38,9 @@ final class NodeJvm {
         command.addAll(SMALL_HEAP);
         command.addAll(words(System.getenv().getOrDefault("IDGRAPH_JAVA_OPTIONS", "")));
         command.addAll(jvmOptions);
+        if (command.stream().filter(COLLECTOR.asMatchPredicate()).count() > 1) {
+            command.remove("-XX:+UseSerialGC");
+        }
         command.addAll(AotCache.optionsBeside(command));
         command.addAll(List.of("io.idgraph.cli.Main", "node"));
         command.addAll(nodeArguments);
