@@ -169,7 +169,7 @@ tests:
 
   - interval: 1m
     input_series:
-      - series: 'idgraph_internal_errors{job="idgraph", instance="a"}'
+      - series: 'idgraph_internal_errors_total{job="idgraph", instance="a"}'
         values: 0x10 1x30
     alert_rule_test:
       - {alertname: IdgraphInternalError, eval_time: 10m}

@@ -90,7 +90,7 @@ groups:
           summary: Over 1% of calls get 429 or a server error. Run idgraph status, and check the load.
 
       - alert: IdgraphInternalError
-        expr: delta(idgraph_internal_errors[15m]) > 0
+        expr: increase(idgraph_internal_errors_total[15m]) > 0
         labels: {severity: warning}
         annotations:
           summary: This node met a bug. Its log has the exception.

@@ -128,7 +128,7 @@ export class Trial {
       this.startMixedCalls();
       await Promise.all([sleep(1000), ...this.tenants.map((clients) => clients.awaitWrite())]);
       for (const node of this.nodes.all()) {
-        this.internalErrors += await this.nodes.metric(node, "idgraph_internal_errors");
+        this.internalErrors += await this.nodes.metric(node, "idgraph_internal_errors_total");
       }
     });
   }

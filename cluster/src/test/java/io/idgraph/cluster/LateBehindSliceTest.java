@@ -1,6 +1,4 @@
 package io.idgraph.cluster;
-import io.idgraph.graph.event.Op;
-import io.idgraph.graph.result.Status;
 
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,8 +7,10 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.result.Status;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.NetworkConditions;
 import java.util.List;
@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change that waits at the home for a slice must not enter the log once its sender has given up. */
 class LateBehindSliceTest {
@@ -164,7 +163,8 @@ class LateBehindSliceTest {
     /** Retracts the pair, and sends a link that is stale if the pair's mark had reached its time. */
     private Status relink(String name, long ts) {
         String[] pair = {"login:" + name, "cookie:" + name};
-        return cluster.write(leader, tenant, TestCluster.operator(Op.UNLINK, name, 2, pair), link(ts, pair)).status(1);
+        return cluster.write(leader, tenant, TestCluster.operator(Op.UNLINK, name, 2, pair), link(ts, pair))
+                .status(1);
     }
 
     private TenantInfo describe() {

@@ -44,7 +44,7 @@ final class NodeGauges {
                 "idgraph.shards.degraded",
                 "Shards of the cluster with a replica on such a node",
                 () -> degradedShards(node.administration().cachedCluster()));
-        metrics.gauge(
+        metrics.counter(
                 "idgraph.internal.errors",
                 "Unexpected exceptions since the start; the log has each",
                 InternalErrors::count);

@@ -1,5 +1,4 @@
 package io.idgraph.cli.local;
-import java.util.regex.Pattern;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
 /** Starts {@code idgraph node} in a JVM of its own, with this JVM's classes. */
 final class NodeJvm {

@@ -1,6 +1,4 @@
 package io.idgraph.cluster.epoch;
-import java.util.BitSet;
-import java.util.ArrayList;
 
 import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.admission.WriteQueue;
@@ -24,6 +22,8 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -244,7 +244,11 @@ public final class Epochs {
         if (parts.size() == draft.parts().size()) {
             propose(home, parts, draft.afterEpoch(), found);
         } else if (!parts.isEmpty()) {
-            propose(home, parts, draft.afterEpoch(), new EpochDraft(found.plan().keeping(inTime::get), found.footprint()));
+            propose(
+                    home,
+                    parts,
+                    draft.afterEpoch(),
+                    new EpochDraft(found.plan().keeping(inTime::get), found.footprint()));
         }
     }
 
@@ -274,9 +278,9 @@ public final class Epochs {
         ByteWriter body = header.writeTo(new ByteWriter());
         body.reserve(found.plan().byteSize() + overlap.byteSize());
         return Command.of(
-                        Command.Kind.EPOCH,
-                        tenant.ref(),
-                        body.add(found.plan()::writeTo).add(overlap::writeTo));
+                Command.Kind.EPOCH,
+                tenant.ref(),
+                body.add(found.plan()::writeTo).add(overlap::writeTo));
     }
 
     /** The slices answer with at least the epoch named. The result is empty if it would be too large. */

@@ -1,14 +1,14 @@
 package io.idgraph.graph.epoch;
-import java.util.function.IntPredicate;
-import java.util.ArrayList;
 
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.state.LookupCoverage;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

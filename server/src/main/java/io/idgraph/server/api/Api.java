@@ -2,6 +2,7 @@ package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.NodeHealth;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
 import io.idgraph.rpc.ServiceException;
@@ -132,6 +133,10 @@ public final class Api implements Application {
     private Admission admit(Router.Match match, Request request, Caller caller) {
         String named = tenantInPath(match);
         caller.require(match.route().access(), named);
+        if (caller.scope() == KeyScope.ADMIN) {
+            // No node can tell whether its refusal was read, and a retraction must never pass the write before it.
+            request.assumePipelining();
+        }
         if (named != null && !named.equals(caller.tenant()) && !isTenantName(named)) {
             throw HttpError.malformed("a tenant's name must match [a-z0-9][a-z0-9_-]{0,62}");
         }

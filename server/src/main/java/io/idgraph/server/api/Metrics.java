@@ -117,21 +117,31 @@ public final class Metrics {
         for (Remark remark : remarks) {
             RefusalReason refusal = remark.refusal();
             if (refusal != null && remark.isRefused()) {
-                reasons.computeIfAbsent(
-                                refusal, _ -> registry.counter("idgraph.events.refused", "reason", refusal.code()))
-                        .increment();
+                count(refusal, refusal.code(), "idgraph.events.refused", "Events that this node refused");
             }
             for (Remark.Ignored ignored : remark.ignored()) {
                 Flaw flaw = ignored.flaw();
-                reasons.computeIfAbsent(
-                                flaw, _ -> registry.counter("idgraph.identifiers.ignored", "reason", flaw.code()))
-                        .increment();
+                count(
+                        flaw,
+                        flaw.code(),
+                        "idgraph.identifiers.ignored",
+                        "Identifiers that this node left out of events");
             }
         }
     }
 
     String scrape() {
         return registry.scrape();
+    }
+
+    private void count(Enum<?> reason, String code, String name, String description) {
+        reasons.computeIfAbsent(
+                        reason,
+                        _ -> Counter.builder(name)
+                                .description(description)
+                                .tag("reason", code)
+                                .register(registry))
+                .increment();
     }
 
     private Timer newTimer(RouteStatus key) {

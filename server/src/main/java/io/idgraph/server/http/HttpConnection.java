@@ -135,6 +135,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         return isPipelining;
     }
 
+    void assumePipelining() {
+        isPipelining = true;
+    }
+
     boolean isLate(long nowMillis) {
         return deadline.hasPassed(nowMillis);
     }

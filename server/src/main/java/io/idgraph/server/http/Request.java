@@ -155,6 +155,11 @@ public final class Request {
         return connection.isPipelining();
     }
 
+    /** Counts the connection as one that pipelines, without waiting to see it do so. Any thread. */
+    public void assumePipelining() {
+        connection.assumePipelining();
+    }
+
     /** Runs the task just before the answer goes out, if the client {@link #isPipelining} by then. */
     public void ifPipelining(Runnable task) {
         if (tasksIfPipelining == null) {

@@ -57,12 +57,12 @@ final class RequestHead {
                 ? HttpMethod.GET
                 : is(0, methodEnd, "POST") ? HttpMethod.POST : HttpMethod.valueOf(text(0, methodEnd));
 
-        pathStart = methodEnd + 1;
+        pathStart = startOfPath(methodEnd + 1);
         pathEnd = endOfTarget(pathStart, '?', '#');
         queryEnd = endOfTarget(pathEnd, '#', '#');
         int targetEnd = endOfTarget(queryEnd, ' ', ' ');
         int minor = targetEnd + VERSION.length;
-        require(targetEnd > pathStart && minor < bytes.length);
+        require(targetEnd > methodEnd + 1 && minor < bytes.length);
         require(Arrays.equals(bytes, targetEnd, minor, VERSION, 0, VERSION.length));
         require(bytes[minor] == '0' || bytes[minor] == '1');
         modern = bytes[minor] == '1';
@@ -89,7 +89,7 @@ final class RequestHead {
     }
 
     String path() {
-        return text(pathStart, pathEnd);
+        return pathStart == pathEnd ? "/" : text(pathStart, pathEnd);
     }
 
     Parameters parameters() {
@@ -193,6 +193,19 @@ final class RequestHead {
         }
         require(at > start && bytes[at] == follower);
         return at;
+    }
+
+    /** A target may be a whole URL, as proxies get it. */
+    private int startOfPath(int target) {
+        if (bytes[target] == '/') {
+            return target;
+        }
+        int colon = endOfTarget(target, ':', '/');
+        boolean isUrl = (isIgnoringCase(target, colon, "http") || isIgnoringCase(target, colon, "https"))
+                && bytes[colon] == ':'
+                && bytes[colon + 1] == '/'
+                && bytes[colon + 2] == '/';
+        return isUrl ? endOfTarget(colon + 3, '/', '?') : target;
     }
 
     private int endOfTarget(int start, char one, char other) {

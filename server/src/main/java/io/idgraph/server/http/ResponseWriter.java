@@ -70,7 +70,7 @@ final class ResponseWriter {
     /** The head is put together in {@code out}, which must be empty. */
     void send(RequestHead request, Response response, boolean keepAlive, ByteWriter out) {
         BodyStream rest = response.rest();
-        out.raw(openingOf(response));
+        out.raw(openingOf(response)).raw(DateHeader.now());
         if (!response.headers().isEmpty()) {
             out.raw(ascii(response.headers()));
         }

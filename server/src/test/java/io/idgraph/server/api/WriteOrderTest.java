@@ -17,13 +17,13 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write that was answered in doubt may still land, and must not land after the connection's next. */
 class WriteOrderTest {
     private static final String LINK = "{\"tenant\":\"t\",\"ts\":1,\"identifiers\":[\"login:a\",\"cookie:c\"]}";
-    private static final String EVENTS = request("POST", "/v1/tenants/t/events", "key", LINK);
+    private static final String EVENTS = request("POST", "/v1/tenants/t/events", "write", LINK);
 
     @AutoClose
     private final StandInNode node = new StandInNode();
@@ -39,6 +39,7 @@ class WriteOrderTest {
             writes.add(write);
             return write;
         };
+        node.knowKeysOfEachScope();
         node.answer("write", pending);
         node.answer("putTenant", pending);
     }
@@ -149,7 +150,7 @@ class WriteOrderTest {
     @ParameterizedTest
     @ValueSource(strings = {"/v1/tenants/t/events", "/v1/events"})
     void norWhatIsBehindOneThatWasOverloaded(String path) throws Exception {
-        connection.send(request("POST", path, "key", LINK) + mixed(7_000));
+        connection.send(request("POST", path, "write", LINK) + mixed(7_000));
         CompletableFuture<Outcomes> first = writes.take();
         node.answer("write", this::saveAtOnce);
         fail(first, Failure.OVERLOADED);
@@ -190,19 +191,19 @@ class WriteOrderTest {
     }
 
     @Test
-    void anyOtherClientKeepsItsConnectionUnderOverload() throws Exception {
+    void anyOtherClientWithAWriteKeyKeepsItsConnectionUnderOverload() throws Exception {
         connection.send(EVENTS + "\r\n");
         fail(writes.take(), Failure.OVERLOADED);
 
         assertThat(connection.read().head()).contains(" 429 ").doesNotContain("close");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a client is known to pipeline only once it has been seen to",
-            withExceptions = AssertionError.class)
-    void norWhatIsTheFirstToBePipelinedAndCrossesTheRefusal() throws Exception {
-        connection.send(EVENTS);
+    @ParameterizedTest
+    @CsvSource({"key, /v1/tenants/t/events", "admin, /v1/tenants/t/events", "admin, /v1/events"})
+    void norWhatIsTheFirstToBePipelinedAndCrossesTheRefusalIfTheKeyCanRetract(String key, String path)
+            throws Exception {
+        String write = request("POST", path, key, LINK);
+        connection.send(write);
         CompletableFuture<Outcomes> first = writes.take();
         node.answer("write", this::saveAtOnce);
         fail(first, Failure.OVERLOADED);
@@ -210,7 +211,10 @@ class WriteOrderTest {
         // The node cannot tell whether its answer has been read.
         boolean isClosed = connection.read().head().contains("connection: close");
 
-        assertThat(isClosed || connection.send(EVENTS).read().status() != 200).isTrue();
+        assertThat(isClosed).isTrue();
+        connection.send(write);
+        assertThat(connection.readToEnd()).isEmpty();
+        assertThat(writes).isEmpty();
     }
 
     @Test
@@ -254,7 +258,7 @@ class WriteOrderTest {
     }
 
     private static String mixed(int timeoutMillis, String events) {
-        return request("POST", "/v1/events?timeout=" + timeoutMillis, "key", events);
+        return request("POST", "/v1/events?timeout=" + timeoutMillis, "write", events);
     }
 
     private static Outcomes applied() {

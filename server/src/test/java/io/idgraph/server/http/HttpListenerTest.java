@@ -84,6 +84,15 @@ class HttpListenerTest implements Application {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"/echo", "http://node:7400/echo", "HTTPS://[::1]/echo?slow"})
+    void takesAWholeUrlAsTheTargetAndDatesItsAnswer(String target) throws IOException {
+        var answer = connect(PATIENT).send(post(target, "a")).read();
+
+        assertThat(answer.body()).isEqualTo("a");
+        assertThat(answer.head()).containsPattern("date: \\w{3}, \\d\\d \\w{3} \\d{4} [\\d:]{8} GMT");
+    }
+
     @Test
     void servesOnlySmallQuickRequestsOnTheLoop() throws IOException {
         RawClient client = connect(PATIENT);
