@@ -362,13 +362,17 @@ public final class HomeReplica {
 
     /** What a copy needs, beside the rules' state, to go on with the same positions, IDs and digests. */
     public void writeContinuity(ByteWriter out) {
-        out.optional(pendingLeap, Leap::writeTo).add(lost::writeTo).add(idGap::writeTo);
+        out.optional(pendingLeap, Leap::writeTo)
+                .add(lost::writeTo)
+                .add(idGap::writeTo)
+                .add(chain::writeTo);
     }
 
     void readContinuity(ByteReader in) {
         pendingLeap = in.optional(Leap::read);
         lost.restore(in);
         idGap.restore(in);
+        chain.restore(in);
     }
 
     /** Keeps it from being freed until the result is run. */
