@@ -1,4 +1,4 @@
-# A stranger's moving uploads can keep out batches whose key is in the body (partly open)
+# A stranger's moving uploads can keep out batches whose key is in the body
 
 - **Found by** the model that [let keyless uploads finish](bug-keyless-uploads-never-finish.md), by reading its fix.
 - **It showed** as 429 while a caller without a key kept the keyless account full of uploads that move at the least rate, and are at most eight times the batch's size.
@@ -12,3 +12,6 @@
   can be the same, so any rule treats them alike, and the room is finite.
 - **Failed attempt:** displacing the oldest upload, which let none finish under honest overload.
 - **Test:** `UploadOverloadTest`, and `MemoryBudgetTest`'s `aStrangersMovingUploadsLeaveRoomForABatchWithItsKeyInTheBody` and `fromOneAddressTheyGiveWayToABatchThatComesFarFaster`. `soTheyDoIfBothComeFromOneAddress` is expected to fail.
+- **Settled in 0.5.0:** an SDK's URL can carry the key, so its batch is charged to its tenant from the head on, and the manual's examples do that. A sender that names its key only in the body stays exposed,
+  for the reason above, and the fault model says so. A switch that refuses such senders was not built: the keyless account is bounded by itself, so the switch would protect nobody else.
+  `soTheyDoIfBothComeFromOneAddress` demanded the impossible. It is replaced by a test with the same strangers and a keyed sender, and by `SegmentCallsTest.aKeyInThePathCountsBeforeTheBodyComes`.

@@ -18,14 +18,17 @@ function settled(send: (callback: (error?: unknown) => void) => void): Promise<v
 }
 
 /** Each SDK is given an address and a key. Its batching and retries are left as they come. */
+function segment(settings: ConstructorParameters<typeof SegmentAnalytics>[0]): Sender {
+  const sdk = new SegmentAnalytics(settings);
+  return {
+    identify: (identity) => settled((callback) => sdk.identify(identity, callback)),
+    flush: () => sdk.flush(),
+  };
+}
+
 export const SENDERS: Record<string, (url: string, writeKey: string) => Sender> = {
-  segment(url, writeKey) {
-    const sdk = new SegmentAnalytics({ host: url, writeKey });
-    return {
-      identify: (identity) => settled((callback) => sdk.identify(identity, callback)),
-      flush: () => sdk.flush(),
-    };
-  },
+  segment: (host, writeKey) => segment({ host, writeKey }),
+  "segment-keyed": (host, writeKey) => segment({ host, path: `/v1/keyed/${writeKey}/batch`, writeKey }),
   rudderstack(url, writeKey) {
     const sdk = new RudderAnalytics(writeKey, { dataPlaneUrl: url, logLevel: "error" });
     return {

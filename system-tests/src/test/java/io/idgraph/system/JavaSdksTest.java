@@ -21,6 +21,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real Java SDKs of Segment and RudderStack, with their default settings. */
 @ExtendWith(SharedCluster.class)
@@ -33,11 +35,16 @@ class JavaSdksTest {
     private final String url = SharedCluster.cluster().url(1).toString();
     private final BlockingQueue<Object> reports = new LinkedBlockingQueue<>();
 
-    @Test
-    void segment() throws Exception {
-        Tenant tenant = SharedCluster.newTenant("segment-java", Map.of());
-        Analytics sdk = Analytics.builder(writeKey("segment-java"))
-                .endpoint(url)
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void segment(boolean hasKeyInPath) throws Exception {
+        String name = "segment-java-" + hasKeyInPath;
+        Tenant tenant = SharedCluster.newTenant(name, Map.of());
+        String key = writeKey(name);
+        Analytics.Builder builder = Analytics.builder(key);
+        Analytics sdk = (hasKeyInPath
+                        ? builder.setUploadURL(url + "/v1/keyed/" + key + "/batch")
+                        : builder.endpoint(url))
                 .callback(new Callback() {
                     @Override
                     public void success(Message message) {

@@ -73,11 +73,14 @@ public final class Api implements Application {
         Router.Match match = router.match(request.method(), request.path());
         Access access = match.route().access();
         request.setLabel(match.route().path());
-        Caller known = access == Access.OPEN ? null : authenticator.recognise(request);
+        boolean hasKeyInPath = access == Access.SEGMENT && !match.parameters().isEmpty();
+        Caller known = access == Access.OPEN || hasKeyInPath ? null : authenticator.recognise(request);
         if (known != null) {
             return CompletableFuture.completedFuture(admit(match, request, known));
         }
-        String key = access == Access.OPEN ? null : Authenticator.headerKey(request, access == Access.SEGMENT);
+        String key = hasKeyInPath
+                ? match.parameters().getFirst()
+                : access == Access.OPEN ? null : Authenticator.headerKey(request, access == Access.SEGMENT);
         if (access == Access.OPEN || (access == Access.SEGMENT && key == null)) {
             return CompletableFuture.completedFuture(
                     admit(match.route(), new Call(request, match.parameters(), null, null)));

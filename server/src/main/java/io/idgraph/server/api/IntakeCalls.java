@@ -62,6 +62,10 @@ final class IntakeCalls {
         for (String path : SEGMENT_BATCH_PATHS) {
             routes.add(sdkRoute(path, EventParser::segmentBatch));
         }
+        // With the key in its head, a batch need not share the room of callers who have shown none.
+        for (String path : List.of("batch", "b")) {
+            routes.add(sdkRoute("keyed/{key}/" + path, EventParser::segmentBatch));
+        }
         for (SegmentCall type : EnumSet.complementOf(EnumSet.of(SegmentCall.UNKNOWN))) {
             routes.add(sdkRoute(type.name().toLowerCase(Locale.ROOT), (parser, _) -> parser.segmentEvent(type)));
         }

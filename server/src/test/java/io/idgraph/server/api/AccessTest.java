@@ -175,7 +175,11 @@ class AccessTest {
     }
 
     private TestClient.Reply call(String key, Operation operation, String tenantPath) {
-        String path = operation.path().replace(Route.TENANT, tenantPath).replaceAll("\\{\\w+}", "x");
+        String path = operation
+                .path()
+                .replace("/keyed/{key}", "/keyed/" + key)
+                .replace(Route.TENANT, tenantPath)
+                .replaceAll("\\{\\w+}", "x");
         return cluster.client(key)
                 .send(operation.method(), path, operation.method().equals("GET") ? "" : "{}");
     }

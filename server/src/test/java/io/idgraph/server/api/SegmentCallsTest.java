@@ -45,6 +45,24 @@ class SegmentCallsTest {
         assertThat(sizeOfProfile()).isEqualTo(2);
     }
 
+    /** Only a caller who has shown a key gets over 1 MiB of room, and that room is the tenant's own. */
+    @ParameterizedTest
+    @ValueSource(strings = {"batch", "b"})
+    void aKeyInThePathCountsBeforeTheBodyComes(String path) {
+        String large = "{batch:[" + EVENT + "], padding:'" + "x".repeat(2 << 20) + "', writeKey:'" + key + "'}";
+        keyless.post("/v1/" + path, large).fails(413, "too_large");
+        keyless.post("/v1/keyed/wrong/" + path, large).fails(401, "unauthorized");
+        keyless.post("/v1/keyed/" + cluster.newKey(tenant, "read") + "/" + path, large)
+                .fails(403, "forbidden");
+
+        keyless.post("/v1/keyed/" + key + "/" + path, large).ok();
+
+        assertThat(sizeOfProfile()).isEqualTo(2);
+        assertThat(cluster.admin().get("/metrics").body())
+                .contains("/v1/keyed/{key}/")
+                .doesNotContain(key);
+    }
+
     @Test
     void takesChunkedGzipWithBasicCredentialsWhateverItsContentType() throws IOException {
         byte[] body = TestClient.gzip(json("{batch:[" + EVENT + "]}").toString().getBytes(UTF_8));

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryBudgetTest {
     private static final int ROOM = 32_000;
@@ -137,19 +136,18 @@ class MemoryBudgetTest {
         assertThat(gaveWay).containsExactly(5);
     }
 
+    /** Behind one proxy nothing tells a sender from a stranger before its key has come, so the key goes in the path. */
     @Test
-    @ExpectedToFail(
-            value = "behind one proxy nothing tells a sender from a stranger before its key has come",
-            withExceptions = HttpError.class)
-    void soTheyDoIfBothComeFromOneAddress() {
+    void strangersFromTheSendersAddressLeaveRoomForABatchWithItsKeyInTheHead() {
         for (int i = 0; i < 7; i++) {
             budget.lease(KEYLESS, Rank.KEYLESS, 2_000).giveWayBy(() -> true);
         }
-        nanos += MemoryBudget.DISPLACE_AFTER_NANOS;
+        long before = budget.usedBytes();
+        assertThatThrownBy(() -> budget.lease(KEYLESS, Rank.KEYLESS, 1_000)).isInstanceOf(HttpError.class);
 
-        budget.lease(KEYLESS, Rank.KEYLESS, 1_000);
+        budget.lease("t", Rank.WRITE, 1_000);
 
-        assertThat(budget.usedBytes()).isLessThanOrEqualTo(ROOM / 2);
+        assertThat(budget.usedBytes()).isGreaterThan(before);
     }
 
     @Test
