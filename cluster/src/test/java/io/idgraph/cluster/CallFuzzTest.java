@@ -206,6 +206,19 @@ class CallFuzzTest {
                         .varint(1)
                         .varint(1)
                         .add(policy::writeTo));
+        add(
+                Method.REPLAY_RECORDS,
+                new TenantRef(901, 7)
+                        .writeTo(new ByteWriter().varint(tenant.home()))
+                        .varint(1)
+                        .varint(tenant.home())
+                        .varint(1)
+                        .add(policy::writeTo));
+        add(
+                Method.REPLAY_REPAIRS,
+                new TenantRef(901, 7)
+                        .writeTo(new ByteWriter().varint(tenant.home()))
+                        .varint(1));
         add(Method.ASK_COPYABLE, home.request());
         add(Method.COPY_RECORDS, new TenantRef(903, 7).writeTo(home.request().varint(tenant.home())));
         add(Method.KEEP_HOME, home.request());

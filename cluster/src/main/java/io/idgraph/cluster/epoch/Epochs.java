@@ -6,18 +6,13 @@ import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
-import io.idgraph.cluster.slice.InquiryRunner;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Overlap;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.epoch.EpochDraft;
-import io.idgraph.graph.epoch.EpochPlan;
-import io.idgraph.graph.epoch.EpochPlanner;
 import io.idgraph.graph.epoch.Lifts;
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.placement.RangeMove;
-import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
@@ -38,10 +33,10 @@ import org.jspecify.annotations.Nullable;
  * in hand, so a draft misses those ahead of it. The home's replicas make up for that when they run it.
  */
 public final class Epochs {
-    private static final int BYTES_MAX = 4 << 20;
+    static final int BYTES_MAX = 4 << 20;
 
     /** Bounds the write sets, which wide events make far larger than themselves. */
-    private static final long WEIGHT_MAX = 2 << 20;
+    static final long WEIGHT_MAX = 2 << 20;
     /** Enough to pay for a slice's messages. Other tenants' writes wait behind an epoch's entry, so no more. */
     private static final int EVENTS_PER_SLICE = 1_500;
 
@@ -109,32 +104,6 @@ public final class Epochs {
             drafts.add(new Draft(parts, view.epoch(), result));
             Futures.whenDone(result, turns, (_, _) -> advance(home));
         }
-    }
-
-    /** Moves the first part of a range to another shard. Every epoch before must have been delivered. */
-    public CompletableFuture<Void> move(HomeReplica home, RangeMove move) {
-        var planner = EpochPlanner.move(move, context.settings().chunkBytes() / 2);
-        return runAlone(home, planner, EpochHeader.after(home.view()).moving(move.from(), move.to()));
-    }
-
-    /** Gives the next profiles their lookup entries. Every epoch before must have been delivered. */
-    public CompletableFuture<Void> fillLookupTable(HomeReplica home) {
-        var planner = EpochPlanner.fillLookupTable(
-                home.view().placement(),
-                home.rules().lookupCoverage(),
-                context.settings().copiedProfileSizeMax(),
-                context.settings().chunkBytes() / 2);
-        return runAlone(home, planner, EpochHeader.after(home.view()));
-    }
-
-    private CompletableFuture<Void> runAlone(HomeReplica home, ScatterGather<EpochPlan> planner, EpochHeader header) {
-        var asker = context.questions().forPlanner(tenant.ref().id(), home.view(), context.deadline());
-        return InquiryRunner.run(planner, asker)
-                .thenCompose(plan -> {
-                    var body = header.writeTo(new ByteWriter()).add(plan::writeTo);
-                    return shard.propose(Command.of(Command.Kind.EPOCH, tenant.ref(), body));
-                })
-                .thenCompose(_ -> sender.deliver(home));
     }
 
     /** Puts back the writes of every draft. None can go alone, since the next may hold the rest of a request. */

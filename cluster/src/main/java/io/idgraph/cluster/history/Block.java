@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive records of a history. They gather in memory, then move to the scratch file together. */
@@ -18,6 +19,11 @@ final class Block {
     private @Nullable ByteWriter inMemory;
     private ScratchFile.@Nullable Extent onDisk;
     private long weight;
+    private int bytes;
+
+    /** See {@link ArchiveHold#hasAllOf}. */
+    int archivedSinceReset = -1;
+
     /** Its history, and each read under way. */
     private int users = 1;
 
@@ -36,11 +42,23 @@ final class Block {
         lastPositions.put(record.tenant(), record.lastPosition());
         weights.addTo(record.tenant(), record.weight());
         weight += record.weight();
+        bytes += record.content().remaining();
+        archivedSinceReset = -1;
     }
 
     /** The newest position of each tenant with a record here, and 0 for the others. */
     Int2LongMap lastPositions() {
         return lastPositions;
+    }
+
+    boolean hasRecordPast(IntToLongFunction positionOfTenant) {
+        return lastPositions.int2LongEntrySet().stream()
+                .anyMatch(last -> last.getLongValue() > positionOfTenant.applyAsLong(last.getIntKey()));
+    }
+
+    /** Of its records' contents. */
+    int bytes() {
+        return bytes;
     }
 
     /** By tenant. */

@@ -11,6 +11,7 @@ final class BlockRow {
     private final Deque<Block> blocks = new ArrayDeque<>();
     private final Int2LongOpenHashMap weights = new Int2LongOpenHashMap();
     private long weight;
+    private long bytes;
 
     BlockRow(ScratchFile scratch) {
         this.scratch = scratch;
@@ -34,6 +35,10 @@ final class BlockRow {
         return blocks.size() > 1 && weight - blocks.getFirst().weight() >= weightKept;
     }
 
+    long bytes() {
+        return bytes;
+    }
+
     long weightOf(int tenant) {
         return weights.get(tenant);
     }
@@ -52,6 +57,7 @@ final class BlockRow {
         blocks.getLast().add(record);
         weights.addTo(record.tenant(), record.weight());
         weight += record.weight();
+        bytes += record.content().remaining();
     }
 
     Block first() {
@@ -62,6 +68,7 @@ final class BlockRow {
         Block first = blocks.removeFirst();
         first.weights().int2LongEntrySet().forEach(own -> weights.addTo(own.getIntKey(), -own.getLongValue()));
         weight -= first.weight();
+        bytes -= first.bytes();
         return first;
     }
 

@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class History {
     private final long weightKept;
     private final Cut.Cutter cutter;
     private final IntPredicate keepsAllOf;
+    private final ArchiveHold hold;
     private final Consumer<Throwable> onDamage;
     private final BlockRow newest;
     /** Older, and outside the limit: what would have been dropped but for a share or {@link #keepsAllOf}. */
@@ -55,8 +57,10 @@ public final class History {
             long weightKept,
             Cut.Cutter cutter,
             IntPredicate keepsAllOf,
+            ArchiveHold hold,
             Consumer<Throwable> onDamage) {
         this.cutter = cutter;
+        this.hold = hold;
         this.keepsAllOf = keepsAllOf;
         this.onDamage = onDamage;
         this.scratch = scratch;
@@ -115,6 +119,20 @@ public final class History {
                     ? CompletableFuture.completedFuture(null)
                     : fill(tenant, page, steps);
         });
+    }
+
+    /** By tenant, the last position that is no longer served. */
+    public Int2LongMap droppedThrough() {
+        return droppedThrough;
+    }
+
+    /** The records of the oldest block that is not archived and has one past its tenant's position, or null. */
+    public @Nullable CompletableFuture<ByteReader> readUnarchived(IntToLongFunction positionOfTenant) {
+        return allBlocks()
+                .filter(block -> !hold.hasAllOf(block) && block.hasRecordPast(positionOfTenant))
+                .findFirst()
+                .map(this::read)
+                .orElse(null);
     }
 
     /** Each chunk is what was dropped (in the first chunk only), then records. */
@@ -194,7 +212,7 @@ public final class History {
     }
 
     private void dropOldBlocks() {
-        while (!awaitsBlockToSift && maySift() && (sparedBlocksToSift > 0 || newest.canSpareFirst(weightKept))) {
+        while (!awaitsBlockToSift && maySift() && (sparedBlocksToSift > 0 || mayDropFirst())) {
             BlockRow row = sparedBlocksToSift > 0 ? spared : newest;
             if (!mayKeepAnyOfFirst(row)) {
                 siftFirst(row, null);
@@ -219,6 +237,10 @@ public final class History {
                 dropOldBlocks();
             }
         });
+    }
+
+    private boolean mayDropFirst() {
+        return newest.canSpareFirst(weightKept) && !hold.keepsFirstOf(newest, keepsAllOf, scratch);
     }
 
     private boolean maySift() {

@@ -40,6 +40,10 @@ public final class ScratchFile {
         this.file = disk.open(NAME);
     }
 
+    long freeDiskBytes() {
+        return disk.freeBytes();
+    }
+
     /** Incomplete while much is waiting for the disk. Work that would add to that should wait. */
     public CompletableFuture<Void> caughtUp() {
         return caughtUp;

@@ -5,6 +5,7 @@ import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.EpochSender;
 import io.idgraph.cluster.epoch.Epochs;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.epoch.LoneEpochs;
 import io.idgraph.cluster.recovery.Leftovers;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
@@ -413,14 +414,19 @@ public final class Sequencer {
         RangeMove move = nextMove(home, wish);
         if (move != null) {
             return Leftovers.pass(context, shard, tenant.ref(), home, move.to())
-                    .thenCompose(isOutdated -> isOutdated ? sender.deliver(home) : epochs.move(home, move))
+                    .thenCompose(isOutdated ->
+                            isOutdated ? sender.deliver(home) : loneEpochs().move(home, home.view(), move))
                     .thenRun(this::restIfWritesWait);
         }
         if (needsLookupTable(home, wish)) {
-            return epochs.fillLookupTable(home).thenRun(this::restIfWritesWait);
+            return loneEpochs().fillLookupTable(home).thenRun(this::restIfWritesWait);
         }
         relocationDue = false;
         return handover.stop(home, wish.wantedHome());
+    }
+
+    private LoneEpochs loneEpochs() {
+        return new LoneEpochs(context, shard, tenant.ref(), sender);
     }
 
     /** The data goes first, and nothing overtakes it while it has to wait. */

@@ -41,9 +41,6 @@ public record LogReplay(LeaderContext context, Shards shards) {
             var standIn = Address.read(in);
             return Takeover.answer(shards.leader(standIn.shard()), standIn.tenant(), in.smallVarint());
         });
-        calls.serve(
-                Method.FINISH_STAND_IN,
-                (_, in) -> finish(shards.leader(in.smallVarint()), TenantRef.read(in), in.varint()));
     }
 
     /** No write is acknowledged after this, even if a new release could run the tenant again. */
@@ -104,14 +101,6 @@ public record LogReplay(LeaderContext context, Shards shards) {
         proposed.add(shard.propose(Command.of(
                 Command.Kind.REPLAY, standIn, new ByteWriter().varint(after).add(record::writeTo))));
         return Futures.all(proposed);
-    }
-
-    private static CompletableFuture<ByteWriter> finish(Shard shard, TenantRef standIn, long end) {
-        return progressOf(shard, standIn)
-                .thenCompose(reached -> reached.position() < end
-                        ? ServiceException.failed(Failure.UNAVAILABLE, "the recovered tenant's shard has gone back")
-                        : shard.propose(Command.of(Command.Kind.FINISH_STAND_IN, standIn, new ByteWriter(0))))
-                .thenApply(_ -> new ByteWriter());
     }
 
     static void requireRoom(Capacity capacity, Shard shard, TenantRef standIn) {

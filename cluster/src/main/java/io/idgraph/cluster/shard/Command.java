@@ -21,6 +21,9 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
     /** In place of a command, says that a {@code MixedBatch} follows. Since version 3. */
     static final int MIXED_BATCH = 0xFE;
 
+    /** In place of a command, says that an {@code ArchiveMarks.Update} follows. Since version 5. */
+    static final int ARCHIVED = 0xFC;
+
     /** In place of a kind, says that requests come first. Version 1 has none. */
     private static final int REQUESTS = 0xFF;
 
@@ -136,6 +139,8 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         /** Comes before a stand-in's first {@link #REPLAY}. It does not wait its turn. */
         BEGIN_STAND_IN,
         /** Comes before a stand-in takes the name. It does not wait its turn. */
-        FINISH_STAND_IN
+        FINISH_STAND_IN,
+        /** A {@code ReplayedEpoch}, and the same as for {@link #EPOCH}. */
+        REPLAY_EPOCH
     }
 }

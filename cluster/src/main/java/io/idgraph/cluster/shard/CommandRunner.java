@@ -8,11 +8,14 @@ import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.state.ReplayedEpoch;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.graph.epoch.EpochPlan;
 import io.idgraph.graph.epoch.EpochRun;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Outcomes;
@@ -132,13 +135,16 @@ final class CommandRunner {
 
     private void run(Command command, long budget, long freshAt) {
         if ((nextEvent != 0 && command.kind() != Command.Kind.EVENTS && command.kind() != Command.Kind.REPLAY)
-                || (epochRun != null && command.kind() != Command.Kind.EPOCH)) {
+                || (epochRun != null
+                        && command.kind() != Command.Kind.EPOCH
+                        && command.kind() != Command.Kind.REPLAY_EPOCH)) {
             throw new MalformedException("a checkpoint's half-run command is of another kind");
         }
         ByteReader body = command.body();
         switch (command.kind()) {
             case EVENTS -> stepEvents(EventBatch.of(body), budget);
-            case EPOCH -> stepEpoch(EpochHeader.read(body), body, budget, freshAt);
+            case EPOCH -> stepEpoch(null, body, budget, freshAt);
+            case REPLAY_EPOCH -> stepEpoch(ReplayedEpoch.read(body), body, budget, freshAt);
             case POLICY -> changePolicy(PolicyChange.read(body), body);
             case WRITE_SET -> slice.receive(Chunk.read(body), ownership.active() != null);
             case REPAIRS_DONE -> ownership.require().rules().repairsDone(RepairProgress.read(body));
@@ -199,8 +205,8 @@ final class CommandRunner {
         HomeReplica home = ownership.requireOrCreate();
         EventBatch events = LogEntry.eventsOf(record);
         if (isBetweenCommands()) {
-            home.prepareReplay(after, record.lastPosition() - (events == null ? 1 : events.count()));
-            home.chain().expect(List.of(record.link()));
+            home.prepareReplay(
+                    after, record.lastPosition() - (events == null ? 1 : events.count()), List.of(record.link()));
         }
         if (events != null) {
             readyForEvents().idGap().leaveThrough(LogEntry.endOfIdGap(record), home.rules());
@@ -274,13 +280,17 @@ final class CommandRunner {
         nextEvent += piece.eventCount();
     }
 
-    private void stepEpoch(EpochHeader header, ByteReader plan, long budget, long freshAt) {
+    private void stepEpoch(@Nullable ReplayedEpoch replayed, ByteReader plan, long budget, long freshAt) {
+        var header = EpochHeader.read(plan);
         HomeReplica home = ownership.require();
         EpochRun run = epochRun;
         if (run == null) {
             work += plan.remaining() / PLAN_BYTES_PER_WORK_UNIT;
-            run = new EpochRun(
-                    home.rules(), home.view().placement(), memory, home.beginEpoch(header, plan, freshAt), partBytes);
+            Placement placement = home.view().placement();
+            EpochPlan begun = replayed == null
+                    ? home.beginEpoch(header, plan, freshAt)
+                    : replayed.begin(home, header, plan, freshAt);
+            run = new EpochRun(home.rules(), placement, memory, begun, partBytes);
             epochRun = run;
         }
         if (run.step(budget, this::record)) {

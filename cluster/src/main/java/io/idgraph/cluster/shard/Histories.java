@@ -1,5 +1,7 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.history.ArchiveHold;
+import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.history.ChainLink;
 import io.idgraph.cluster.history.Cut;
 import io.idgraph.cluster.history.History;
@@ -24,6 +26,7 @@ public final class Histories {
 
     private static final int RECORD_BYTES_WANTED = 128 << 10;
 
+    private final ArchiveMarks archived = new ArchiveMarks();
     private final History log;
     private final History changes;
     private long work;
@@ -31,13 +34,28 @@ public final class Histories {
     /** A tenant that awaits recovery is rebuilt from its log and changes, so they do not expire. */
     Histories(ShardContext context, IntPredicate awaitsRecovery, Consumer<Throwable> onDamage) {
         long eventsKept = context.settings().eventsKept();
-        log = new History(context.scratch(), eventsKept, Cut::ofEvents, awaitsRecovery, onDamage);
-        changes =
-                new History(context.scratch(), eventsKept * BYTES_PER_CHANGE, Cut::ofChanges, awaitsRecovery, onDamage);
+        log = new History(
+                context.scratch(),
+                eventsKept,
+                Cut::ofEvents,
+                awaitsRecovery,
+                new ArchiveHold(archived, ArchiveHold.BYTES_MAX),
+                onDamage);
+        changes = new History(
+                context.scratch(),
+                eventsKept * BYTES_PER_CHANGE,
+                Cut::ofChanges,
+                awaitsRecovery,
+                ArchiveHold.none(),
+                onDamage);
     }
 
     public History log() {
         return log;
+    }
+
+    public ArchiveMarks archived() {
+        return archived;
     }
 
     public History changes() {

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.request.MixedBatch;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.Leap;
@@ -123,14 +124,23 @@ public final class Shard implements StateMachine {
         return tenant == null || tenant.whySetAside() != null || tenant.isUnfinished() ? null : tenant;
     }
 
+    public @Nullable TenantReplica tenantInAnyState(int tenantId) {
+        return tenants.get(tenantId);
+    }
+
     /** For calls that any replica may answer. One that has not heard of the tenant is merely behind. */
     public TenantReplica requireTenant(int tenantId) {
-        requireNotSetAside(tenantId);
-        TenantReplica tenant = tenants.get(tenantId);
-        if (tenant != null && !tenant.isUnfinished()) {
-            return tenant;
+        TenantReplica tenant = requireEvenIfUnfinished(tenantId);
+        if (tenant.isUnfinished()) {
+            throw ServiceException.tryOtherNode();
         }
-        throw ServiceException.tryOtherNode();
+        return tenant;
+    }
+
+    /** The same, for the epochs of a replay. */
+    public TenantReplica requireEvenIfUnfinished(int tenantId) {
+        requireNotSetAside(tenantId);
+        return Optional.ofNullable(tenants.get(tenantId)).orElseThrow(ServiceException::tryOtherNode);
     }
 
     /** Completes once the command has run here, with the outcomes of any events in it. */
@@ -163,6 +173,12 @@ public final class Shard implements StateMachine {
         GroupCalls.requireLeader(group);
         return Objects.requireNonNull(proposer)
                 .propose(1 + batch.byteSize(), out -> batch.writeTo(out.u8(Command.MIXED_BATCH)));
+    }
+
+    public CompletableFuture<Void> propose(ArchiveMarks.Update update) {
+        GroupCalls.requireLeader(group);
+        byte[] bytes = update.writeTo(new ByteWriter().u8(Command.ARCHIVED)).toBytes();
+        return Objects.requireNonNull(proposer).propose(bytes.length, out -> out.raw(bytes));
     }
 
     /** Completes once this leader has run all that was committed for the tenant before the call. */
@@ -241,6 +257,9 @@ public final class Shard implements StateMachine {
                 var batch = MixedBatch.read(in);
                 context.beat().countWrites(batch.parts().size());
                 results.add(mixedBatches.accept(batch, freshAt));
+            } else if (in.skipIf(Command.ARCHIVED)) {
+                histories.archived().apply(ArchiveMarks.Update.read(in));
+                results.add(CompletableFuture.completedFuture(null));
             } else {
                 var command = Command.read(in);
                 context.beat().countWrites(1);
@@ -279,6 +298,8 @@ public final class Shard implements StateMachine {
         if (leap != null) {
             parts.add(Snapshots.of(Section.LEAP.label().add(leap::writeTo)));
         }
+        // Before the log, which would else drop what is held for the archive as it is loaded.
+        parts.add(Snapshots.of(histories.archived().all().writeTo(Section.ARCHIVED.label())));
         parts.add(Snapshots.labelled(Section.LOG.label(), histories.log().snapshot()));
         parts.add(
                 Snapshots.labelled(Section.CHANGES.label(), histories.changes().snapshot()));
@@ -328,6 +349,7 @@ public final class Shard implements StateMachine {
         in.requireVersion("a shard's checkpoint", FORMAT_VERSION);
         switch (in.constant(SECTIONS)) {
             case TENANT -> tenantFor(TenantRef.read(in)).restore(in);
+            case ARCHIVED -> histories.archived().apply(ArchiveMarks.Update.read(in));
             case LOG -> histories.log().restore(in);
             case CHANGES -> histories.changes().restore(in);
             case MIXED_RECEIPTS -> mixedBatches.restore(in);
@@ -442,7 +464,8 @@ public final class Shard implements StateMachine {
         /** Part of another chunk, such as a giant profile, that would not fit in a message. */
         FRAGMENT,
         LEAP,
-        MIXED_RECEIPTS;
+        MIXED_RECEIPTS,
+        ARCHIVED;
 
         ByteWriter label() {
             return new ByteWriter().u8(FORMAT_VERSION).constant(this);

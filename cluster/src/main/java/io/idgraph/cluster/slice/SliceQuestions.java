@@ -117,8 +117,12 @@ public final class SliceQuestions {
     }
 
     private CompletableFuture<ByteWriter> answerPlanner(ByteReader in) {
-        return sliceHaving(Address.read(in), in.varint())
-                .thenApply(tenant -> plan(tenant.slice(), in.blob()).encode());
+        var address = Address.read(in);
+        Shard shard = shards.replica(address.shard());
+        TenantReplica tenant = shard.requireEvenIfUnfinished(address.tenant());
+        return shard.group()
+                .hurryFor(tenant.untilSliceHas(in.varint()))
+                .thenApply(_ -> plan(tenant.slice(), in.blob()).encode());
     }
 
     private CompletableFuture<ByteWriter> answerForSlice(ByteReader in) {

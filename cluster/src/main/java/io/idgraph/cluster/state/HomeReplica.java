@@ -1,5 +1,6 @@
 package io.idgraph.cluster.state;
 
+import io.idgraph.cluster.history.ChainLink;
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.epoch.EpochDraft;
@@ -247,7 +248,7 @@ public final class HomeReplica {
     }
 
     /** The entries of another tenant's log that come next follow {@code after} there, and begin past {@code before}. */
-    public void prepareReplay(long after, long before) {
+    public void prepareReplay(long after, long before, List<ChainLink> links) {
         if (after != rules.position()) {
             throw outdated();
         }
@@ -258,6 +259,7 @@ public final class HomeReplica {
         pendingLeap = leap;
         shift = Shift.NONE;
         idGap.cancel();
+        chain.expect(links);
     }
 
     /** By shard, the epochs that its slice can be at, oldest first: the last one delivered, and those still owed. */

@@ -34,7 +34,7 @@ public final class LogChain {
     }
 
     /** The next records take these links in place of new ones. */
-    public void expect(List<ChainLink> links) {
+    void expect(List<ChainLink> links) {
         replayed.clear();
         links.stream().filter(link -> !link.isNone()).forEach(replayed::add);
     }

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Test;
 class HistoryTest {
     private static final int RECORD_BYTES = 100_000;
 
+    private final ArchiveMarks marks = new ArchiveMarks();
+    private final ArchiveHold hold = new ArchiveHold(marks, 30L * RECORD_BYTES);
     private final World world = new World(1);
     private final Machine machine = world.addMachine("n0");
     private final ScratchFile scratch;
@@ -37,6 +39,21 @@ class HistoryTest {
         history.dropThrough(1, 5);
 
         assertThat(restored(history).keeps(1, 4)).isFalse();
+    }
+
+    @Test
+    void recordsStayUntilTheyAreArchivedOrPassTheCap() {
+        History history = history();
+        marks.apply(new ArchiveMarks.Update(7, 0, List.of()));
+        append(history, 1, 1, 25);
+        assertThat(restored(history).keeps(1, 0)).isTrue();
+
+        marks.apply(new ArchiveMarks.Update(7, 1, List.of(new ArchiveMarks.Span(1, 0, 10))));
+        append(history, 1, 26, 30);
+        assertThat(history.droppedThrough().get(1)).isBetween(1L, 10L);
+
+        append(history, 1, 31, 80);
+        assertThat(history.droppedThrough().get(1)).isBetween(40L, 55L);
     }
 
     @Test
@@ -60,7 +77,7 @@ class HistoryTest {
 
     @Test
     void eachTenantKeepsItsShareBesideABusyOneAndTheRestIsDropped() {
-        History history = new History(scratch, 40, HistoryTest::cut, setAside::contains, damage::add);
+        History history = new History(scratch, 40, HistoryTest::cut, setAside::contains, hold, damage::add);
         append(history, 1, 1, 2);
         for (int round = 1; round <= 20; round++) {
             append(history, 2, round, round);
@@ -78,7 +95,7 @@ class HistoryTest {
 
     @Test
     void soDoesOneWhoseLastRequestWasLargerThanItsShare() {
-        History history = new History(scratch, 40, HistoryTest::cut, setAside::contains, damage::add);
+        History history = new History(scratch, 40, HistoryTest::cut, setAside::contains, hold, damage::add);
         history.append(new HistoryRecord(1, 11, 11, new ByteReader(new byte[RECORD_BYTES])));
         append(history, 2, 1, 100);
 
@@ -122,7 +139,7 @@ class HistoryTest {
     }
 
     private History history() {
-        return new History(scratch, 10, HistoryTest::cut, setAside::contains, damage::add);
+        return new History(scratch, 10, HistoryTest::cut, setAside::contains, hold, damage::add);
     }
 
     private void append(History history, int tenant, int first, int last) {

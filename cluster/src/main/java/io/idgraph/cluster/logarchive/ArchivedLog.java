@@ -1,0 +1,236 @@
+package io.idgraph.cluster.logarchive;
+
+import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.cluster.history.Spool;
+import io.idgraph.cluster.snapshot.Patience;
+import io.idgraph.cluster.snapshot.SnapshotManifest;
+import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Some tenants' archived logs since their snapshots. An object holds all the tenants of a shard, so each is fetched once,
+ * and its records are sorted by tenant into the scratch file.
+ */
+public final class ArchivedLog {
+    private static final long PATIENCE_MILLIS = 30_000;
+    private static final int PIECE_BYTES_WANTED = 1 << 20;
+    private static final int GATHERED_BYTES_MAX = 16 << 20;
+    private static final int FETCHES_AT_ONCE = 8;
+
+    /** Where a snapshot ends, and when it was begun. */
+    public record Start(long lineage, long position, long digest, long millis) {
+        public static Start of(SnapshotManifest snapshot) {
+            return new Start(
+                    snapshot.lineage().id(),
+                    snapshot.position(),
+                    snapshot.head().digest(),
+                    snapshot.id().begunMillis());
+        }
+    }
+
+    /** An object that is missing or damaged. Nothing says whose records it held. */
+    private record Hole(long millis, String cause) {}
+
+    private final Patience patience;
+    private final Archive archive;
+    private final Spool spool;
+    /** By lineage. */
+    private final SortedMap<Long, Gatherer> tenants = new TreeMap<>();
+
+    private final List<Hole> holes = new ArrayList<>();
+    private long gatheredBytes;
+
+    private ArchivedLog(Loop loop, ScratchFile scratch, Archive archive) {
+        patience = new Patience(loop, PATIENCE_MILLIS);
+        spool = new Spool(scratch);
+        this.archive = archive;
+    }
+
+    /** Takes one start for each lineage. Close the result after use. */
+    public static CompletableFuture<ArchivedLog> load(
+            Loop loop, ScratchFile scratch, Archive archive, long cluster, Collection<Start> starts) {
+        var log = new ArchivedLog(loop, scratch, archive);
+        starts.forEach(start -> log.tenants.put(start.lineage(), log.new Gatherer(start)));
+        long oldest = starts.stream().mapToLong(Start::millis).min().orElse(Long.MAX_VALUE);
+        return log.namesSince(cluster, oldest - LogObjectName.CLOCK_MARGIN_MILLIS)
+                .thenCompose(log::sortAll)
+                .thenApply(_ -> log)
+                .whenComplete((_, thrown) -> Optional.ofNullable(thrown).ifPresent(_ -> log.close()));
+    }
+
+    /**
+     * By lineage, the highest positions in a shard's objects from this one on. With the number that a shard's own marks give,
+     * they are what the archive has of the history that the shard has gone back from. Damaged objects are left out.
+     */
+    public static CompletableFuture<Map<Long, Long>> lastPositions(
+            Archive archive, long cluster, int shard, long sequence) {
+        Map<Long, Long> last = new TreeMap<>();
+        return LogObjectName.list(archive, cluster, shard)
+                .thenCompose(names -> Sweep.over(
+                        names.stream()
+                                .filter(name -> name.sequence() >= sequence)
+                                .toList(),
+                        name -> fetch(archive, name, _ -> {})
+                                .thenAccept(found -> found.ifPresent(object -> object.tenants()
+                                        .values()
+                                        .forEach(owner ->
+                                                last.merge(owner.lineage(), owner.lastPosition(), Math::max))))))
+                .thenApply(_ -> last);
+    }
+
+    public CompletableFuture<ArchivedRun> runOf(long lineage) {
+        Gatherer tenant = Objects.requireNonNull(tenants.get(lineage));
+        var start = new Piece.Point(tenant.start.position(), tenant.start.digest());
+        return new RunSearch(start, tenant.pieces).find().thenApply(run -> {
+            long lastHeardAt = Math.max(tenant.start.millis(), run.millis());
+            return holes.stream()
+                    .filter(hole -> hole.millis() >= lastHeardAt)
+                    .min(Comparator.comparingLong(Hole::millis))
+                    .map(hole -> run.endedBy(hole.cause()))
+                    .orElse(run);
+        });
+    }
+
+    public void close() {
+        spool.close();
+    }
+
+    private CompletableFuture<List<LogObjectName>> namesSince(long cluster, long millis) {
+        List<LogObjectName> wanted = new ArrayList<>();
+        return patience.with(() -> LogObjectName.shards(archive, cluster))
+                .thenCompose(shards -> Sweep.over(
+                        shards,
+                        shard -> patience.with(() -> LogObjectName.list(archive, cluster, shard))
+                                .thenAccept(names -> {
+                                    noteMissing(names);
+                                    names.stream()
+                                            .filter(name -> name.millis() >= millis)
+                                            .forEach(wanted::add);
+                                })))
+                .thenApply(_ -> wanted.stream()
+                        .sorted(Comparator.comparingLong(LogObjectName::millis).thenComparing(LogObjectName::text))
+                        .toList());
+    }
+
+    /** The oldest objects are pruned, so only one between two others can be missed. */
+    private void noteMissing(List<LogObjectName> ofShard) {
+        Set<Long> sequences = ofShard.stream().map(LogObjectName::sequence).collect(Collectors.toSet());
+        long first = sequences.stream().min(Long::compare).orElse(0L);
+        ofShard.stream()
+                .filter(name -> name.sequence() > first && !sequences.contains(name.sequence() - 1))
+                .forEach(name -> holes.add(new Hole(
+                        name.millis() - 1,
+                        "the archive " + archive.url() + " lacks the object before " + name.text())));
+    }
+
+    /** Objects are fetched ahead, and sorted in their order, which keeps the pieces few. */
+    private CompletableFuture<Void> sortAll(List<LogObjectName> names) {
+        Iterator<LogObjectName> unfetched = names.iterator();
+        Deque<CompletableFuture<Optional<LogObject>>> fetches = new ArrayDeque<>();
+        return Sweep.over(names, 1, name -> {
+                    while (fetches.size() < FETCHES_AT_ONCE && unfetched.hasNext()) {
+                        LogObjectName next = unfetched.next();
+                        fetches.add(patience.with(() ->
+                                fetch(archive, next, cause -> holes.add(new Hole(next.millis(), cause)))));
+                    }
+                    return fetches.remove().thenCompose(found -> {
+                        found.ifPresent(object -> sort(object, name.millis()));
+                        return gatheredBytes < GATHERED_BYTES_MAX ? spool.caughtUp() : endPieces();
+                    });
+                })
+                .thenCompose(_ -> endPieces());
+    }
+
+    private static CompletableFuture<Optional<LogObject>> fetch(
+            Archive archive, LogObjectName name, Consumer<String> onHole) {
+        return archive.get(name.text()).handle((content, thrown) -> {
+            if (thrown == null) {
+                return Optional.of(LogObject.read(content));
+            }
+            ServiceException error = ServiceException.of(thrown);
+            if (error.failure() != Failure.CONFLICT && error.failure() != Failure.NOT_FOUND) {
+                throw error;
+            }
+            onHole.accept(error.getMessage());
+            return Optional.empty();
+        });
+    }
+
+    private void sort(LogObject object, long millis) {
+        while (object.records().hasMore()) {
+            var record = HistoryRecord.read(object.records());
+            LogObject.Owner owner = Objects.requireNonNull(object.tenants().get(record.tenant()));
+            Gatherer tenant = tenants.get(owner.lineage());
+            if (tenant != null && record.lastPosition() > tenant.start.position()) {
+                tenant.add(LogEntry.part(record, tenant.start.position(), Long.MAX_VALUE), owner, millis);
+            }
+        }
+    }
+
+    private CompletableFuture<Void> endPieces() {
+        return Sweep.over(tenants.values(), 1, tenant -> spool.caughtUp().thenRun(tenant::endPiece));
+    }
+
+    /** Collects one lineage's pieces. */
+    private final class Gatherer {
+        private final Start start;
+        private final List<Piece> pieces = new ArrayList<>();
+        private ByteWriter records = new ByteWriter(0);
+        private Piece.Point first = new Piece.Point(0, 0);
+        private Piece.Point last = first;
+        private long repairedBefore;
+        private long lastMillis;
+
+        Gatherer(Start start) {
+            this.start = start;
+        }
+
+        void add(HistoryRecord record, LogObject.Owner owner, long millis) {
+            if (!Piece.Point.before(record).equals(last) || records.size() >= PIECE_BYTES_WANTED) {
+                endPiece();
+            }
+            if (records.size() == 0) {
+                first = Piece.Point.before(record);
+            }
+            gatheredBytes -= records.size();
+            record.writeTo(records);
+            gatheredBytes += records.size();
+            last = Piece.Point.after(record);
+            if (record.lastPosition() == owner.lastPosition()) {
+                repairedBefore = Math.max(repairedBefore, owner.repairedBefore());
+            }
+            lastMillis = millis;
+        }
+
+        void endPiece() {
+            if (records.size() > 0) {
+                pieces.add(new Piece(first, last, records.size(), repairedBefore, lastMillis, spool.add(records)));
+                gatheredBytes -= records.size();
+                records = new ByteWriter(0);
+                repairedBefore = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.idgraph.cluster.logarchive;
+
+import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Layout;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names one of a shard's objects in the archived log. Names sort by time.
+ *
+ * @param millis by the cluster's clock, when it was written
+ * @param sequence how many objects the shard had written before, so that a missing one shows
+ * @param nonce keeps apart the objects of two leaders
+ */
+public record LogObjectName(long cluster, int shard, long millis, long sequence, int nonce) {
+    /** A snapshot needs no object that is dated earlier than this before its start. */
+    public static final long CLOCK_MARGIN_MILLIS = 3_600_000;
+
+    private static final Pattern FORM = Pattern.compile("([0-9a-f]{16})-(\\d{1,18})-([0-9a-f]{8})");
+
+    /** Oldest first. Others may have put files there too. */
+    public static CompletableFuture<List<LogObjectName>> list(Archive archive, long cluster, int shard) {
+        return archive.list(Layout.log(cluster, shard))
+                .thenApply(children -> children.stream()
+                        .map(FORM::matcher)
+                        .filter(Matcher::matches)
+                        .map(parts -> new LogObjectName(
+                                cluster,
+                                shard,
+                                HexFormat.fromHexDigitsToLong(parts.group(1)),
+                                Long.parseLong(parts.group(2)),
+                                HexFormat.fromHexDigits(parts.group(3))))
+                        .toList());
+    }
+
+    /** The shards that have written any. */
+    public static CompletableFuture<List<Integer>> shards(Archive archive, long cluster) {
+        return archive.list(Layout.logs(cluster))
+                .thenApply(children -> Layout.numbersAmong(children).stream()
+                        .map(Long::intValue)
+                        .toList());
+    }
+
+    public String text() {
+        return Layout.log(cluster, shard) + Layout.number(millis) + "-" + sequence + "-"
+                + HexFormat.of().toHexDigits(nonce);
+    }
+}

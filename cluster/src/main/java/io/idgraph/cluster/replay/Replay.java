@@ -1,0 +1,121 @@
+package io.idgraph.cluster.replay;
+
+import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.history.LogSource;
+import io.idgraph.cluster.snapshot.Patience;
+import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a log on a stand-in that is empty or was loaded from a snapshot, from any node. With the same seed, that gives the
+ * same positions, profile IDs, versions and digests. All progress is in the stand-in, so a step may be repeated.
+ */
+public record Replay(Loop loop, GroupCalls groups) {
+    private static final long PATIENCE_MILLIS = 30_000;
+    private static final long CALL_MILLIS = 15_000;
+
+    /** Gives the position reached: the log's last that is not past {@code through}, which may lie inside a batch. */
+    public CompletableFuture<Long> run(TenantEntry standIn, LogSource log, long through, LongConsumer progress) {
+        var result = new CompletableFuture<Long>();
+        new Run(this, standIn, log, through, progress, result)
+                .goOnAfter(send(standIn, standIn.wantedShards(), List.of()));
+        return result;
+    }
+
+    /**
+     * Logs the policy again beyond a leap, so that nothing which the source gave out comes again, and marks the stand-in
+     * as finished.
+     *
+     * @param policy takes the stand-in's, which is null if nothing was loaded or replayed
+     */
+    public CompletableFuture<Finished> finish(
+            TenantEntry standIn, long era, Function<@Nullable Policy, Policy> policy) {
+        return send(standIn, List.of(), List.of()).thenCompose(reached -> {
+            var last = new Finished(Leap.firstPositionIn(era, reached.position()), policy.apply(reached.policy()));
+            var record = new HistoryRecord(
+                    standIn.id(),
+                    last.position(),
+                    1,
+                    LogEntry.encode(last.policy(), false).reader());
+            return send(standIn, List.of(), List.of(record))
+                    .thenCompose(_ -> call(standIn, Method.FINISH_STAND_IN, out -> out.varint(last.position())))
+                    .thenApply(_ -> last);
+        });
+    }
+
+    /** The last entry of a stand-in that may take the name. */
+    public record Finished(long position, Policy policy) {}
+
+    private CompletableFuture<Reached> send(TenantEntry standIn, List<Integer> shards, List<HistoryRecord> records) {
+        return call(
+                        standIn,
+                        Method.REPLAY_RECORDS,
+                        out -> out.list(shards, (shard, to) -> to.varint(shard)).list(records, HistoryRecord::writeTo))
+                .thenApply(Reached::read);
+    }
+
+    private CompletableFuture<ByteReader> call(TenantEntry standIn, Method method, Consumer<ByteWriter> body) {
+        ByteWriter request = new TenantRef(standIn.id(), standIn.seed())
+                .writeTo(new ByteWriter().varint(standIn.home()))
+                .add(body);
+        return new Patience(loop, PATIENCE_MILLIS)
+                .with(() -> groups.toLeader(standIn.home(), method, request, loop.millis() + CALL_MILLIS));
+    }
+
+    /** Its steps are not composed, since a long log would keep a future for each. */
+    private record Run(
+            Replay replay,
+            TenantEntry standIn,
+            LogSource log,
+            long through,
+            LongConsumer progress,
+            CompletableFuture<Long> result) {
+        void goOnAfter(CompletableFuture<Reached> sent) {
+            Futures.detach(sent.thenCompose(reached -> sendPageAfter(reached.position()))
+                    .exceptionally(thrown -> {
+                        result.completeExceptionally(ServiceException.of(thrown));
+                        return null;
+                    }));
+        }
+
+        private CompletableFuture<Void> sendPageAfter(long position) {
+            progress.accept(position);
+            return new Patience(replay.loop, PATIENCE_MILLIS)
+                    .with(() -> log.after(position))
+                    .thenAccept(page -> {
+                        List<HistoryRecord> wanted = page.stream()
+                                .filter(record -> Math.max(position, record.before()) < through)
+                                .map(record -> LogEntry.part(record, position, through))
+                                .toList();
+                        if (wanted.isEmpty()) {
+                            Futures.forward(end(page.isEmpty()).thenApply(_ -> position), result);
+                        } else {
+                            goOnAfter(replay.send(standIn, standIn.wantedShards(), wanted));
+                        }
+                    });
+        }
+
+        /** A replay queues every split for repair again. Those that the source had repaired by the log's end are dropped. */
+        private CompletableFuture<?> end(boolean isEndOfLog) {
+            return isEndOfLog && log.repairedBefore() > 0
+                    ? replay.call(standIn, Method.REPLAY_REPAIRS, out -> out.varint(log.repairedBefore()))
+                    : CompletableFuture.completedFuture(null);
+        }
+    }
+}
