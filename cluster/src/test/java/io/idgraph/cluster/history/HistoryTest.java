@@ -46,7 +46,8 @@ class HistoryTest {
         History history = history();
         marks.apply(new ArchiveMarks.Update(7, 0, List.of()));
         append(history, 1, 1, 25);
-        assertThat(restored(history).keeps(1, 0)).isTrue();
+        history = restored(history);
+        assertThat(history.keeps(1, 0)).isTrue();
 
         marks.apply(new ArchiveMarks.Update(7, 1, List.of(new ArchiveMarks.Span(1, 0, 10))));
         append(history, 1, 26, 30);
