@@ -7,3 +7,4 @@
 - **Cost:** 4 bytes for each entry in a message, and a CRC each time that one is sent, stored or applied.
 - **Tests:** `WrongEntryTest.aFollowerThatWasSentAFlippedBitDoesNotAnswerFromIt`, `GroupLogTest.anEntryThatIsDamagedInMemoryIsNeitherSentNorApplied`.
 - **Still open** for a bit that flips before the proposal, or in the tables. Each further checksum only moves that point: requests are parsed and records are made in memory that nothing checks. Closing it takes replicas that each do that work and vote on every answer. `WrongEntryTest.aBitThatFlipsBeforeTheProposalIsNotSaved` is expected to fail.
+- **In 0.5.0** replicas [compare their tables](replica-digests.md), so a flip there is found and mended. The rest is in the fault model, for the reason above, and its test stays as the proof.

@@ -18,6 +18,7 @@ import io.idgraph.cli.graph.TenantCommand;
 import io.idgraph.cli.local.DownCommand;
 import io.idgraph.cli.local.UpCommand;
 import io.idgraph.cli.operations.AcceptLossCommand;
+import io.idgraph.cli.operations.CompareCommand;
 import io.idgraph.cli.operations.CredentialsCommand;
 import io.idgraph.cli.operations.DecommissionCommand;
 import io.idgraph.cli.operations.InitCommand;
@@ -81,6 +82,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             StatusCommand.class,
             DecommissionCommand.class,
+            CompareCommand.class,
             VouchCommand.class,
             MarkRestoredCommand.class,
             AcceptLossCommand.class,

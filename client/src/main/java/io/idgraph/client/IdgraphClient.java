@@ -74,6 +74,11 @@ public final class IdgraphClient {
         return caller.call(request, Stalls.class);
     }
 
+    /** Begins the comparison of replicas with this ID, or says how far it has got. */
+    public Comparison compareReplicas(long id) {
+        return caller.call(Request.of("POST", "v1", "cluster", "compare").withJson(Map.of("id", id)), Comparison.class);
+    }
+
     /** Makes any call of the API. Its path starts at the root, with {@code v1}. */
     public JsonNode call(Request request) {
         JsonNode answer = caller.call(request, JsonNode.class);

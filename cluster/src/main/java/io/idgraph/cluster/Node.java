@@ -4,6 +4,7 @@ import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.comparison.Comparisons;
 import io.idgraph.cluster.epoch.Delivery;
 import io.idgraph.cluster.epoch.Drafting;
 import io.idgraph.cluster.epoch.Helpers;
@@ -125,6 +126,9 @@ public final class Node {
         var contests = new NameContests(homes, shards);
         contests.start();
         control.reportProblems(contests::problems);
+        var comparisons = new Comparisons(loop, calls, shards);
+        comparisons.start();
+        control.reportProblems(comparisons::problems);
         control.reportMemory(capacity::memory);
         control.reportProblems(setAside::problems);
         control.reportProblems(sequencers::problems);
@@ -192,6 +196,10 @@ public final class Node {
 
     public long lookupsWaited() {
         return gateway.lookupsWaited();
+    }
+
+    Shards shards() {
+        return shards;
     }
 
     public Replicas replicas() {

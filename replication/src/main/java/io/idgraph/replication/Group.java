@@ -83,6 +83,9 @@ public interface Group {
     /** Soon replaces this replica's state machine with one loaded from its checkpoint and log. A leader steps down. */
     void reloadState();
 
+    /** Gives up this replica's state and checkpoint as wrong, and soon fetches a peer's. It keeps its vote. */
+    void fetchStateAgain();
+
     /** Asks this leader to hand over to another voter, if that one is fit and no other change is under way. */
     void transferLeadership(String node);
 }

@@ -56,6 +56,9 @@ public enum Method {
     UPLOAD_SNAPSHOT,
     LOAD_RECORDS,
     LOAD_HOME,
+    COMPARE_REPLICAS,
+    ASK_DIGEST,
+    REBUILD_REPLICA,
     /** As {@link #CONTROL}, for a change that an operator has asked for. */
     CONTROL_CHANGE;
 

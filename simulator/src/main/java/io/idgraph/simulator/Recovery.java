@@ -1,5 +1,6 @@
 package io.idgraph.simulator;
 
+import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.graph.answer.Link;
@@ -45,7 +46,23 @@ record Recovery(World world, Observer observer, Cluster cluster, Patience patien
         patience.eventually(cluster::ailment);
         patience.eventually(this::nodeNotUp);
         tenants.forEach(this::finish);
+        demandEqualRecords();
         world.runFor(1);
+    }
+
+    /** A difference is logged as an error, which ends the run. */
+    private void demandEqualRecords() {
+        long[] id = {0};
+        patience.eventually(() -> {
+            var asked = anyNode().call("a comparison", node -> node.service().compareReplicas(id[0]));
+            List<Comparison> shards = world.await(asked.exceptionally(_ -> List.of()), 10_000);
+            if (shards.stream().anyMatch(shard -> shard.state() == Comparison.State.INCOMPLETE)) {
+                id[0]++;
+            }
+            boolean areEqual =
+                    !shards.isEmpty() && shards.stream().allMatch(shard -> shard.state() == Comparison.State.EQUAL);
+            return areEqual ? null : "the replicas are not shown to be equal: " + shards;
+        });
     }
 
     private void finish(Tenant tenant) {

@@ -78,7 +78,7 @@ public final class CheckCommand implements Callable<Integer> {
             if (seconds != null) {
                 CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS).execute(trial::stop);
             }
-            boolean passed = Verdicts.show(trial.finish(), terminal);
+            boolean passed = Verdicts.show(trial.finish(), api, terminal);
             if (!passed) {
                 Path histories = evidence.resolve(prefix + "histories");
                 trial.saveHistories(histories);

@@ -61,7 +61,7 @@ public final class FaultsCommand implements Callable<Integer> {
             var runner = new FaultRunner(cluster, network, api, seed, cluster.directory());
             for (Fault fault : faults) {
                 terminal.remark("inflicting " + fault);
-                if (!Verdicts.show(runner.run(fault), terminal)) {
+                if (!Verdicts.show(runner.run(fault), api, terminal)) {
                     return false;
                 }
             }

@@ -80,6 +80,9 @@ public interface IdentityService {
     CompletableFuture<RecoveryProgress> recover(
             TenantEntry tenant, boolean discard, @Nullable PolicyChange policyIfLost);
 
+    /** Compares every shard's replicas. Repeat it with the same ID until none is running. */
+    CompletableFuture<List<Comparison>> compareReplicas(long id);
+
     /** Keeps a refusal for the operator to see, in memory and as far as there is room. */
     void noteRefusal(TenantEntry tenant, Refusal refusal);
 

@@ -1,11 +1,13 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.Refusal;
 import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.cluster.comparison.Comparisons;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.request.RequestIds;
 import io.idgraph.cluster.shard.Shards;
@@ -202,6 +204,11 @@ public final class Gateway {
         public CompletableFuture<RecoveryProgress> recover(
                 TenantEntry tenant, boolean discard, @Nullable PolicyChange policyIfLost) {
             return recovery.advance(tenant, discard, policyIfLost, deadline());
+        }
+
+        @Override
+        public CompletableFuture<List<Comparison>> compareReplicas(long id) {
+            return Comparisons.ask(groups, directory.shards(), id, deadline());
         }
 
         @Override

@@ -141,6 +141,8 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         /** Comes before a stand-in takes the name. It does not wait its turn. */
         FINISH_STAND_IN,
         /** A {@code ReplayedEpoch}, and the same as for {@link #EPOCH}. */
-        REPLAY_EPOCH
+        REPLAY_EPOCH,
+        /** A round of a comparison, and a range of keys. It changes nothing: see {@link Digests}. */
+        DIGEST
     }
 }

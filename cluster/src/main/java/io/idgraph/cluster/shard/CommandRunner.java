@@ -53,6 +53,7 @@ final class CommandRunner {
     private final SliceReplica slice;
     private final HomeOwnership ownership;
     private final Histories histories;
+    private final Digests digests;
     private final Memory memory;
     private final int partBytes;
 
@@ -71,12 +72,14 @@ final class CommandRunner {
             SliceReplica slice,
             HomeOwnership ownership,
             Histories histories,
+            Digests digests,
             ShardContext context) {
         this.shard = shard;
         this.tenant = tenant;
         this.slice = slice;
         this.ownership = ownership;
         this.histories = histories;
+        this.digests = digests;
         memory = context.memory();
         partBytes = Math.ceilDiv(context.settings().chunkBytes(), PARTS_PER_CHUNK);
     }
@@ -157,6 +160,7 @@ final class CommandRunner {
                 var nowSeconds = OptionalLong.of(body.varint());
                 ownership.adopt(Chunk.read(body), nowSeconds, slice);
             }
+            case DIGEST -> work += digests.run(body, tenant, slice, ownership.active());
             case FORGET -> ownership.forget(body.smallVarint());
             case LEAP -> ownership.resumeAfterLoss(Leap.read(body), slice);
             case NEW_LEADER ->

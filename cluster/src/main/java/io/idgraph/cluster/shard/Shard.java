@@ -45,6 +45,7 @@ public final class Shard implements StateMachine {
     private final Int2ObjectMap<TenantReplica> tenants = new Int2ObjectLinkedOpenHashMap<>();
     private final SortedMap<Integer, TenantReplica> setAside = new TreeMap<>();
     private final List<TenantReplica> droppedInSnapshot = new ArrayList<>();
+    private final Digests digests = new Digests();
     private final Containment containment;
     private final MixedBatchRunner mixedBatches;
     private final Fragments.Joiner fragments = new Fragments.Joiner();
@@ -103,6 +104,10 @@ public final class Shard implements StateMachine {
 
     public Histories histories() {
         return histories;
+    }
+
+    public Digests digests() {
+        return digests;
     }
 
     public Collection<TenantReplica> tenants() {

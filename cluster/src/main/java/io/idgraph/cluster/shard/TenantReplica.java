@@ -82,7 +82,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
                 new HomeReplica(shard.id(), new Home(keys, context.memory()), new Receipts(context.recentResults())));
         Optional.ofNullable(shard.leap()).ifPresent(ownership::owe);
 
-        runner = new CommandRunner(shard.id(), ref.id(), slice, ownership, shard.histories(), context);
+        runner = new CommandRunner(shard.id(), ref.id(), slice, ownership, shard.histories(), shard.digests(), context);
         waiters = new Waiters(context.loop());
     }
 

@@ -13,6 +13,8 @@ import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -217,10 +219,15 @@ public final class Home implements AutoCloseable {
 
     /** The state at this moment, in chunks that must reach {@link #restore} of an empty home in the same order. */
     public Scan scan() {
+        return scanOf(new ArrayDeque<>(chunksBesideGiants()));
+    }
+
+    /** All of its state that is not in {@link #giants}, as a checkpoint has it. */
+    public List<byte[]> chunksBesideGiants() {
         if (isMidEvent()) {
             throw new IllegalStateException("an event is half done");
         }
-        ArrayDeque<byte[]> ready = new ArrayDeque<>();
+        List<byte[]> ready = new ArrayList<>();
         ready.add(summary());
         ready.add(chunkOf(lookupCoverage));
         if (!refillOfLargest.isBlank()) {
@@ -233,6 +240,10 @@ public final class Home implements AutoCloseable {
             blocklist.writeTo(out, from, Math.min(blocklist.size(), from + BLOCKLIST_ENTRIES_PER_CHUNK));
             ready.add(out.toBytes());
         }
+        return ready;
+    }
+
+    private Scan scanOf(ArrayDeque<byte[]> ready) {
         Scan giantsScan = giants.scan();
         return new Scan() {
             @Override

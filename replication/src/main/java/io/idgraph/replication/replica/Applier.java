@@ -123,10 +123,23 @@ final class Applier implements AppliedState {
     }
 
     void reloadSoon() {
+        discardSoon(() -> {});
+    }
+
+    /** The checkpoint may be as wrong as the state. Without the log up to here, only a peer's can take its place. */
+    void disownSoon() {
+        discardSoon(() -> {
+            store.checkpointDamaged();
+            store.lose(Math.min(index, store.commitIndex()));
+        });
+    }
+
+    private void discardSoon(Runnable then) {
         StateMachine unwanted = machine;
         context.loop().execute(() -> {
             if (unwanted != null && unwanted.equals(machine)) {
                 discard();
+                then.run();
                 wake();
             }
         });

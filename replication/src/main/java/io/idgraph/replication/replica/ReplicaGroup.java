@@ -133,6 +133,11 @@ final class ReplicaGroup implements Group {
     }
 
     @Override
+    public void fetchStateAgain() {
+        replica.applied().disownSoon();
+    }
+
+    @Override
     public void transferLeadership(String node) {
         Leadership leadership = replica.openLeadership();
         if (leadership != null) {

@@ -24,6 +24,7 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                 Route.get("/v1/cluster/stalls", Access.CLUSTER_ADMIN, this::stalls),
                 Route.post("/v1/cluster/accept-loss", Access.CLUSTER_ADMIN, this::acceptLoss),
                 Route.post("/v1/cluster/vouch", Access.CLUSTER_ADMIN, this::vouch),
+                Route.post("/v1/cluster/compare", Access.CLUSTER_ADMIN, this::compare),
                 Route.get("/v1/tenants", Access.READ_EVERY_TENANT, this::tenants),
                 Route.post("/v1/nodes/{id}/decommission", Access.CLUSTER_ADMIN, this::decommission),
                 Route.get("/metrics", backend.openMetrics() ? Access.OPEN : Access.METRICS, this::scrape)
@@ -98,6 +99,18 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
             });
             JsonParts.texts(json, "silent_nodes", report.silentNodes());
         });
+    }
+
+    private CompletableFuture<Response> compare(Call call) {
+        JsonNode id = JsonBody.read(call, List.of("id")).path("id");
+        JsonBody.require(
+                id.isIntegralNumber() && id.canConvertToLong(), "id must be a whole number that names this comparison");
+        return call.inTime(limit -> backend.service().within(limit).compareReplicas(id.asLong()))
+                .thenApply(shards -> Response.json(json -> JsonParts.objects(json, "shards", shards, shard -> {
+                    json.writeNumberField("id", shard.shard());
+                    json.writeStringField("state", shard.state().name().toLowerCase(Locale.ROOT));
+                    JsonParts.texts(json, "nodes", shard.nodes());
+                })));
     }
 
     private CompletableFuture<Response> tenants(Call call) {

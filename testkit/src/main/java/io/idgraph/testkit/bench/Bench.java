@@ -1,9 +1,11 @@
 package io.idgraph.testkit.bench;
 
 import io.idgraph.testkit.Workers;
+import io.idgraph.testkit.history.Promise;
 import io.idgraph.testkit.history.Violations;
 import io.idgraph.testkit.http.Answers;
 import io.idgraph.testkit.http.Api;
+import io.idgraph.testkit.http.Replicas;
 import io.idgraph.testkit.http.Request;
 import io.idgraph.testkit.http.Response;
 import io.idgraph.testkit.load.Driver;
@@ -72,6 +74,7 @@ public final class Bench {
         answers.finish(figures);
         figures.put("check", check.name().toLowerCase(Locale.ROOT));
         if (check != Check.OFF) {
+            Replicas.differences(api).forEach(found -> violations.add(Promise.SAVED, found));
             figures.put("correct", violations.isEmpty());
         }
         return new Report(figures, violations);

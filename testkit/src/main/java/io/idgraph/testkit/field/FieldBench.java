@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.testkit.Workers;
 import io.idgraph.testkit.field.Tally.Count;
+import io.idgraph.testkit.history.Promise;
 import io.idgraph.testkit.history.Violations;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.AsyncApi;
 import io.idgraph.testkit.http.ClusterView;
+import io.idgraph.testkit.http.Replicas;
 import io.idgraph.testkit.http.Request;
 import io.idgraph.testkit.load.Driver;
 import io.idgraph.testkit.load.Load;
@@ -90,6 +92,9 @@ public final class FieldBench {
             watch(run, senders);
             senders.forEach(CompletableFuture::join);
             ReadBack.check(run, api);
+            if (schedule.driver() == 0) {
+                Replicas.differences(api).forEach(found -> run.violated(Promise.SAVED, found));
+            }
         } catch (CompletionException e) {
             Throwable cause = e.getCause();
             throw cause != null && cause.getCause() instanceof IOException refusal ? refusal : new IOException(e);

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The driver of field traffic, against a cluster that is right and against ones that are not. */
 @Tag("long")
@@ -76,6 +77,14 @@ class FieldBenchTest {
         assertThat(tally.of(Wait.ACK).getTotalCount()).isEqualTo(EVENTS);
         assertThat(tally.of(Wait.LOOKUP).getTotalCount()).isEqualTo(LOOKUPS);
         assertThat(tally.get(Count.NODE_CPU_NANOS)).isEqualTo(1_000_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"different", "incomplete"})
+    void rightAnswersDoNotPassUnlessTheReplicasAreEqual(String state) throws IOException {
+        cluster.replicas = state;
+        run(Shape.MIXED, 0, 1);
+        assertThat(violations.broken()).containsExactly(Promise.SAVED);
     }
 
     @Test

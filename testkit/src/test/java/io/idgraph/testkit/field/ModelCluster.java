@@ -30,6 +30,7 @@ final class ModelCluster implements AutoCloseable {
     volatile Consumer<String> beforeCall = _ -> {};
     volatile boolean asksForEachEventTwice;
     volatile long readsBehindBy;
+    volatile String replicas = "equal";
 
     private final HttpServer http = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1000);
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -79,6 +80,7 @@ final class ModelCluster implements AutoCloseable {
             case "/metrics" -> "process_cpu_time_ns_total " + ++readings + ".0E9\n";
             case "/cluster" ->
                 Map.of("nodes", List.of(Map.of("id", "a", "state", "up", "url", url())), "shards", List.of());
+            case "/compare" -> Map.of("shards", List.of(Map.of("id", 1, "state", replicas, "nodes", List.of("a"))));
             default -> Map.of("position", position, "home", 1, "shards", List.of(1));
         };
     }

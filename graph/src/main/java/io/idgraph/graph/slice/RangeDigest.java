@@ -1,0 +1,68 @@
+package io.idgraph.graph.slice;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.idgraph.graph.table.Entries;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/**
+ * A checksum of a range of keys that depends only on the records, and not on how a replica's tables have laid them out.
+ * So it is a sum of hashes, one for each record.
+ */
+public final class RangeDigest {
+    private static final Hasher64 HASH = Hashing.komihash5_0();
+
+    /** An index entry is a few bytes, and any other record may be far more. */
+    private static final int INDEX_ENTRIES_PER_RECORD = 4;
+
+    private final ByteWriter records = new ByteWriter();
+    private long sum;
+    private long bytes;
+
+    /** Where a range from this key must end to have about so many records of each table. */
+    public static long endOfRange(Slice slice, long from, int recordsEach) {
+        long end = Keys.END;
+        var entries = new Entries();
+        for (Table table : Table.values()) {
+            int wanted = table == Table.INDEX ? INDEX_ENTRIES_PER_RECORD * recordsEach : recordsEach;
+            long cursor = from;
+            for (entries.clear(); cursor < end && entries.size() < wanted; ) {
+                cursor = slice.store.collect(table, cursor, end, wanted - entries.size(), entries);
+            }
+            end = cursor;
+        }
+        return end;
+    }
+
+    public void add(Slice slice, long from, long to) {
+        records.resize(0);
+        slice.copyRangeTo(records, from, to, Integer.MAX_VALUE);
+        for (ByteReader in = records.reader(); in.hasMore(); ) {
+            int start = in.position();
+            Mutations.Kind kind = Mutations.kindOf(in.u8());
+            Mutations.readKey(in);
+            Mutations.skipBody(kind, in);
+            add(in.array(), start, in.position() - start);
+        }
+    }
+
+    public void add(byte[] record) {
+        add(record, 0, record.length);
+    }
+
+    public long value() {
+        return sum;
+    }
+
+    /** How much it has read. */
+    public long bytes() {
+        return bytes;
+    }
+
+    private void add(byte[] array, int offset, int length) {
+        sum += HASH.hashBytesToLong(array, offset, length);
+        bytes += length;
+    }
+}
