@@ -43,10 +43,10 @@ import io.idgraph.control.api.NodeHealth;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.identity.Identity;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.graph.table.Stash;
 import io.idgraph.platform.Loop;
-import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.Platform;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Group;
@@ -143,8 +143,8 @@ public final class Node {
         return gateway.service();
     }
 
-    public PeerScreen screen() {
-        return control.screen();
+    public Identity identity() {
+        return control.identity();
     }
 
     public Administration administration() {

@@ -7,6 +7,7 @@ import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.ShardSettings;
+import io.idgraph.control.Control;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.NodeInfo;
@@ -25,7 +26,6 @@ import io.idgraph.platform.Beat;
 import io.idgraph.platform.Network;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.model.Envelope;
-import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
@@ -70,7 +70,7 @@ public final class TestCluster {
         this.memoryBytes = memoryBytes;
         for (int i = 0; i < 3; i++) {
             Machine machine = world.addMachine("n" + i);
-            world.await(ReplicaHost.format(machine.start().disk()), CALL_MILLIS);
+            world.await(Control.format(machine.start().disk()), CALL_MILLIS);
             machine.kill();
             seeds.put(machine.name(), machine.address());
         }

@@ -8,8 +8,12 @@ import io.idgraph.control.api.NodeHealth;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.api.ShardLoad;
+import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
+import io.idgraph.control.identity.Identity;
+import io.idgraph.control.identity.IdentityScreen;
+import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.control.leader.ControlMachine;
 import io.idgraph.control.leader.Coordinator;
 import io.idgraph.control.leader.LeaderRequests;
@@ -20,13 +24,12 @@ import io.idgraph.control.node.CatalogFile;
 import io.idgraph.control.node.CatalogGuide;
 import io.idgraph.control.node.ClusterClock;
 import io.idgraph.control.node.ControlLink;
-import io.idgraph.control.node.DownCalls;
+import io.idgraph.control.node.Gathering;
 import io.idgraph.control.node.Heartbeats;
 import io.idgraph.control.node.LoadMeter;
 import io.idgraph.control.node.LocalAdministration;
 import io.idgraph.control.node.LocalDirectory;
 import io.idgraph.control.node.LocalReplicas;
-import io.idgraph.control.node.LostHistoryScreen;
 import io.idgraph.control.node.LostShardWatch;
 import io.idgraph.control.node.PeerNews;
 import io.idgraph.control.node.PeerWatch;
@@ -41,12 +44,15 @@ import io.idgraph.platform.Platform;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Replicas;
 import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,7 +83,8 @@ public final class Control {
     private final Heartbeats heartbeats;
     private final ClusterClock clock;
     private final PeerWatch peers;
-    private final DownCalls downCalls;
+    private final Identity identity;
+    private final Gathering gathering;
     private final RetiredCallers retiredCallers;
     private final Readiness readiness;
     private final Administration administration;
@@ -95,6 +102,13 @@ public final class Control {
         this.seeds = seeds.keySet().stream().sorted().toList();
         this.settings = settings;
         copy = new CatalogCopy(platform);
+        try {
+            identity = new Identity(platform, self.id(), this.seeds, upgradeMark(copy.catalog()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        platform.network().consult(screen());
+        gathering = new Gathering(platform, self, this.seeds, identity, copy);
         // After the saved addresses, so that an operator can correct those.
         new TreeMap<>(seeds).forEach(platform.network()::learn);
         link = new ControlLink(loop, calls, copy, this.seeds);
@@ -104,13 +118,15 @@ public final class Control {
         directory = new LocalDirectory(loop, clock, meter, copy, link, news);
         heartbeats = new Heartbeats(loop, settings, copy, link, news, problems, meter);
         var absences = new Absences(loop, copy, link);
-        administration = new LocalAdministration(loop, copy, link, directory, heartbeats, absences);
+        administration = new LocalAdministration(loop, copy, link, directory, heartbeats, absences, gathering);
 
         peers = new PeerWatch(platform, calls, copy, link, news, clock, absences);
-        downCalls = new DownCalls(calls, copy, link, heartbeats);
         retiredCallers = new RetiredCallers(copy, heartbeats);
         calls.consult(retiredCallers);
         readiness = new Readiness(loop, heartbeats, peers, clock);
+        problems.addSource(identity::problems);
+        problems.addSource(gathering::problems);
+        problems.addSource(copy::problems);
         problems.addSource(clock::problems);
         problems.addSource(() -> coordinator == null ? List.of() : coordinator.problems());
         problems.addSource(readiness::problems);
@@ -118,16 +134,31 @@ public final class Control {
         calls.serve(Method.CONTROL_CHANGE, this::answer);
     }
 
+    /** Prepares an empty disk for one of a new cluster's three founders. Fails on a disk that has been used. */
+    public static CompletableFuture<Void> format(Disk disk) {
+        return ReplicaHost.format(disk).thenCompose(_ -> Identity.format(disk));
+    }
+
+    /**
+     * Declares that a stopped node's disk has gone back, which nothing on it may show.
+     *
+     * @param mark if the whole cluster goes back with it. Without one the node catches up with its cluster
+     */
+    public static CompletableFuture<Void> markRestored(Disk disk, @Nullable RestoreMark mark) {
+        return ReplicaHost.markRestored(disk)
+                .thenCompose(_ -> Identity.mark(disk, mark, upgradeMark(CatalogFile.catalogOn(disk))));
+    }
+
     /** An empty state machine for the control group. */
     public StateMachine newMachine() {
-        return new ControlMachine(loop, settings, copy::catalog, elected -> coordinator = elected);
+        return new ControlMachine(loop, settings, copy::catalog, identity::plan, elected -> coordinator = elected);
     }
 
     public void start(Replicas replicas, GroupCalls groupCalls, ShardLoad.Source loads) {
         this.replicas = replicas;
         link.start(groupCalls);
-        replicas.consult(new CatalogGuide(loop, copy, news, heartbeats, clock));
-        news.start();
+        replicas.consult(new CatalogGuide(identity, copy, news, heartbeats, clock));
+        gathering.start(replicas, news::start);
         reportProblems(() -> StallSurvey.problems(replicas, copy.catalog(), heartbeats::isKnownToBeLed));
         var lostShards = new LostShardWatch(link, copy, replicas, heartbeats);
         lostShards.start(loop);
@@ -136,7 +167,7 @@ public final class Control {
         heartbeats.start(local, readiness::isSteady);
         groupCalls.giveUpWhile(peers::isCutOff);
         peers.start(groupCalls::abandonAll, () -> {
-            downCalls.tick(coordinator != null && coordinator.isLeading());
+            identity.learnUpgradeMark(copy.catalog().mark());
             retiredCallers.tick();
         });
         readiness.start(local);
@@ -157,20 +188,16 @@ public final class Control {
         return problems.all();
     }
 
-    /**
-     * What tells the cluster of a directory from release 0.2.0 or earlier from any other: a hash of its first tenant's
-     * secret seed, or 0 if it has no tenant. Empty for any other directory.
-     */
-    public static OptionalLong upgradeMark(Disk disk) {
-        return CatalogFile.upgradeMark(disk);
+    PeerScreen screen() {
+        return new IdentityScreen(identity, copy::catalog);
+    }
+
+    public Identity identity() {
+        return identity;
     }
 
     public Directory directory() {
         return directory;
-    }
-
-    public PeerScreen screen() {
-        return new LostHistoryScreen(loop, self.id(), copy, heartbeats);
     }
 
     public Administration administration() {
@@ -190,6 +217,11 @@ public final class Control {
 
     public NodeHealth health() {
         return readiness;
+    }
+
+    /** Directories of release 0.2.0 and earlier have no cluster ID. */
+    private static OptionalLong upgradeMark(Catalog saved) {
+        return saved.storedFormat() > 1 ? OptionalLong.empty() : OptionalLong.of(saved.markOfFirstTenant());
     }
 
     private CompletableFuture<ByteWriter> answer(String from, ByteReader in) {

@@ -9,7 +9,10 @@ import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.identity.ClusterId;
+import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
@@ -24,6 +27,7 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
+import io.idgraph.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +58,7 @@ final class BareCluster {
         world.network().requireAddresses();
         for (int i = 0; i < FOUNDERS; i++) {
             Machine founder = world.addMachine("n" + i);
-            world.await(ReplicaHost.format(founder.start().disk()), CALL_MILLIS);
+            world.await(Control.format(founder.start().disk()), CALL_MILLIS);
             founder.kill();
         }
     }
@@ -120,6 +124,45 @@ final class BareCluster {
                 machine.drive().restore(images.get(i), asSnapshots);
             }
         };
+    }
+
+    /** Stops the node if it runs. */
+    void mark(String node, RestoreMark mark) {
+        Machine machine = world.machine(node);
+        machine.kill();
+        world.await(Control.markRestored(machine.start().disk(), mark), CALL_MILLIS);
+        machine.kill();
+    }
+
+    void markAndStart(List<String> nodes, String token) {
+        nodes.forEach(node -> mark(node, new RestoreMark(token, true, 0)));
+        nodes.forEach(this::start);
+    }
+
+    /** Waits until these nodes are up in one cluster, in which every shard has a leader. */
+    ClusterView awaitServing(List<String> nodes) {
+        ClusterView view = awaitView(
+                nodes.getFirst(),
+                60_000,
+                seen -> count(seen, ClusterView.State.UP) == nodes.size()
+                        && seen.shards().stream().allMatch(shard -> shard.leader() != null));
+        assertThat(nodes).extracting(this::idOf).containsOnly(idOf(nodes.getFirst()));
+        return view;
+    }
+
+    ClusterId idOf(String node) {
+        return control(node).identity().cluster();
+    }
+
+    String problemsOf(String node) {
+        return control(node).problems().toString();
+    }
+
+    /** What the judge says in a handshake with the peer, or null if it lets that in. */
+    PeerScreen.Objection objection(String judge, String peer) {
+        return control(judge)
+                .screen()
+                .objectionTo(peer, new ByteReader(control(peer).screen().describeSelf()), false);
     }
 
     Control control(String node) {

@@ -7,6 +7,7 @@ import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Failure;
+import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,11 +37,19 @@ class ControlWithoutCopyTest {
             world.machine(node).kill();
             world.machine(node).drive().wipe();
         }
-        FOUNDERS.stream().filter(node -> !gone.contains(node)).forEach(cluster::start);
+        FOUNDERS.stream().filter(node -> !gone.contains(node)).forEach(node -> cluster.start(node, List.of("n3")));
         world.runFor(20_000);
 
         assertThat(cluster.ask("n3", Administration::cluster).problems().toString())
-                .contains("The control group serves nothing: no copy", "from the directory that the nodes keep");
+                .contains("The control group serves nothing: no copy", "mark-restored");
+
+        cluster.markAndStart(
+                world.machines().stream()
+                        .map(Machine::name)
+                        .filter(node -> !gone.contains(node))
+                        .toList(),
+                "word");
+        world.runFor(1_000);
         cluster.ask("n3", admin -> admin.acceptLoss(gone));
         cluster.awaitView("n3", 30_000, view -> view.controlLeader() != null);
         world.runFor(20_000);

@@ -6,12 +6,11 @@ import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.replication.Group;
-import io.idgraph.replication.Stall;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The founders of a cluster of six come back without proof, and the other three are late. */
 class LateMemberTest {
@@ -22,69 +21,62 @@ class LateMemberTest {
     private final World world = cluster.world;
 
     @Test
-    void groupsThatHaveMovedToThemSinceTheSnapshotsNeverRunTwice() {
-        world.runFor(1000);
-        Runnable restore = cluster.backUp(FOUNDERS, true);
-        cluster.up(6);
-        FOUNDERS.forEach(node -> cluster.ask("n3", admin -> admin.decommission(node)));
-        cluster.awaitView(
-                "n3", 300_000, view -> FOUNDERS.stream().allMatch(node -> BareCluster.replicasOn(view, node) == 0));
-        world.runFor(5000);
-        world.machines().forEach(Machine::kill);
-        restore.run();
-
-        FOUNDERS.forEach(cluster::start);
+    void markedSnapshotsWaitForThemAndGroupsThatHaveMovedNeverRunTwice() {
+        moveEverythingAndRestoreTheFounders();
+        cluster.markAndStart(FOUNDERS, "word");
         assertThat(world.runUntil(() -> !ledBy(FOUNDERS).isEmpty(), 60_000)).isFalse();
-        LATE.forEach(cluster::start);
-        assertThat(world.runUntil(() -> !ledBy(FOUNDERS).isEmpty(), 30_000)).isFalse();
 
-        ClusterView view = cluster.ask("n3", Administration::cluster);
+        cluster.markAndStart(LATE, "word");
+
+        assertThat(world.runUntil(() -> !ledBy(FOUNDERS).isEmpty(), 30_000)).isFalse();
         assertThat(ledBy(LATE))
                 .doesNotHaveDuplicates()
-                .hasSizeGreaterThanOrEqualTo(view.shards().size());
+                .hasSizeGreaterThanOrEqualTo(cluster.awaitServing(LATE).shards().size());
     }
 
     @Test
-    void afterAPowerLossTheWaitIsExplainedAndEndsWhenTheyStart() {
-        startFoundersAfterPowerLoss();
-        assertThat(cluster.replicas("n0").stalls())
-                .contains(new Stall(
-                        ShardEntry.CONTROL_GROUP, Stall.Cause.UNPROVEN_DISKS, "n0", LATE, List.of(), FOUNDERS));
-
-        cluster.up(6);
-
-        assertThat(cluster.ask("n0", Administration::stalls).stalls()).isEmpty();
-    }
-
-    @Test
-    void orOnAnOperatorsWord() {
-        startFoundersAfterPowerLoss();
-
-        cluster.ask("n0", admin -> admin.vouch(FOUNDERS));
-        world.runFor(3000);
-
+    void unmarkedOnesGoOnAsAfterAPowerLossAndNeverMeetThem() {
+        moveEverythingAndRestoreTheFounders();
+        FOUNDERS.forEach(cluster::start);
+        world.runFor(60_000);
         assertThat(ledBy(FOUNDERS)).contains(ShardEntry.CONTROL_GROUP);
+
+        LATE.forEach(cluster::start);
+        world.runFor(30_000);
+
+        assertThat(ledBy(LATE))
+                .hasSizeGreaterThanOrEqualTo(cluster.awaitServing(LATE).shards().size());
+        assertThat(Stream.of(cluster.objection("n0", "n3"), cluster.objection("n3", "n0")))
+                .anyMatch(objection -> objection != null && objection.kind().equals("forked_history"));
     }
 
     @Test
-    @ExpectedToFail(value = "the missing node may know of a newer history", withExceptions = AssertionError.class)
-    void fiveOfTheSixServeAfterAPowerLoss() {
-        world.runFor(1000);
+    void afterAPowerLossOnlyTheShardsOfAMissingNodeWait() {
+        ClusterView before = cluster.awaitView("n0", 60_000, view -> BareCluster.replicasOn(view, "n5") > 0);
+        world.runFor(30_000);
+        List<Integer> without = cluster.ask("n0", Administration::cluster).shards().stream()
+                .filter(shard -> !shard.replicas().contains("n5"))
+                .map(ClusterView.Shard::id)
+                .toList();
         world.machines().forEach(Machine::losePower);
         List<String> started = List.of("n0", "n1", "n2", "n3", "n4");
 
         started.forEach(cluster::start);
+        world.runFor(12_000);
 
-        assertThat(world.runUntil(() -> !ledBy(started).isEmpty(), 60_000))
-                .as("any group is led")
-                .isTrue();
+        assertThat(without).isNotEmpty().hasSizeLessThan(before.shards().size());
+        assertThat(ledBy(started)).containsAll(without);
     }
 
-    private void startFoundersAfterPowerLoss() {
+    private void moveEverythingAndRestoreTheFounders() {
         world.runFor(1000);
-        world.machines().forEach(Machine::losePower);
-        FOUNDERS.forEach(cluster::start);
-        world.runFor(20_000);
+        Runnable restore = cluster.backUp(FOUNDERS, true);
+        cluster.up(6);
+        FOUNDERS.forEach(node -> cluster.ask("n3", admin -> admin.decommission(node)));
+        cluster.awaitView("n3", 300_000, view -> view.nodes().size() == 3);
+        world.runFor(5000);
+        world.machines().forEach(Machine::kill);
+        restore.run();
     }
 
     private List<Integer> ledBy(List<String> nodes) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.control.api.Administration;
-import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Lists;
@@ -22,8 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that the cluster has moved on from come back. */
 class LeftoversTest {
@@ -37,37 +34,6 @@ class LeftoversTest {
     void addShards() {
         cluster.ensureTenant("n0", "wide", 10);
         world.runFor(5_000);
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {0, 3_000})
-    void aRestoreAfterGrowthLeavesShardsThatMovedWhereTheyAre(long laterByMillis) {
-        Runnable restore = backUpAndGrow();
-        List<Integer> moved = shardsMostlyOnLaterNodes();
-        restore.run();
-        FOUNDERS.forEach(cluster::start);
-        world.runFor(laterByMillis);
-        LATER.forEach(cluster::start);
-
-        assertThat(world.runUntil(this::hasTwoHistories, 30_000)).isFalse();
-        assertThat(moved)
-                .isNotEmpty()
-                .allSatisfy(shard -> assertThat(leadersOf(shard))
-                        .singleElement()
-                        .extracting(Group::generation)
-                        .isEqualTo(0L));
-    }
-
-    @Test
-    void nodesThatReturnAfterARestoreHasReopenedGiveWayToIt() {
-        Runnable restore = backUpAndGrow();
-        List<Integer> moved = shardsMostlyOnLaterNodes();
-        restore.run();
-        cluster.up(3);
-        LATER.forEach(cluster::start);
-
-        assertThat(world.runUntil(() -> servesFromOldHistory(moved), 60_000)).isFalse();
-        assertThat(moved).allSatisfy(shard -> assertThat(leadersOf(shard)).hasSize(1));
     }
 
     @Test
@@ -136,32 +102,6 @@ class LeftoversTest {
         Lists.writeNodes(List.of(), order);
         order.list(List.<Stall>of(), Stall::write);
         StallSurvey.answer(Ask.ACCEPT_LOSS, order.reader(), cluster.replicas("n0"), new Catalog(), 0, new ByteWriter());
-    }
-
-    private Runnable backUpAndGrow() {
-        Runnable restore = cluster.backUp(FOUNDERS, false);
-        cluster.up(6);
-        world.runFor(60_000);
-        return () -> {
-            LATER.forEach(node -> world.machine(node).kill());
-            restore.run();
-        };
-    }
-
-    private List<Integer> shardsMostlyOnLaterNodes() {
-        return cluster.ask("n0", Administration::cluster).shards().stream()
-                .filter(shard ->
-                        shard.replicas().stream().filter(LATER::contains).count() >= 2)
-                .map(ClusterView.Shard::id)
-                .toList();
-    }
-
-    /** A node serves no tenant until it has asked its seeds. */
-    private boolean servesFromOldHistory(List<Integer> shards) {
-        return LATER.stream()
-                .filter(node -> cluster.control(node).administration().cachedTenant("wide") != null)
-                .flatMap(node -> cluster.groupsOn(node).stream())
-                .anyMatch(group -> shards.contains(group.id()) && group.isLeader() && group.generation() == 0);
     }
 
     private boolean hasTwoHistories() {

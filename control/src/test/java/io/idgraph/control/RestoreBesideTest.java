@@ -7,13 +7,10 @@ import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
-import io.idgraph.wire.ByteReader;
-import io.idgraph.wire.ByteWriter;
+import io.idgraph.control.identity.RestoreMark;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The founders are backed up, die and are rebuilt elsewhere, and then start on the backup beside the running cluster. */
 class RestoreBesideTest {
@@ -21,68 +18,58 @@ class RestoreBesideTest {
     private static final int SIZE = 8;
 
     @ParameterizedTest
-    @CsvSource({"1,false", "2,false", "3,false", "4,false", "1,true", "2,true", "3,true", "4,true"})
-    void theRestoredNodesGoOnFromTheRunningCluster(long seed, boolean asSnapshots) {
-        BareCluster cluster = withRestoredFounders(seed, asSnapshots);
+    @ValueSource(longs = {1, 2, 3, 4})
+    void copiesWaitWhileTheyAreOutOfReachAndThenCatchUp(long seed) {
+        BareCluster cluster = withRestoredFounders(seed, false);
+        startOutOfReach(cluster);
+        assertThat(FOUNDERS)
+                .allSatisfy(node -> assertThat(cluster.groupsOn(node)).isEmpty());
 
-        FOUNDERS.forEach(cluster::start);
-        cluster.world.runFor(30_000);
+        meetAndRestartOne(cluster);
 
-        for (String node : List.of("n0", "n3")) {
-            assertThat(BareCluster.count(cluster.ask(node, Administration::cluster), ClusterView.State.UP))
-                    .as("nodes that %s sees up", node)
-                    .isEqualTo(SIZE);
-        }
+        assertThat(BareCluster.count(cluster.ask("n0", Administration::cluster), ClusterView.State.UP))
+                .isEqualTo(SIZE);
         assertTheRunningClusterGoesOn(cluster);
     }
 
-    @Test
-    void aRestoreThatReopenedOutOfReachIsNotFollowedForBeingCalled() {
-        assertTheRunningClusterGoesOn(afterARestoreOutOfReach());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodesThatWentOnOutOfReachNeverMeetTheRunningCluster(boolean areMarked) {
+        BareCluster cluster = withRestoredFounders(1, true);
+        if (areMarked) {
+            FOUNDERS.forEach(node -> cluster.mark(node, new RestoreMark("word", true, 0)));
+        }
+        startOutOfReach(cluster);
+        cluster.ensureTenant("n0", "beside", 1);
+
+        meetAndRestartOne(cluster);
+
+        assertTheRunningClusterGoesOn(cluster);
+        assertThat(BareCluster.count(cluster.ask("n7", Administration::cluster), ClusterView.State.UP))
+                .isEqualTo(SIZE - 3);
+        assertThat(cluster.<List<TenantEntry>>ask("n0", Administration::tenants))
+                .extracting(TenantEntry::name)
+                .containsExactly("beside");
     }
 
-    @Test
-    @ExpectedToFail(value = "its reopening is the later history", withExceptions = AssertionError.class)
-    void norWhenARunningNodeRestarts() {
-        BareCluster cluster = afterARestoreOutOfReach();
+    private static void startOutOfReach(BareCluster cluster) {
+        cluster.world.network().isolate(FOUNDERS);
+        FOUNDERS.forEach(cluster::start);
+        cluster.world.runFor(30_000);
+    }
+
+    private static void meetAndRestartOne(BareCluster cluster) {
+        cluster.world.network().heal();
+        cluster.world.runFor(30_000);
         cluster.world.machine("n7").kill();
         cluster.start("n7");
         cluster.world.runFor(60_000);
-
-        assertTheRunningClusterGoesOn(cluster);
-    }
-
-    @Test
-    @ExpectedToFail(value = "the running nodes look like the part that was lost", withExceptions = AssertionError.class)
-    void snapshotsThatWentOnOutOfReachTurnAwayNoRunningNode() {
-        BareCluster cluster = restoredOutOfReach(true);
-        byte[] running = new ByteWriter()
-                .add(cluster.control("n3").screen()::describeSelf)
-                .toBytes();
-
-        assertThat(cluster.control("n0").screen().objectionTo("n3", new ByteReader(running)))
-                .isNull();
     }
 
     private static void assertTheRunningClusterGoesOn(BareCluster cluster) {
         assertThat(cluster.control("n3").directory().generationOf(ShardEntry.CONTROL_GROUP))
                 .isZero();
         assertTheLaterTenantIsKept(cluster);
-    }
-
-    private static BareCluster afterARestoreOutOfReach() {
-        BareCluster cluster = restoredOutOfReach(false);
-        cluster.world.network().heal();
-        cluster.world.runFor(30_000);
-        return cluster;
-    }
-
-    private static BareCluster restoredOutOfReach(boolean asSnapshots) {
-        BareCluster cluster = withRestoredFounders(1, asSnapshots);
-        cluster.world.network().isolate(FOUNDERS);
-        FOUNDERS.forEach(cluster::start);
-        cluster.world.runFor(30_000);
-        return cluster;
     }
 
     private static BareCluster withRestoredFounders(long seed, boolean asSnapshots) {

@@ -8,7 +8,8 @@ import io.idgraph.simulated.World;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The founders are backed up, replaced by three nodes that have them as seeds, and get the backup onto their disks. */
 class RetiredSeedsTest {
@@ -30,50 +31,38 @@ class RetiredSeedsTest {
         restore.run();
     }
 
-    @Test
-    @ExpectedToFail(value = "nobody calls a retired seed", withExceptions = AssertionError.class)
-    void successorsThatStartWithTheRestoreFormOneClusterWithIt() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 30_000})
+    void anUnmarkedBackupNeverServesBesideTheSuccessors(long successorsLateMillis) {
         stop(SUCCESSORS);
         start(FOUNDERS);
+        world.runFor(successorsLateMillis);
         start(SUCCESSORS);
-        world.runFor(60_000);
 
-        assertThat(membersSeenBy("n0")).isEqualTo(membersSeenBy("n3"));
-    }
-
-    @Test
-    @ExpectedToFail(value = "the restore looks like a backup started by mistake", withExceptions = AssertionError.class)
-    void soDoThoseThatStartLate() {
-        stop(SUCCESSORS);
-        start(FOUNDERS);
-        world.runFor(30_000);
-        start(SUCCESSORS);
-        world.runFor(60_000);
-
-        assertThat(membersSeenBy("n0")).isEqualTo(membersSeenBy("n3"));
-    }
-
-    @Test
-    void aBackupThatRunsBesideTheSuccessorsDoesNotOustThemWhenOneRestarts() {
-        start(FOUNDERS);
-        world.runFor(30_000);
-        stop(List.of("n3"));
-        start(List.of("n3"));
-        world.runFor(60_000);
-
+        assertThat(world.runUntil(
+                        () -> FOUNDERS.stream()
+                                .anyMatch(node -> !cluster.groupsOn(node).isEmpty()),
+                        60_000))
+                .isFalse();
+        assertThat(cluster.ask("n0", Administration::cluster).problems().toString())
+                .contains("mark-restored");
         assertTheSuccessorsGoOn();
     }
 
     @Test
-    @ExpectedToFail(value = "its reopening is the later history", withExceptions = AssertionError.class)
-    void norWhenANewNodeHasSeedsAmongBoth() {
-        start(FOUNDERS);
+    void aMarkedOneOustsNobodyWhenOneRestartsOrANewNodeHasSeedsAmongBoth() {
+        cluster.markAndStart(FOUNDERS, "word");
         world.runFor(30_000);
+
+        stop(List.of("n3"));
+        start(List.of("n3"));
         world.addMachine("n6");
         cluster.start("n6", List.of("n0", "n3"));
         world.runFor(60_000);
 
         assertTheSuccessorsGoOn();
+        assertThat(membersSeenBy("n0")).isEqualTo(FOUNDERS);
+        assertThat(cluster.problemsOf("n6")).contains("cannot tell which cluster to join");
     }
 
     private void assertTheSuccessorsGoOn() {

@@ -27,13 +27,20 @@ public interface Network {
     /** Calls back when a connection to a node breaks or is refused: a hint, for retrying sooner than a timeout. */
     void onUnreachable(Consumer<String> listener);
 
+    /** Has the screen judge every peer from now on. */
+    void consult(PeerScreen screen);
+
+    /** Ends all connections and drops what waits for them, since this node is no longer what its peers let in. */
+    void disconnectAll();
+
     /** Rises with each message from another node. */
     long messagesReceived();
 
     /** Which layer a message is for. */
     enum Lane {
         REPLICATION,
-        CALLS
+        CALLS,
+        RESTORE
     }
 
     /** Takes messages on the loop. A {@code MalformedException} drops the message and nothing else. */

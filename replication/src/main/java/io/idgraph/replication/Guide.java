@@ -1,7 +1,7 @@
 package io.idgraph.replication;
 
-import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** What a node knows beyond its replicas' own logs, which may be years out of date. Called often, on the loop. */
 public interface Guide {
@@ -17,22 +17,19 @@ public interface Guide {
         return true;
     }
 
-    /** Whether a group whose disks are copies, or may be, can go on: any newer replicas have had time to show. */
-    default boolean mayReopen(int group) {
+    /** Whether a group whose disks may be snapshots can go on: any newer replicas have had time to show. */
+    default boolean mayGoOnInDoubt(int group) {
         return true;
     }
 
-    /**
-     * The nodes that may know of moves which this one's directory has forgotten: all that have not answered since the
-     * start, unless a control leader answers for the directory. They are asked only as long as this is called.
-     */
-    default List<String> unheardNodes() {
-        return List.of();
+    /** Whether an operator may reopen the group in place. The one that decides losses cannot decide its own. */
+    default boolean mayAcceptLossOf(int group) {
+        return true;
     }
 
-    /** The nodes that a restore of this group waits for, until they answer or an operator names them as gone. */
-    default List<String> awaitedByRestoreOf(int group) {
-        return List.of();
+    /** How the restore that began this cluster has the group go on, unless the group is known to be past that. */
+    default @Nullable Restart restartOf(int group) {
+        return null;
     }
 
     /** The time that most nodes agree on, if that is known. */

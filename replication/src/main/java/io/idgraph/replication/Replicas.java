@@ -2,6 +2,8 @@ package io.idgraph.replication;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The Raft groups that have a replica on this node. A replica also appears when a group's leader invites this node. */
@@ -44,6 +46,16 @@ public interface Replicas {
 
     /** The groups of whose logs this disk has any. None until it has been read. */
     List<Integer> copies();
+
+    /** What this disk has of each group. Null until it has been read, and its states are loaded. */
+    @Nullable
+    List<Holding> holdings();
+
+    /**
+     * Voids all that this disk has promised, for a restore whose groups go on as given. The node must have talked to no
+     * other since its start, and may once the result is complete.
+     */
+    CompletableFuture<Void> prepareRestarts(SortedMap<Integer, Restart> restarts);
 
     /** The same acceptance for a group of which no copy is left. It is reopened from here with an empty state. */
     void acceptTotalLoss(int id, List<String> members, Collection<String> gone);

@@ -25,7 +25,9 @@ public record Stall(
         /** The loss has been accepted, and the group will soon serve. */
         REOPENING,
         /** No node that answers has any of its log. The best is then the one that would found it again. */
-        NO_COPY
+        NO_COPY,
+        /** The nodes are marked as restored, and wait for those that are absent, or else for a third one. */
+        RESTORE_WAITS
     }
 
     public boolean isReopening() {
@@ -38,6 +40,9 @@ public record Stall(
         String start = "Start " + String.join(", ", absent);
         String accept =
                 "idgraph accept-loss" + (absent.isEmpty() ? "" : " --gone " + String.join(",", absent)) + " --yes";
+        String giveUp = group == 0
+                ? "stop all nodes, run idgraph mark-restored --data DIR --token WORD on each directory, and start them"
+                : "run " + accept;
         return switch (cause) {
             case ABSENT_NODES ->
                 "too few of its nodes answer. " + start + ", with an empty directory if the disk is lost";
@@ -45,14 +50,19 @@ public record Stall(
                 "%s rebooted, and cannot rule out an old disk alone. %s; or, if no disk was restored, run idgraph vouch %s"
                         .formatted(String.join(", ", unproven), start, String.join(" ", unproven));
             case LOST_DISKS ->
-                "acknowledged events may be missing (empty, damaged or old disks: %s). %s, or run %s"
+                "acknowledged events may be missing (empty, damaged or old disks: %s). %s, or %s"
                         .formatted(
                                 forgetful.isEmpty() ? "checkpoints" : String.join(", ", forgetful),
                                 absent.isEmpty() ? "Bring back a current disk" : start,
-                                accept);
+                                giveUp);
             case NO_COPY ->
-                "no copy of it is left on the nodes that answer. %s, or let it start %s with %s"
-                        .formatted(absent.isEmpty() ? "Bring back one of its disks" : start, afresh, accept);
+                "no copy of it is left on the nodes that answer. %s, or, to let it start %s, %s"
+                        .formatted(absent.isEmpty() ? "Bring back one of its disks" : start, afresh, giveUp);
+            case RESTORE_WAITS ->
+                absent.isEmpty()
+                        ? "the restore needs three nodes. Start more on empty directories, with a marked node among their seeds"
+                        : "the restore waits for %s. Mark each with the same token and start it, or give it up with %s"
+                                .formatted(String.join(", ", absent), accept);
             case TERM_NOT_OPEN ->
                 best
                         + " was elected, but no follower stores its entries. Their disks may be full or failing; see their logs";

@@ -68,6 +68,8 @@ class AcceptLossTest {
         List<Drive.Image> backups =
                 cluster.nodes.stream().map(node -> cluster.drive(node).copy()).toList();
         restoreFirst(3, backups);
+        cluster.world.runFor(5000);
+        cluster.acceptLoss(List.of());
         cluster.write(3);
         cluster.awaitAgreement();
         restoreFirst(2, backups);

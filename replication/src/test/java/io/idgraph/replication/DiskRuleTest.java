@@ -243,10 +243,8 @@ class DiskRuleTest {
         }
 
         cluster.nodes.forEach(cluster::start);
-        if (restored == 2) {
-            cluster.assertServesNothing("a", "b", "c");
-            cluster.acceptLoss(List.of());
-        }
+        cluster.assertServesNothing("a", "b", "c");
+        cluster.acceptLoss(List.of());
 
         cluster.write(1);
         assertThat(cluster.history(0).hasResumedAfterLoss).isTrue();

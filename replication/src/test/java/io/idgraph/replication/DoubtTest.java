@@ -7,9 +7,7 @@ import io.idgraph.replication.model.Message;
 import io.idgraph.replication.model.Trust;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a state machine is told, so that it gives nothing out twice. */
 class DoubtTest {
-    private static final long DAY_MILLIS = 86_400_000;
 
     private TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
 
@@ -93,7 +90,7 @@ class DoubtTest {
 
     @Test
     void aGroupThatLostPowerDoesNotWaitForEverForTheControlGroup() {
-        cluster.mayReopen = false;
+        cluster.mayGoOnInDoubt = false;
         ABC.forEach(node -> cluster.machine(node).losePower());
         ABC.forEach(cluster::start);
 
@@ -116,24 +113,6 @@ class DoubtTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {DAY_MILLIS, -20_000 * DAY_MILLIS})
-    void restoresOfOneBackupLeapToDifferentPlacesWhateverTheClockSaid(long error) {
-        ABC.forEach(node -> cluster.machine(node).jumpWallClock(error));
-        restore(backUp());
-        int first = cluster.history(0).secondsOfLoss;
-        ABC.forEach(node -> cluster.machine(node).jumpWallClock(Math.min(0, -error)));
-        List<Drive.Image> backups = backUp();
-        Set<Integer> leaps = new HashSet<>();
-
-        for (int i = 0; i < 3; i++) {
-            restore(backups);
-            leaps.add(cluster.history(0).secondsOfLoss);
-        }
-
-        assertThat(leaps).hasSize(3).allMatch(seconds -> seconds > first);
-    }
-
-    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRestoreThatIsInterruptedNeedsNoOperator(boolean reboots) {
         cluster.drop((_, message) -> message instanceof Message.CheckpointChunk);
@@ -147,21 +126,6 @@ class DoubtTest {
 
         cluster.write(1);
         cluster.awaitAgreement();
-    }
-
-    @Test
-    void aRestoreSoonAfterAnotherDoesNotOutrankALaterOne() {
-        List<Drive.Image> early = backUp();
-        restore(early);
-        ABC.forEach(node -> cluster.machine(node).losePower());
-        ABC.forEach(cluster::start);
-        cluster.awaitAgreement();
-        restore(backUp());
-        long generation = cluster.group("a", 0).generation();
-
-        restore(early);
-
-        assertThat(cluster.group("a", 0).generation()).isGreaterThan(generation);
     }
 
     @Test
@@ -195,17 +159,11 @@ class DoubtTest {
         return ABC.stream().map(node -> cluster.drive(node).copy()).toList();
     }
 
-    private void restore(List<Drive.Image> backups) {
-        startOn(backups);
-        cluster.awaitAgreement();
-        cluster.world.runFor(2000);
-    }
-
     private void startOn(List<Drive.Image> backups) {
         for (int i = 0; i < 3; i++) {
             cluster.machine(ABC.get(i)).kill();
             cluster.drive(ABC.get(i)).restore(backups.get(i), false);
         }
-        ABC.forEach(cluster::start);
+        cluster.restore(ABC);
     }
 }

@@ -175,7 +175,7 @@ class ForgetfulDiskTest {
     }
 
     @Test
-    void allThreeRestoredFromBackupsOfDifferentAgesOpenWithTheNewest() {
+    void allThreeRestoredFromBackupsOfDifferentAgesWaitAndThenRestartFromTheNewest() {
         Drive.Image a = cluster.drive("a").copy();
         writeAndRest();
         Drive.Image b = cluster.drive("b").copy();
@@ -187,6 +187,8 @@ class ForgetfulDiskTest {
         cluster.drive("b").restore(b, false);
         cluster.drive("c").restore(c, false);
         cluster.nodes.forEach(cluster::start);
+        cluster.assertServesNothing("a", "b", "c");
+        cluster.restore(List.of("c", "b", "a"));
 
         cluster.awaitAgreement();
         cluster.write(1);

@@ -80,26 +80,11 @@ class LeftoverReplicaTest {
 
     @Test
     void andUntilNodesThatTheyNeverKnewHaveHadTimeToCall() {
-        cluster.mayReopen = false;
+        cluster.mayGoOnInDoubt = false;
         ABC.forEach(node -> cluster.rebootOnSnapshot(node, backups.get(node)));
         cluster.world.runFor(4000);
 
         cluster.hints.put("a", AFTER);
-
-        assertOnlyTheLiveGroupServes();
-    }
-
-    @Test
-    void unmarkedSnapshotsAndNewerNodesThatStartMuchLaterEndWithOneHistory() {
-        DEF.forEach(node -> cluster.machine(node).kill());
-        cluster.unheard = DEF;
-        ABC.forEach(node -> cluster.rebootOnSnapshot(node, backups.get(node)));
-        cluster.assertServesNothing("a", "b", "c");
-        assertThat(cluster.stalls()).singleElement().extracting(Stall::absent).isEqualTo(DEF);
-
-        DEF.forEach(cluster::start);
-        cluster.nodes.forEach(node -> cluster.hints.put(node, AFTER));
-        cluster.unheard = List.of();
 
         assertOnlyTheLiveGroupServes();
     }
@@ -143,7 +128,7 @@ class LeftoverReplicaTest {
     void aHistoryThatWasReopenedWithoutItsReplicasIsGivenUpWhenTheyHearOfIt() {
         DEF.forEach(node -> cluster.machine(node).kill());
         cluster.history(0).keepOnly(5);
-        restoreCopies();
+        reopenCopies();
         cluster.write(1);
         long generation = cluster.group(cluster.awaitLeader(0), 0).generation();
         DEF.forEach(cluster::start);
@@ -164,7 +149,7 @@ class LeftoverReplicaTest {
         cluster.move(0, List.of("c", "d", "e"));
         cluster.nodes.forEach(node -> cluster.machine(node).kill());
         cluster.history(0).keepOnly(5);
-        restoreCopies();
+        reopenCopies();
         cluster.write(1);
         cluster.awaitAgreement();
         String leader = cluster.awaitLeader(0);
@@ -204,6 +189,12 @@ class LeftoverReplicaTest {
             cluster.drive(node).restore(backups.get(node), false);
             cluster.start(node);
         }
+    }
+
+    private void reopenCopies() {
+        restoreCopies();
+        cluster.world.runFor(5000);
+        cluster.acceptLoss(List.of());
     }
 
     private void assertOnlyTheLiveGroupServes() {

@@ -10,22 +10,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A restored group whose heir, a, takes long to reopen it. */
+/** A group of copies whose heir, a, takes long to reopen it. */
 class SlowReopeningTest {
     private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
 
     @BeforeEach
     void restore() {
         cluster.world.runFor(1000);
-        cluster.mayReopen = false;
         for (String node : ABC) {
             cluster.machine(node).kill();
             cluster.drive(node).restore(cluster.drive(node).copy(), false);
         }
         ABC.forEach(cluster::start);
-        cluster.world.runFor(1000);
+        cluster.world.runFor(5000);
         ABC.forEach(node -> cluster.ledger(node, 0).setBacklog(true));
-        cluster.mayReopen = true;
+        cluster.host("a").acceptLoss(List.of(0), List.of());
         cluster.world.runFor(500);
     }
 
@@ -143,6 +142,8 @@ class SlowReopeningTest {
         assertThat(cluster.stalls()).singleElement().extracting(Stall::absent).isEqualTo(List.of("b", "c"));
 
         List.of("b", "c").forEach(cluster::start);
+        cluster.world.runFor(5000);
+        cluster.acceptLoss(List.of());
 
         cluster.write(1);
     }

@@ -40,10 +40,7 @@ final class TestCluster {
     final Set<String> uninformed = new HashSet<>();
 
     /** Whether nodes that a backup lacks have had time to show themselves. */
-    boolean mayReopen = true;
-
-    /** The nodes of the cluster that nobody has heard from. */
-    List<String> unheard = List.of();
+    boolean mayGoOnInDoubt = true;
 
     /** Runs in the middle of a node's task, whenever that reads its directory. */
     Consumer<String> onHint = _ -> {};
@@ -54,6 +51,7 @@ final class TestCluster {
     private final Map<String, ReplicaHost> hosts = new TreeMap<>();
     private final Map<String, Ledger> ledgers = new TreeMap<>();
     private final Map<String, Run> runs = new TreeMap<>();
+    private Restart restart;
     private long lastValue;
 
     TestCluster(long seed, int nodeCount, int groups, ReplicationSettings settings) {
@@ -110,13 +108,13 @@ final class TestCluster {
             }
 
             @Override
-            public List<String> unheardNodes() {
-                return unheard;
+            public Restart restartOf(int group) {
+                return restart;
             }
 
             @Override
-            public boolean mayReopen(int group) {
-                return mayReopen;
+            public boolean mayGoOnInDoubt(int group) {
+                return mayGoOnInDoubt;
             }
         });
         host.start();
@@ -131,6 +129,22 @@ final class TestCluster {
                 }
             }
         });
+    }
+
+    /** Starts these nodes afresh, and has group 0 go on among them from the log of the first, as a restore's plan does. */
+    void restore(List<String> members) {
+        nodes.forEach(node -> machine(node).kill());
+        nodes.forEach(node -> world.network().isolate(List.of(node)));
+        members.forEach(this::start);
+        await(
+                "the disks to be read",
+                () -> members.stream().allMatch(node -> host(node).holdings() != null));
+        int seconds = Counters.secondsSince2025(machine("a").wallMillis());
+        var planned = new Restart(seconds, seconds, members);
+        members.forEach(node -> world.await(host(node).prepareRestarts(new TreeMap<>(Map.of(0, planned))), 10_000));
+        restart = planned;
+        members.forEach(node -> hints.put(node, new Hint(planned.generation(), 0, members, List.of())));
+        world.network().heal();
     }
 
     Machine machine(String node) {
@@ -275,6 +289,8 @@ final class TestCluster {
             drive(node).restore(drive(node).copy(), false);
         }
         nodes.forEach(this::start);
+        world.runFor(5000);
+        acceptLoss(List.of());
         awaitLeader(0);
     }
 

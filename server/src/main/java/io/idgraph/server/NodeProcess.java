@@ -3,11 +3,11 @@ package io.idgraph.server;
 import io.idgraph.cluster.Node;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Platform;
 import io.idgraph.platform.system.CertificateCheck;
 import io.idgraph.platform.system.ClusterCredentials;
-import io.idgraph.platform.system.ClusterMembership;
 import io.idgraph.platform.system.FileDisk;
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.platform.system.TcpNetwork;
@@ -46,7 +46,6 @@ public final class NodeProcess implements AutoCloseable {
     private volatile boolean listens;
     private final CountDownLatch closed = new CountDownLatch(1);
     private @Nullable FileDisk disk;
-    private Runnable saveAtStop = () -> {};
     private @Nullable Drain drain;
     private @Nullable HeapWatch heapWatch;
     private volatile @Nullable String stopReason;
@@ -58,16 +57,23 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Prepares an empty directory for one of a new cluster's three founders. Any other node starts without this. */
     public static void format(Path dataDirectory) throws IOException {
-        change(dataDirectory, "format", ReplicaHost::format);
-        ClusterMembership.format(dataDirectory);
+        change(dataDirectory, "format", Control::format);
     }
 
-    /** Declares that a stopped node's directory was put back from a snapshot. */
-    public static void markRestored(Path dataDirectory) throws IOException {
+    /** See {@link Control#markRestored}. */
+    public static void markRestored(Path dataDirectory, @Nullable RestoreMark mark) throws IOException {
         if (!Files.isDirectory(dataDirectory)) {
             throw new IOException(dataDirectory + " is no directory");
         }
-        change(dataDirectory, "mark", ReplicaHost::markRestored);
+        change(dataDirectory, "mark", disk -> Control.markRestored(disk, mark));
+    }
+
+    /** Whether a stopped node's directory is a copy, or was marked, and has not run since. */
+    public static boolean isCopy(Path dataDirectory) throws IOException {
+        try (SystemLoop loop = new SystemLoop();
+                FileDisk disk = new FileDisk(dataDirectory, loop)) {
+            return ReplicaHost.isCopy(disk);
+        }
     }
 
     private static void change(Path dataDirectory, String verb, Function<Disk, CompletableFuture<Void>> how)
@@ -133,7 +139,7 @@ public final class NodeProcess implements AutoCloseable {
         if (drain != null && closed.getCount() > 0) {
             drain.run(delay);
         }
-        close(saveAtStop);
+        close();
     }
 
     /** Stops at once. All that was acknowledged is on disk already, so there is nothing to save. */
@@ -166,19 +172,11 @@ public final class NodeProcess implements AutoCloseable {
         SslContext tls = options.https() ? credentials.httpsContext() : null;
         var platformDisk = new FileDisk(options.dataDirectory(), loop);
         disk = platformDisk;
-        var membership = ClusterMembership.open(
-                options.dataDirectory(), options.id(), options.seeds().keySet(), Control.upgradeMark(platformDisk));
-        saveAtStop = membership::saveAtStop;
-        TcpNetwork network = TcpNetwork.start(loop, membership, options.peer(), options.advertisedPeer(), credentials);
+        TcpNetwork network =
+                TcpNetwork.start(loop, options.id(), options.peer(), options.advertisedPeer(), credentials);
         Futures.onSuccess(network.turnedAway(), reason -> stopAsTurnedAway(platformDisk, reason));
         Platform platform = new Platform(loop, network, disk, new Stores(loop));
-        CompletableFuture<Node> starting = CompletableFuture.supplyAsync(
-                () -> {
-                    Node made = newNode(platform);
-                    network.consult(made.screen());
-                    return made;
-                },
-                loop);
+        CompletableFuture<Node> starting = CompletableFuture.supplyAsync(() -> newNode(platform), loop);
         Metrics metrics = new Metrics();
         Node node = join(starting);
         drain = new Drain(loop, node, listener);

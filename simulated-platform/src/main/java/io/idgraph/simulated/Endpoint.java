@@ -1,13 +1,17 @@
 package io.idgraph.simulated;
 
 import io.idgraph.platform.Network;
+import io.idgraph.platform.PeerScreen;
+import io.idgraph.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One process's side of the network. */
 final class Endpoint implements Network {
@@ -17,7 +21,15 @@ final class Endpoint implements Network {
     private final Map<Lane, Receiver> receivers = new EnumMap<>(Lane.class);
     private final List<Consumer<String>> unreachableListeners = new ArrayList<>();
     private final Set<String> addressBook = new HashSet<>();
+    /** By peer, the session with which a handshake has succeeded. */
+    private final Map<String, Object> connected = new HashMap<>();
+
+    private Origin origin = new Origin(this, new Object());
+    private @Nullable PeerScreen screen;
     private long messagesReceived;
+
+    /** A process, and its session, which lasts until it ends all its connections. */
+    record Origin(Endpoint endpoint, Object session) {}
 
     Endpoint(SimulatedNetwork network, String localNode, SimulatedLoop loop) {
         this.network = network;
@@ -36,9 +48,9 @@ final class Endpoint implements Network {
             throw new AssertionError("a message of " + message.length + " bytes would never arrive");
         }
         if (node.equals(localNode)) {
-            receive(node, lane, message);
-        } else if (!loop.isStopped() && (!network.requiresAddresses() || knows(node))) {
-            network.carry(new Message(localNode, node, lane, message));
+            loop.execute(() -> deliver(node, lane, message));
+        } else if (!loop.isStopped() && passes(lane) && (!network.requiresAddresses() || knows(node))) {
+            network.carry(new Message(localNode, node, lane, message), origin);
         }
     }
 
@@ -62,20 +74,63 @@ final class Endpoint implements Network {
         return messagesReceived;
     }
 
+    @Override
+    public void consult(PeerScreen given) {
+        screen = given;
+        disconnectAll();
+    }
+
+    @Override
+    public void disconnectAll() {
+        connected.clear();
+        origin = new Origin(this, new Object());
+    }
+
     boolean knows(String node) {
         return addressBook.contains(node);
     }
 
-    /** A MalformedException is not caught: no simulated peer sends garbage, so here it is a bug. */
-    void receive(String fromNode, Lane lane, byte[] message) {
-        addressBook.add(fromNode);
+    void receive(Origin from, Lane lane, byte[] message) {
+        String node = from.endpoint().localNode;
+        addressBook.add(node);
         loop.execute(() -> {
-            messagesReceived += fromNode.equals(localNode) ? 0 : 1;
-            Receiver receiver = receivers.get(lane);
-            if (receiver != null) {
-                receiver.receive(fromNode, message);
+            if (!from.session().equals(connected.get(node)) && !shakeHands(from)) {
+                from.endpoint().reportUnreachable(localNode);
+            } else if (passes(lane)) {
+                messagesReceived++;
+                deliver(node, lane, message);
             }
         });
+    }
+
+    /** Takes no time. The sender counts as the one that dialed. */
+    private boolean shakeHands(Origin from) {
+        Endpoint peer = from.endpoint();
+        if (screen != null && peer.screen != null) {
+            byte[] own = screen.describeSelf();
+            byte[] theirs = peer.screen.describeSelf();
+            if (own == null || theirs == null || !from.equals(peer.origin)) {
+                return false;
+            }
+            boolean isWelcome = screen.objectionTo(peer.localNode, new ByteReader(theirs), false) == null;
+            if (peer.screen.objectionTo(localNode, new ByteReader(own), true) != null || !isWelcome) {
+                return false;
+            }
+        }
+        connected.put(peer.localNode, from.session());
+        return true;
+    }
+
+    private boolean passes(Lane lane) {
+        return screen == null || screen.passes(lane);
+    }
+
+    /** A MalformedException is not caught: no simulated peer sends garbage, so here it is a bug. */
+    private void deliver(String fromNode, Lane lane, byte[] message) {
+        Receiver receiver = receivers.get(lane);
+        if (receiver != null) {
+            receiver.receive(fromNode, message);
+        }
     }
 
     void reportUnreachable(String node) {

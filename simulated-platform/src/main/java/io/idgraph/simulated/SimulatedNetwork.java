@@ -77,7 +77,7 @@ public final class SimulatedNetwork {
         return requiresAddresses;
     }
 
-    void carry(Message message) {
+    void carry(Message message, Endpoint.Origin from) {
         messagesSent++;
         bytesSent += message.bytes().length;
         world.trace(Arrays.hashCode(message.bytes()));
@@ -86,7 +86,7 @@ public final class SimulatedNetwork {
             lose(link, message);
             return;
         }
-        Flight flight = new Flight(link, message);
+        Flight flight = new Flight(link, message, from);
         if (world.chance(conditions.straggle())) {
             world.at(lateArrival(), flight::land);
         } else {
@@ -145,9 +145,11 @@ public final class SimulatedNetwork {
     private final class Flight {
         private final Link link;
         private final Message message;
+        private final Endpoint.Origin from;
         private @Nullable Endpoint receiver;
 
-        Flight(Link link, Message message) {
+        Flight(Link link, Message message, Endpoint.Origin from) {
+            this.from = from;
             this.link = link;
             this.message = message;
         }
@@ -162,7 +164,7 @@ public final class SimulatedNetwork {
                 receiver = target.endpoint();
             }
             if (receiver != null) {
-                receiver.receive(message.from(), message.lane(), message.bytes().clone());
+                receiver.receive(from, message.lane(), message.bytes().clone());
             } else if (target.isPowered()) {
                 reportUnreachable(message.to(), message.from());
             }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.idgraph.client.IdgraphClient;
+import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.system.ClusterCredentials;
 import io.idgraph.platform.system.FileDisk;
@@ -20,11 +21,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.input.ReversedLinesFileReader;
 
 /** One process for each node, on loopback. All state is in the directory, so any later instance can take over. */
@@ -45,8 +48,10 @@ public final class LocalCluster implements AutoCloseable {
     private IntFunction<List<String>> nodeOptions = _ -> List.of();
     private IntFunction<InetSocketAddress> advertised = this::peerAddress;
     private boolean detached;
+    private boolean keepsKeys;
     private int size;
     private int firstNew;
+    private boolean wasRestored;
 
     public LocalCluster(Path dir, int basePort) throws IOException {
         this.directory = new ClusterDirectory(dir);
@@ -78,6 +83,17 @@ public final class LocalCluster implements AutoCloseable {
         return this;
     }
 
+    /** Whether the tenants' keys go on working when {@link #up} finds that the directories are copies. */
+    public LocalCluster keepKeys(boolean keeps) {
+        this.keepsKeys = keeps;
+        return this;
+    }
+
+    /** Whether the last {@link #up} found copies, and so began a new cluster from them. */
+    boolean wasRestored() {
+        return wasRestored;
+    }
+
     LocalCluster detached() {
         this.detached = true;
         return this;
@@ -90,6 +106,10 @@ public final class LocalCluster implements AutoCloseable {
         }
         OwnerOnly.createDirectories(directory.path());
         List<Integer> stopped;
+        List<String> lacking = IntStream.range(0, size)
+                .filter(node -> !hasData(node))
+                .mapToObj(ClusterDirectory::nodeId)
+                .toList();
         try (FileChannel lock = FileChannel.open(directory.path().resolve("up.lock"), CREATE, WRITE)) {
             lock.lock();
             stopped = IntStream.range(0, nodes).filter(this::isStopped).boxed().toList();
@@ -97,12 +117,18 @@ public final class LocalCluster implements AutoCloseable {
             if (directory.isUnused()) {
                 found();
             }
+            wasRestored = markIfCopied();
             firstNew = size;
             size = Math.max(size, nodes);
             directory.save(new ClusterDirectory.Layout(ports.base(), size));
             for (int node : stopped) {
                 start(node);
             }
+        }
+        if (wasRestored && !lacking.isEmpty()) {
+            throw new IOException(
+                    "the directories are copies, and the restore waits for those that are missing. To go on without them, run idgraph accept-loss --gone "
+                            + String.join(",", lacking) + " --yes");
         }
         awaitServing(stopped.isEmpty() ? List.of(0) : stopped);
         return stopped;
@@ -203,6 +229,34 @@ public final class LocalCluster implements AutoCloseable {
 
     private boolean isStopped(int node) {
         return process(node).isEmpty();
+    }
+
+    private boolean hasData(int node) {
+        String[] files = nodeDir(node).toFile().list();
+        return files != null && Stream.of(files).anyMatch(name -> name.startsWith("log-"));
+    }
+
+    /** One copy catches up with the others. More are a restore or a move, and every directory of the cluster is here. */
+    private boolean markIfCopied() throws IOException {
+        if (!IntStream.range(0, size).allMatch(this::isStopped)) {
+            return false;
+        }
+        List<Path> held = IntStream.range(0, size)
+                .filter(this::hasData)
+                .mapToObj(this::nodeDir)
+                .toList();
+        int copies = 0;
+        for (Path data : held) {
+            copies += NodeProcess.isCopy(data) ? 1 : 0;
+        }
+        if (copies < 2) {
+            return false;
+        }
+        var mark = new RestoreMark(UUID.randomUUID().toString(), keepsKeys, 0);
+        for (Path data : held) {
+            NodeProcess.markRestored(data, mark);
+        }
+        return true;
     }
 
     private void found() throws IOException {

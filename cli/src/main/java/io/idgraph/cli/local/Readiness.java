@@ -44,6 +44,9 @@ final class Readiness {
         if (!isServing(state)) {
             return Optional.of(nodeId + " is " + state);
         }
+        if (state.equals(NO_MEMBER)) {
+            return Optional.empty(); // After a restore it no longer hears from the cluster.
+        }
         if (cluster.shards().isEmpty()) {
             return Optional.of("there are no shards yet");
         }

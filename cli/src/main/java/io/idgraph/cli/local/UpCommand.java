@@ -32,6 +32,12 @@ public final class UpCommand implements Callable<Integer> {
             description = "Node i serves on PORT+i, and its peers on PORT+500+i. Default: as before, or 7400.")
     private @Nullable Integer port;
 
+    @Option(
+            names = "--keep-keys",
+            description =
+                    "If the directories are copies, do not suspend the tenants' keys, although those revoked since may work again.")
+    private boolean keepsKeys;
+
     @Parameters(paramLabel = "NODE_OPTION", description = "After --, options of 'idgraph node' for each node started.")
     private List<String> nodeOptions = List.of();
 
@@ -48,6 +54,7 @@ public final class UpCommand implements Callable<Integer> {
         int count = Objects.requireNonNullElse(nodes, before.nodes());
         LocalCluster cluster = new LocalCluster(directory.path(), Objects.requireNonNullElse(port, before.port()))
                 .nodeOptions(_ -> nodeOptions)
+                .keepKeys(keepsKeys)
                 .detached();
         List<Integer> started = cluster.up(count);
         for (int node = 0; node < count; node++) {
@@ -56,6 +63,10 @@ public final class UpCommand implements Callable<Integer> {
         }
         terminal.say(
                 "The cluster serves. Its admin key is in " + directory.path().resolve(ClusterCredentials.ADMIN_KEY));
+        if (cluster.wasRestored()) {
+            terminal.remark("The directories were copies, so they go on as a new cluster, whose positions have leapt."
+                    + (keepsKeys ? "" : " The tenants' keys are suspended until you run idgraph keys resume."));
+        }
         return Exit.OK;
     }
 }

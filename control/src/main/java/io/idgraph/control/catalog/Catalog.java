@@ -1,6 +1,7 @@
 package io.idgraph.control.catalog;
 
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.NodeEntry.Standing;
@@ -31,7 +32,6 @@ public final class Catalog {
     public static final int TENANTS_MAX = 50_000;
     private static final int FORMAT = 4;
     private static final int CHANGES_KEPT = 16_384;
-    private static final int GENERATIONS_KEPT = 16;
     private static final int JUST_RESUMED = 1;
     private static final int HAS_EARLIER_GENERATIONS = 2;
     private static final int HAS_FORMER_TENANTS = 4;
@@ -55,11 +55,12 @@ public final class Catalog {
     private final EndedTenants former = new EndedTenants();
 
     private final Map<String, Long> retiredAt = new TreeMap<>();
-    private final List<Long> earlierGenerations = new ArrayList<>();
+    private final SkippedVersions skipped = new SkippedVersions();
     private final Deque<Step> recent = new ArrayDeque<>();
     private BackupSetting backup = BackupSetting.NONE;
     private int storedFormat = FORMAT;
     private long version;
+    private long mark;
     private int lossSeconds;
     private boolean justResumed;
     private int nextTenantId = 1;
@@ -83,11 +84,15 @@ public final class Catalog {
         if (catalog.storedFormat > 1) {
             catalog.cells.restore(in);
         }
+        if (catalog.storedFormat > 3) {
+            catalog.mark = in.i64();
+            catalog.skipped.restore(in);
+        }
         if (catalog.storedFormat > 2) {
             int flags = in.u8();
             catalog.justResumed = (flags & JUST_RESUMED) != 0;
             if ((flags & HAS_EARLIER_GENERATIONS) != 0) {
-                catalog.earlierGenerations.addAll(in.list(ByteReader::varint));
+                in.list(ByteReader::varint);
             }
             catalog.lossSeconds = in.smallVarint();
             catalog.nextTenantId = in.smallVarint();
@@ -119,8 +124,8 @@ public final class Catalog {
         out.list(tenants.values(), TenantRecord::writeTo);
         keys.writeTo(out);
         cells.writeTo(out);
-        out.u8((justResumed ? JUST_RESUMED : 0) | HAS_EARLIER_GENERATIONS | HAS_FORMER_TENANTS);
-        out.list(earlierGenerations, (generation, item) -> item.varint(generation));
+        skipped.writeTo(out.i64(mark));
+        out.u8((justResumed ? JUST_RESUMED : 0) | HAS_FORMER_TENANTS);
         out.varint(lossSeconds).varint(nextTenantId).varint(nextShardId);
         replaced.writeTo(out);
         out.list(
@@ -136,6 +141,22 @@ public final class Catalog {
     /** Rises with each change. No other history has the same one: see {@link Leaps}. */
     public long version() {
         return version;
+    }
+
+    /** Whether a copy with this version has changes that this history lacks. */
+    public boolean hasSkipped(long otherVersion) {
+        return skipped.contains(otherVersion);
+    }
+
+    /** See {@link Change.Marked}. It is 0 before that. */
+    public long mark() {
+        return mark;
+    }
+
+    /** What tells a cluster of release 0.2.0 or earlier from any other: a hash of its first tenant's secret seed, or 0. */
+    public long markOfFirstTenant() {
+        TenantRecord first = tenant(1);
+        return first == null ? 0 : KeyHash.of("cluster " + first.entry().seed()).first();
     }
 
     /** When the control group last lost changes, in seconds since 2025, or 0. */
@@ -183,11 +204,6 @@ public final class Catalog {
     public long generationOf(int group) {
         ShardEntry entry = groups.get(group);
         return entry == null ? 0 : entry.generation();
-    }
-
-    /** The last few that the control group had in this history before its present one. */
-    public List<Long> earlierGenerations() {
-        return Collections.unmodifiableList(earlierGenerations);
     }
 
     public int activeNodeCount() {
@@ -299,7 +315,8 @@ public final class Catalog {
                 skipUsedShardIds();
             }
             case Change.CellAssigned(int cell, var members, var shards) -> cells.assign(cell, members, shards);
-            case Change.ReplicasSeen seen -> see(seen);
+            case Change.ReplicasSeen seen -> groups.computeIfPresent(seen.shard(), (_, old) -> old.with(seen));
+            case Change.Marked(long drawn) -> mark = mark == 0 ? drawn : mark;
             case Change.ReplicasWanted(int id, var wanted) ->
                 groups.computeIfPresent(id, (_, old) -> old.withWanted(wanted));
             case Change.TenantAsked asked -> ask(asked);
@@ -342,6 +359,7 @@ public final class Catalog {
         }
         justResumed = change instanceof Change.Leapt leapt && leapt.lossSeconds() > 0;
         recent.addLast(new Step(version, change));
+        skipped.add(version, change.versionAfter(version));
         version = change.versionAfter(version);
         openShards = null;
         encoded = null;
@@ -350,34 +368,16 @@ public final class Catalog {
         }
     }
 
-    /**
-     * Leaps past every version and ID that lost changes may have used, so that copies which have those are replaced. The
-     * control group's new generation is recorded with the loss: a copy with only the loss would pass for the old history's.
-     */
-    public void resumeAfterLoss(int seconds, RandomGenerator random) {
-        apply(Leaps.atReopening(version, seconds, random));
-        ShardEntry control = group(ShardEntry.CONTROL_GROUP);
-        if (control != null) {
-            apply(new Change.ReplicasSeen(control.id(), control.replicas(), seconds, version));
-        }
-        apply(Leaps.endOfReopening(version, seconds));
+    /** For a restore. It leaps past every version and ID that lost changes may have used, and any earlier copy may follow it. */
+    public void beginAgain(int seconds, RandomGenerator random) {
+        apply(Leaps.pastLoss(version, seconds, random));
+        skipped.clear();
     }
 
-    /** The same, when changes only may have been lost. A catalog that was never reopened still ranks below one that was. */
+    /** Leaps past changes that may have been lost. */
     public void resumeAfterDoubt(int seconds, long random) {
         if (version > 0) {
             apply(Leaps.afterDoubt(version, seconds, random));
-        }
-    }
-
-    private void see(Change.ReplicasSeen seen) {
-        long before = generationOf(ShardEntry.CONTROL_GROUP);
-        groups.computeIfPresent(seen.shard(), (_, old) -> old.with(seen));
-        if (before != generationOf(ShardEntry.CONTROL_GROUP)) {
-            earlierGenerations.add(before);
-        }
-        if (earlierGenerations.size() > GENERATIONS_KEPT) {
-            earlierGenerations.removeFirst();
         }
     }
 

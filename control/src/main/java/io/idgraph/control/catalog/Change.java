@@ -85,6 +85,8 @@ public sealed interface Change {
     record Leapt(long version, int nextTenantId, int nextShardId, int lossSeconds) implements Change {}
 
     record BackupSet(BackupSetting setting) implements Change {}
+    /** The first of these gives its ID to a cluster from before there were IDs, if it had no tenant to derive one from. */
+    record Marked(long mark) implements Change {}
 
     /** The version that this change makes of another. */
     default long versionAfter(long before) {
@@ -120,6 +122,7 @@ public sealed interface Change {
             case 41 -> new StandInOpened(in.smallVarint(), in.smallVarint(), in.smallVarint(), in.list(KeyEntry::read));
             case 42 -> new StandInGivenUp(in.smallVarint());
             case 60 -> new BackupSet(BackupSetting.read(in));
+            case 70 -> new Marked(in.i64());
             default -> throw new MalformedException("unknown catalog change " + tag);
         };
     }
@@ -132,6 +135,7 @@ public sealed interface Change {
             }
             case NodeRejoined(var info, long incarnation) ->
                 out.u8(28).add(info::writeTo).i64(incarnation);
+            case Marked(long mark) -> out.u8(70).i64(mark);
             case NodeDraining(var node) -> out.u8(1).string(node);
             case NodeRetired(var node) -> out.u8(2).string(node);
             case ShardCreated(var shard) -> shard.writeTo(out.u8(22));

@@ -8,8 +8,6 @@ import java.util.random.RandomGenerator;
  * records. IDs are too short to follow the clock, so they go on from a random point.
  */
 public final class Leaps {
-    /** A version's upper half is about the time of the last reopening, so the later reopening's catalog prevails. */
-    private static final int SECONDS_SHIFT = 32;
 
     private static final long VERSION_STEP_MAX = 1L << 28;
     private static final int RANDOM_ID_MIN = 1 << 20;
@@ -25,15 +23,6 @@ public final class Leaps {
     /** For a leader that finds that changes up to this version were lost. */
     public static Change.Leapt pastLoss(long version, int seconds, RandomGenerator random) {
         return new Change.Leapt(past(version, random), anyId(random), anyId(random), seconds);
-    }
-
-    static Change.Leapt atReopening(long version, int seconds, RandomGenerator random) {
-        return pastLoss(Math.max(version, (long) seconds << SECONDS_SHIFT), 0, random);
-    }
-
-    /** Dates the loss. It comes last, since any other change ends the wait for what the nodes recall. */
-    static Change.Leapt endOfReopening(long version, int seconds) {
-        return new Change.Leapt(version + 1, 0, 0, seconds);
     }
 
     /** Replicas work this out from an entry of their log, so it must never change. */

@@ -3,6 +3,7 @@ package io.idgraph.control.leader;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.identity.RestorePlan;
 import io.idgraph.control.placement.MoveWatch;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
@@ -14,18 +15,16 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The control group's state machine. An entry is a list of changes to the catalog. */
 public final class ControlMachine implements StateMachine {
-    private static final Logger LOG = LoggerFactory.getLogger(ControlMachine.class);
     private static final int ENTRY_FORMAT_VERSION = 4;
     private static final int CHUNK_BYTES = 1 << 20;
 
     private final Loop loop;
     private final ControlSettings settings;
     private final Supplier<Catalog> nodesCopy;
+    private final Supplier<@Nullable RestorePlan> plan;
     private final Consumer<Coordinator> onElected;
 
     private ByteWriter restored = new ByteWriter();
@@ -35,10 +34,15 @@ public final class ControlMachine implements StateMachine {
     private @Nullable Coordinator coordinator;
 
     public ControlMachine(
-            Loop loop, ControlSettings settings, Supplier<Catalog> nodesCopy, Consumer<Coordinator> onElected) {
+            Loop loop,
+            ControlSettings settings,
+            Supplier<Catalog> nodesCopy,
+            Supplier<@Nullable RestorePlan> plan,
+            Consumer<Coordinator> onElected) {
         this.loop = loop;
         this.settings = settings;
         this.nodesCopy = nodesCopy;
+        this.plan = plan;
         this.onElected = onElected;
     }
 
@@ -71,16 +75,14 @@ public final class ControlMachine implements StateMachine {
         };
     }
 
+    /** Only a restore reopens this group. Its nodes all have the newest copy of the directory, which is a committed state. */
     @Override
     public void resumeAfterLoss(int seconds) {
-        LOG.warn(
-                "The directory goes on from an older state. Keys revoked since work again, unless a node still knows: revoke them again");
-        if (catalog.version() == 0) {
-            // None of the log is left. The node's copy is a committed state of it, and so as good as a backup.
-            catalog = Catalog.read(
-                    new ByteReader(nodesCopy.get().writeTo(new ByteWriter()).toBytes()));
+        Catalog copy = nodesCopy.get();
+        if (copy.version() > catalog.version() || catalog.hasSkipped(copy.version())) {
+            catalog = Catalog.read(copy.writeTo(new ByteWriter()).reader());
         }
-        catalog.resumeAfterLoss(seconds, loop.random());
+        Objects.requireNonNull(plan.get()).applyTo(catalog, loop.random());
     }
 
     @Override

@@ -113,8 +113,8 @@ public final class Coordinator {
     }
 
     /**
-     * A copy that is ahead of a catalog which lacks nothing committed has lost changes. The catalog leaps past it, or the
-     * node would never take another update.
+     * A copy that is ahead of a catalog which lacks nothing committed has lost changes. The catalog leaps past it, which
+     * shows every node that the two have forked.
      */
     CompletableFuture<Void> overtake(long copyVersion, long copyGeneration) {
         if (copyVersion <= catalog.version()) {
@@ -255,6 +255,10 @@ public final class Coordinator {
     private List<Change> plan() {
         if (catalog.group(ShardEntry.CONTROL_GROUP) == null) {
             return List.of(new Change.ShardCreated(ShardEntry.founding(group.voters())));
+        }
+        if (catalog.mark() == 0) {
+            long derived = catalog.markOfFirstTenant();
+            return List.of(new Change.Marked(derived == 0 ? loop.random().nextLong(1, Long.MAX_VALUE) : derived));
         }
         long now = loop.millis();
         if (reports.awaitsFirstLoads(now)) {

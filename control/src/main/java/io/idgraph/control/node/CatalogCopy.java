@@ -9,8 +9,10 @@ import io.idgraph.control.catalog.LostChanges;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
+import io.idgraph.control.identity.IdentityScreen;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
+import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -38,7 +40,6 @@ public final class CatalogCopy {
     private final CatalogFile file;
     private final PacedJob saves;
     private final long activeAtStart;
-    private final long controlGenerationAtStart;
     private volatile Catalog catalog;
     private List<ShardEntry> ownGroups = List.of();
     private long ownGroupsVersion;
@@ -50,6 +51,7 @@ public final class CatalogCopy {
     private boolean isNewcomer;
     private boolean foundRetired;
     private boolean foundUnretired;
+    private long forkedVersion = -1;
     private long edits;
     private long savedEdits;
     private boolean saveFailed;
@@ -62,7 +64,6 @@ public final class CatalogCopy {
         NodeEntry own = catalog.node(network.localNode());
         isNewcomer = saved.isNewcomer();
         activeAtStart = own == null || isNewcomer ? Long.MAX_VALUE : own.isActive() ? catalog.version() : 0;
-        controlGenerationAtStart = catalog.generationOf(ShardEntry.CONTROL_GROUP);
         keep(saved.lost().stream());
         outsider = lacksSelf();
         saves = new PacedJob(platform.loop(), this::saveRestMillis, this::writeFile);
@@ -97,10 +98,6 @@ public final class CatalogCopy {
     /** Whether the control leader has answered, and always with this ID retired. So it was another process that left. */
     boolean startedAfterRetirement() {
         return foundRetired && !foundUnretired;
-    }
-
-    long controlGenerationAtStart() {
-        return controlGenerationAtStart;
     }
 
     /** Only a copy that is fresh from the leader shows that this disk has joined: a peer's may list the ID's last one. */
@@ -154,6 +151,22 @@ public final class CatalogCopy {
 
     /** Updates may come late, twice, or from a node that is behind. */
     void take(Update update) {
+        if (update instanceof Update.Whole(Catalog whole) && whole.hasSkipped(catalog.version())) {
+            forkedVersion = catalog.version();
+        } else {
+            takeFromAnyHistory(update);
+        }
+    }
+
+    public List<Problem> problems() {
+        return forkedVersion == catalog.version()
+                ? List.of(new Problem(
+                        IdentityScreen.FORKED_HISTORY,
+                        "its directory has changes that the control group has lost. " + IdentityScreen.FORK_REMEDY))
+                : List.of();
+    }
+
+    void takeFromAnyHistory(Update update) {
         long before = catalog.version();
         switch (update) {
             case Update.Delta(long after, List<Change> changes) -> {
@@ -183,9 +196,13 @@ public final class CatalogCopy {
         Futures.detach(save());
     }
 
+    boolean isSaved() {
+        return savedEdits == edits;
+    }
+
     /** Tells whether the copy as it is now reached the disk. */
     CompletableFuture<Boolean> save() {
-        return savedEdits == edits ? CompletableFuture.completedFuture(true) : saves.next();
+        return isSaved() ? CompletableFuture.completedFuture(true) : saves.next();
     }
 
     /** The file is written whole, so a large one is written less often. */

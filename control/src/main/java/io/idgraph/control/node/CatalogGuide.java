@@ -2,30 +2,26 @@ package io.idgraph.control.node;
 
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
-import io.idgraph.platform.Loop;
+import io.idgraph.control.identity.Identity;
+import io.idgraph.control.identity.RestorePlan;
 import io.idgraph.replication.Guide;
 import io.idgraph.replication.Hint;
+import io.idgraph.replication.Restart;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
-/** Tells this node's replicas where the catalog has their groups, and when a restored group may reopen. */
+/** Tells this node's replicas where the catalog has their groups, and how a restore has them go on. */
 public final class CatalogGuide implements Guide {
-    /** Time for nodes that the backup lacks to start, call their seeds, and show that the control group went on. */
-    private static final long CONTROL_WAIT_MILLIS = 5_000;
 
-    /** A replica that is ready to reopen asks far more often. */
-    private static final long ASKING_GAP_MILLIS = 2_000;
-
-    private final Loop loop;
+    private final Identity identity;
     private final CatalogCopy copy;
     private final PeerNews news;
     private final Heartbeats heartbeats;
     private final ClusterClock clock;
-    private long controlAskedSince;
-    private long controlLastAsked = Long.MIN_VALUE;
 
-    public CatalogGuide(Loop loop, CatalogCopy copy, PeerNews news, Heartbeats heartbeats, ClusterClock clock) {
-        this.loop = loop;
+    public CatalogGuide(Identity identity, CatalogCopy copy, PeerNews news, Heartbeats heartbeats, ClusterClock clock) {
+        this.identity = identity;
         this.copy = copy;
         this.news = news;
         this.heartbeats = heartbeats;
@@ -35,6 +31,10 @@ public final class CatalogGuide implements Guide {
     @Override
     public Hint hintFor(int group) {
         ShardEntry entry = copy.catalog().group(group);
+        Restart restart = restartOf(group);
+        if (restart != null && copy.catalog().generationOf(group) < restart.generation()) {
+            return new Hint(restart.generation(), 0, restart.members(), List.of());
+        }
         if (entry == null) {
             return Hint.NONE;
         }
@@ -46,30 +46,27 @@ public final class CatalogGuide implements Guide {
 
     @Override
     public boolean hasAskedAround() {
-        return news.askedAround().isDone();
+        // A restore's plan is the newest word there is, and its control group must start before any other can come.
+        RestorePlan plan = identity.plan();
+        return news.askedAround().isDone() || (plan != null && plan.isAwaitedBy(copy.catalog()));
     }
 
     @Override
-    public boolean mayReopen(int group) {
-        if (group != ShardEntry.CONTROL_GROUP) {
-            return heartbeats.isEveryNodeAccountedFor() && !heartbeats.isKnownToBeLed(group);
-        }
-        if (controlLastAsked < loop.millis() - ASKING_GAP_MILLIS) {
-            controlAskedSince = loop.millis();
-        }
-        controlLastAsked = loop.millis();
-        return hasAskedAround() && loop.millis() - controlAskedSince >= CONTROL_WAIT_MILLIS;
+    public boolean mayGoOnInDoubt(int group) {
+        return group == ShardEntry.CONTROL_GROUP
+                ? hasAskedAround()
+                : heartbeats.isEveryNodeAccountedFor() && !heartbeats.isKnownToBeLed(group);
     }
 
     @Override
-    public List<String> unheardNodes() {
-        return heartbeats.isEveryNodeAccountedFor() ? List.of() : news.askUnheard();
+    public boolean mayAcceptLossOf(int group) {
+        return group != ShardEntry.CONTROL_GROUP;
     }
 
-    /** They may hold tenants that have moved since the backup. Shards wait for the control group. */
     @Override
-    public List<String> awaitedByRestoreOf(int group) {
-        return group == ShardEntry.CONTROL_GROUP ? unheardNodes() : List.of();
+    public @Nullable Restart restartOf(int group) {
+        RestorePlan plan = identity.plan();
+        return plan == null || copy.catalog().generationOf(group) > plan.generation() ? null : plan.restartOf(group);
     }
 
     @Override

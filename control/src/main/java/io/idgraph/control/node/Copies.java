@@ -44,7 +44,10 @@ final class Copies {
 
     /** The reopened group needs a majority. */
     static void acceptLoss(Stall stall, List<String> gone, Replicas replicas, Catalog catalog) {
-        if (stall.forgetful().size() > 1 && gone.containsAll(stall.absent()) && isToFoundAgain(stall, replicas)) {
+        if (stall.group() != ShardEntry.CONTROL_GROUP
+                && stall.forgetful().size() > 1
+                && gone.containsAll(stall.absent())
+                && isToFoundAgain(stall, replicas)) {
             lacked(replicas, catalog)
                     .filter(shard -> shard.id() == stall.group())
                     .findFirst()

@@ -94,10 +94,6 @@ public final class Heartbeats {
         return joined;
     }
 
-    boolean wasEverAnswered() {
-        return lastHeard != null;
-    }
-
     boolean isAnswered() {
         return wasAnsweredWithin(BELIEF_MILLIS);
     }

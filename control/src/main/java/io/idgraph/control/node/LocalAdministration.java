@@ -51,6 +51,7 @@ public final class LocalAdministration implements Administration {
     private final LocalDirectory directory;
     private final Heartbeats heartbeats;
     private final Absences absences;
+    private final Gathering gathering;
     private final CompletableFuture<Void> firstContact;
     private final TimeLimit limit;
     private @Nullable CompletableFuture<ClusterView> view;
@@ -62,8 +63,9 @@ public final class LocalAdministration implements Administration {
             ControlLink link,
             LocalDirectory directory,
             Heartbeats heartbeats,
-            Absences absences) {
-        this(loop, copy, link, directory, heartbeats, absences, TimeLimit.NONE);
+            Absences absences,
+            Gathering gathering) {
+        this(loop, copy, link, directory, heartbeats, absences, gathering, TimeLimit.NONE);
     }
 
     private LocalAdministration(
@@ -73,6 +75,7 @@ public final class LocalAdministration implements Administration {
             LocalDirectory directory,
             Heartbeats heartbeats,
             Absences absences,
+            Gathering gathering,
             TimeLimit limit) {
         this.limit = limit;
         this.loop = loop;
@@ -81,12 +84,13 @@ public final class LocalAdministration implements Administration {
         this.directory = directory;
         this.heartbeats = heartbeats;
         this.absences = absences;
+        this.gathering = gathering;
         this.firstContact = heartbeats.firstContact();
     }
 
     @Override
     public Administration within(TimeLimit ofRequest) {
-        return new LocalAdministration(loop, copy, link, directory, heartbeats, absences, ofRequest);
+        return new LocalAdministration(loop, copy, link, directory, heartbeats, absences, gathering, ofRequest);
     }
 
     @Override
@@ -221,11 +225,17 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public CompletableFuture<StallReport> stalls() {
-        return StallSurvey.of(link).thenApply(StallSurvey::report);
+        return gathering.isSealed()
+                ? CompletableFuture.completedFuture(gathering.stalls())
+                : StallSurvey.of(link).thenApply(StallSurvey::report);
     }
 
     @Override
     public CompletableFuture<StallReport> acceptLoss(List<String> gone) {
+        if (gathering.isSealed()) {
+            gathering.giveUp(gone);
+            return stalls();
+        }
         return afterSurvey(survey -> survey.acceptLoss(gone));
     }
 

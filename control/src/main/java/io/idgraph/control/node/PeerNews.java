@@ -54,15 +54,6 @@ public final class PeerNews {
         return informed;
     }
 
-    /** Gives the members whose copies this node has not seen since its start, and asks some of them again. */
-    List<String> askUnheard() {
-        List<String> unheard = link.members().stream()
-                .filter(node -> !node.equals(link.localNode()) && !answered.contains(node))
-                .toList();
-        unheard.stream().limit(ASKED_MAX).forEach(this::ask);
-        return unheard;
-    }
-
     void leaderAnswered() {
         leaderAnswered = true;
         if (!informed.isDone()) {

@@ -115,15 +115,14 @@ class CatalogTest {
         assertThat(second.tenant("shoes").entry().id())
                 .isNotEqualTo(first.tenant("pharmacy").entry().id());
         assertThat(second.nextShardId()).isNotEqualTo(first.nextShardId());
-        assertThat(second.changesAfter(first.version())).isNull();
-        assertThat(second.version()).isGreaterThan(first.version());
+        assertThat(second.version()).isNotEqualTo(first.version());
         assertThat(Catalog.read(second.writeTo(new ByteWriter()).reader()).lossSeconds())
                 .isEqualTo(1_000_002);
     }
 
     private Catalog restoredWithTenant(String name, int attempt) {
         Catalog restored = Catalog.read(catalog.writeTo(new ByteWriter()).reader());
-        restored.resumeAfterLoss(1_000_000 + attempt, new SplittableRandom(attempt));
+        restored.beginAgain(1_000_000 + attempt, new SplittableRandom(attempt));
         restored.apply(new Change.TenantAsked(name, attempt, 1, 1));
         return restored;
     }

@@ -46,10 +46,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** What a connection tells its network. */
     interface Events {
-        boolean shuns(Hello claimed);
 
         /** The peer knows the cluster secret. */
-        Verdict judge(Connection connection, Hello peer, boolean isShunned);
+        Verdict judge(Connection connection, Hello peer);
 
         /** Each end has welcomed the other. */
         void authenticated(Connection connection, Hello peer);
@@ -211,13 +210,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private void take(Frame frame) {
         if (claimed == null) {
             claimed = handshake.readHello(expect(Frame.HELLO, frame));
-            send(new Frame(Frame.PROOF, handshake.proof(events.shuns(claimed))));
+            send(new Frame(Frame.PROOF, handshake.proof()));
         } else if (verdict == null) {
-            boolean isShunned = handshake.verify(expect(Frame.PROOF, frame));
+            handshake.verify(expect(Frame.PROOF, frame));
             if (dialedNode != null && !dialedNode.equals(claimed.node())) {
                 throw new MalformedException("it is " + claimed.node() + ", not " + dialedNode);
             }
-            verdict = events.judge(this, claimed, isShunned);
+            verdict = events.judge(this, claimed);
             send(verdict.toFrame());
         } else if (state == State.HANDSHAKING) {
             Verdict theirs = Verdict.read(expect(Frame.VERDICT, frame));

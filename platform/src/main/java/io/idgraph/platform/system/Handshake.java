@@ -57,28 +57,22 @@ final class Handshake {
         return Hello.read(in);
     }
 
-    /** @param shuns whether this end will turn the other away, for a reason that the other cannot see for itself */
-    byte[] proof(boolean shuns) {
-        return mac(dialer, shuns, hello, peerHello);
+    byte[] proof() {
+        return mac(dialer, hello, peerHello);
     }
 
-    /** Returns whether the peer shuns this end. */
-    boolean verify(byte[] peerProof) {
-        for (boolean shuns : new boolean[] {false, true}) {
-            if (MessageDigest.isEqual(peerProof, mac(!dialer, shuns, peerHello, hello))) {
-                return shuns;
-            }
+    void verify(byte[] peerProof) {
+        if (!MessageDigest.isEqual(peerProof, mac(!dialer, peerHello, hello))) {
+            throw new MalformedException("it has a different cluster secret");
         }
-        throw new MalformedException("it has a different cluster secret");
     }
 
-    private byte[] mac(boolean byDialer, boolean shuns, byte[] proverHello, byte[] verifierHello) {
+    private byte[] mac(boolean byDialer, byte[] proverHello, byte[] verifierHello) {
         try {
             Mac mac = Mac.getInstance(MAC);
             mac.init(new SecretKeySpec(secret, MAC));
             return mac.doFinal(new ByteWriter()
                     .bool(byDialer)
-                    .bool(shuns)
                     .blob(proverHello)
                     .blob(verifierHello)
                     .toBytes());

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 record Hello(
         String node,
         String address,
-        ClusterId cluster,
-        Lineage.Origin origin,
         long process,
         long uptimeMillis,
         List<Long> beaten,
@@ -28,8 +26,6 @@ record Hello(
         return new Hello(
                 in.string(),
                 in.string(),
-                ClusterId.read(in),
-                Lineage.Origin.read(in),
                 in.i64(),
                 in.varint(),
                 in.list(ByteReader::i64),
@@ -40,8 +36,6 @@ record Hello(
     void writeTo(ByteWriter out) {
         out.string(node)
                 .string(address)
-                .add(cluster::writeTo)
-                .add(origin::writeTo)
                 .i64(process)
                 .varint(uptimeMillis)
                 .list(beaten, (rival, item) -> item.i64(rival))

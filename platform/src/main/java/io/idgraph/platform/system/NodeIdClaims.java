@@ -1,5 +1,6 @@
 package io.idgraph.platform.system;
 
+import io.idgraph.platform.Problem;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -100,9 +101,11 @@ final class NodeIdClaims {
     private static Verdict turnAway(Hello claim, Holder holder) {
         return new Verdict(
                 Verdict.Kind.DUPLICATE_NODE,
-                "two processes have the node ID " + claim.node() + ": the one at " + holder.hello.address()
-                        + " keeps it, and the one at " + claim.address()
-                        + " is turned away. Give each node an ID of its own");
+                new Problem(
+                        "duplicate_node",
+                        "two processes have the node ID " + claim.node() + ": the one at " + holder.hello.address()
+                                + " keeps it, and the one at " + claim.address()
+                                + " is turned away. Give each node an ID of its own"));
     }
 
     private void oust(Holder holder) {

@@ -54,15 +54,15 @@ public final class TcpNetwork implements Network {
 
     private TcpNetwork(
             SystemLoop loop,
-            ClusterMembership membership,
+            String node,
             String advertised,
             ClusterCredentials credentials,
             boolean tls,
             PeerTimeouts timeouts)
             throws IOException {
         this.loop = loop;
-        this.localNode = membership.node();
-        this.gatekeeper = new Gatekeeper(loop, membership, advertised);
+        this.localNode = node;
+        this.gatekeeper = new Gatekeeper(loop, node, advertised);
         this.secret = credentials.clusterSecret();
         this.timeouts = timeouts;
         this.sockets = new PeerSockets(loop, credentials, tls, timeouts);
@@ -75,11 +75,7 @@ public final class TcpNetwork implements Network {
      * @param advertised the {@code host:port} at which other nodes reach this one
      */
     public static TcpNetwork start(
-            SystemLoop loop,
-            ClusterMembership membership,
-            InetSocketAddress listen,
-            String advertised,
-            ClusterCredentials credentials)
+            SystemLoop loop, String node, InetSocketAddress listen, String advertised, ClusterCredentials credentials)
             throws IOException {
         if (listen.isUnresolved()) {
             throw new IOException("unknown host " + listen.getHostString());
@@ -88,19 +84,19 @@ public final class TcpNetwork implements Network {
         if (tls && !credentials.hasCertificate()) {
             throw new IOException("listening beyond loopback needs TLS, but the credentials have no certificate");
         }
-        return start(loop, membership, listen, advertised, credentials, tls, PeerTimeouts.DEFAULT);
+        return start(loop, node, listen, advertised, credentials, tls, PeerTimeouts.DEFAULT);
     }
 
     static TcpNetwork start(
             SystemLoop loop,
-            ClusterMembership membership,
+            String node,
             InetSocketAddress listen,
             String advertised,
             ClusterCredentials credentials,
             boolean tls,
             PeerTimeouts timeouts)
             throws IOException {
-        TcpNetwork network = new TcpNetwork(loop, membership, advertised, credentials, tls, timeouts);
+        TcpNetwork network = new TcpNetwork(loop, node, advertised, credentials, tls, timeouts);
         network.sockets.listen(listen, channel -> network.adopt(channel, null));
         loop.execute(() -> loop.every(timeouts.tickMillis(), network::tick));
         return network;
@@ -117,7 +113,7 @@ public final class TcpNetwork implements Network {
             warn("Dropped a message of " + message.length + " bytes for " + node);
         } else if (node.equals(localNode)) {
             loop.execute(() -> deliver(node, lane, message));
-        } else {
+        } else if (gatekeeper.passes(lane)) {
             enqueue(peer(node), Frame.message(lane, message));
         }
     }
@@ -126,7 +122,7 @@ public final class TcpNetwork implements Network {
     @Override
     public void sendExpress(String node, Lane lane, byte[] message) {
         Peer express = expressPeer(node);
-        if (express.isConnected() && message.length <= EXPRESS_BYTES_MAX) {
+        if (express.isConnected() && message.length <= EXPRESS_BYTES_MAX && gatekeeper.passes(lane)) {
             enqueue(express, Frame.message(lane, message));
             return;
         }
@@ -157,9 +153,17 @@ public final class TcpNetwork implements Network {
         return messagesReceived;
     }
 
-    /** On the loop. No peer is let in before this. */
+    /** No peer is let in before this. */
+    @Override
     public void consult(PeerScreen screen) {
         gatekeeper.consult(screen);
+    }
+
+    @Override
+    public void disconnectAll() {
+        peers.values().forEach(Peer::dropMessages);
+        expressPeers.values().forEach(Peer::dropMessages);
+        List.copyOf(connections).forEach(Connection::abort);
     }
 
     /** Why handshakes have failed lately. */
@@ -167,7 +171,7 @@ public final class TcpNetwork implements Network {
         return gatekeeper.problems();
     }
 
-    /** Completes, with the reason, if another process keeps this node's ID, or a peer's screen objects. It must then stop. */
+    /** Completes, with the reason, if another process keeps this node's ID. It must then stop. */
     public CompletableFuture<String> turnedAway() {
         return gatekeeper.turnedAway();
     }
@@ -288,20 +292,10 @@ public final class TcpNetwork implements Network {
     }
 
     private final class ConnectionEvents implements Connection.Events {
-        @Override
-        public boolean shuns(Hello claimed) {
-            return gatekeeper.shuns(claimed);
-        }
 
         @Override
-        public Verdict judge(Connection connection, Hello peer, boolean isShunned) {
-            boolean hadCluster = gatekeeper.hasCluster();
-            Verdict verdict = gatekeeper.judge(peer, connection, isShunned);
-            if (gatekeeper.hasCluster() != hadCluster) {
-                // Those were with other empty nodes, which may join another cluster.
-                List.copyOf(connections).stream().filter(Connection::isOpen).forEach(Connection::abort);
-            }
-            return verdict;
+        public Verdict judge(Connection connection, Hello peer) {
+            return gatekeeper.judge(peer, connection);
         }
 
         @Override
@@ -337,7 +331,7 @@ public final class TcpNetwork implements Network {
         public void received(String node, Frame message) {
             messagesReceived++;
             int lane = message.kind() - Frame.FIRST_LANE;
-            if (lane < LANES.length) {
+            if (lane < LANES.length && gatekeeper.passes(LANES[lane])) {
                 loop.runNow(() -> deliver(node, LANES[lane], message.body()));
             }
         }

@@ -1,8 +1,8 @@
 package io.idgraph.platform.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.idgraph.platform.Network.Lane;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,8 +11,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -23,7 +21,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Strangers, duplicates and bad certificates, on real sockets. */
 @Timeout(60)
@@ -31,7 +28,6 @@ class GatekeeperTest {
     private static final int NEVER = 1_000_000;
     private static final PeerTimeouts PATIENT = new PeerTimeouts(20, 500, NEVER, NEVER, NEVER);
     private static final PeerTimeouts IMPATIENT = new PeerTimeouts(20, 500, NEVER, 50, NEVER);
-    private static final Set<String> FOUNDERS = Set.of("a", "b", "c");
 
     private final List<TestNode> nodes = new ArrayList<>();
     private ClusterCredentials credentials;
@@ -49,140 +45,6 @@ class GatekeeperTest {
     void closeNodes() {
         nodes.forEach(TestNode::close);
         assertThat(nodes).allMatch(node -> node.failures.isEmpty());
-    }
-
-    @Test
-    void aNewFounderAndANodeOfAnEarlierClusterTurnEachOtherAwayByName() throws Exception {
-        TestNode oldC = founder("c");
-        assertReaches(founder("a"), oldC);
-        TestNode a = founder("a");
-
-        assertRefused(a, oldC, "c at localhost:" + oldC.port + " has the data of another cluster", "a at localhost");
-
-        assertReaches(a, founder("b"));
-        assertReaches(a, founder("c"));
-    }
-
-    @Test
-    void restoredCopiesThatHaveMetKeepOutTheirSource() throws Exception {
-        TestNode sourceA = founderIn("a", "source-a");
-        TestNode sourceB = founderIn("b", "source-b");
-        assertReaches(sourceA, sourceB);
-        TestNode a = copyOf("a");
-        TestNode b = copyOf("b");
-        assertReaches(a, b);
-        stop(b);
-
-        assertRefused(a, sourceB, "is in the cluster that this one was restored from", "was restored from this one");
-
-        assertThat(troubleOf(sourceB)).doesNotContain("two processes");
-        assertReaches(sourceA, sourceB);
-        assertReaches(startIn("b", "copy-b"), a);
-    }
-
-    @Test
-    void copiesThatAreRestoredOneByOneJoinTheirCluster() throws Exception {
-        TestNode sourceA = founderIn("a", "source-a");
-        TestNode sourceB = founderIn("b", "source-b");
-        assertReaches(sourceA, sourceB);
-
-        stop(sourceA);
-        TestNode a = copyOf("a");
-        assertReaches(a, sourceB);
-        stop(sourceB);
-
-        assertReaches(copyOf("b"), a);
-    }
-
-    @Test
-    void upgradedClustersAreToldApartByTheirMarks() throws Exception {
-        TestNode a = start(TestNode.member(directory, "a", 1), PATIENT);
-
-        assertRefused(a, start(TestNode.member(directory, "b", 2), PATIENT), "another cluster", "another cluster");
-        assertRefused(a, founder("c"), "another cluster", "another cluster");
-        assertReaches(a, start(TestNode.member(directory, "d", ClusterId.NO_MARK), PATIENT));
-    }
-
-    @Test
-    void anEmptyNodeJoinsMostOfItsSeedsEvenIfAStrangerCallsFirst() throws IOException {
-        Path data = Files.createDirectory(directory.resolve("d"));
-        ClusterMembership empty = ClusterMembership.open(data, "d", FOUNDERS, OptionalLong.empty());
-
-        empty.meet("c", ClusterId.upgraded(2), true, 0);
-        empty.meet("a", ClusterId.upgraded(1), true, 10);
-        empty.meet("c", ClusterId.upgraded(2), true, 60_000);
-        assertThat(empty.cluster()).isEqualTo(ClusterId.NONE);
-        assertThat(empty.problems()).hasSize(1);
-        empty.meet("b", ClusterId.upgraded(1), true, 60_010);
-
-        assertThat(ClusterMembership.open(data, "d", FOUNDERS, OptionalLong.empty())
-                        .cluster())
-                .isEqualTo(ClusterId.upgraded(1));
-        assertThatIOException()
-                .isThrownBy(() -> ClusterMembership.open(data, "e", FOUNDERS, OptionalLong.empty()))
-                .withMessageContaining("holds the data of node d");
-    }
-
-    @Test
-    void anEmptyNodeJoinsItsSeedsAndNotTheirNamesakesThatCallIt() throws Exception {
-        TestNode empty = empty("d");
-        TestNode otherA = start(TestNode.member(directory, "a", 2), PATIENT);
-        TestNode otherB = start(TestNode.member(directory, "b", 2), PATIENT);
-        callUntil(otherA, empty, () -> troubleOf(empty).contains("is called by [a]"));
-        callUntil(otherB, empty, () -> troubleOf(empty).contains("is called by [a, b]"));
-
-        assertReaches(empty, member("a", PATIENT));
-    }
-
-    @Test
-    @ExpectedToFail(value = "an empty caller passes for a seed by its name", withExceptions = AssertionError.class)
-    void norAfterAnEmptyNamesakeHasCalledIt() throws Exception {
-        TestNode empty = empty("d");
-        assertReaches(empty("b"), empty);
-        TestNode otherA = start(TestNode.member(directory, "a", 2), PATIENT);
-        BooleanSupplier hasJoined =
-                () -> empty.inbox.stream().anyMatch(message -> message.from().equals("a"));
-
-        callUntil(
-                otherA,
-                empty,
-                () -> hasJoined.getAsBoolean() || troubleOf(empty).contains("is called by"));
-
-        assertThat(hasJoined.getAsBoolean()).isFalse();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void callersDecideOnlyOnceASeedHasAnsweredThatIsEmptyToo(boolean seedWasDialed) throws IOException {
-        Path data = Files.createDirectory(directory.resolve("a"));
-        ClusterMembership empty = ClusterMembership.open(data, "a", FOUNDERS, OptionalLong.empty());
-
-        empty.meet("d", ClusterId.upgraded(1), false, 0);
-        empty.meet("d", ClusterId.upgraded(1), false, 60_000);
-        assertThat(empty.cluster()).isEqualTo(ClusterId.NONE);
-        assertThat(empty.problems().toString()).contains("none of its seeds answers");
-        empty.meet("b", ClusterId.NONE, seedWasDialed, 60_010);
-        empty.meet("d", ClusterId.upgraded(1), false, 60_020);
-
-        assertThat(empty.cluster()).isEqualTo(ClusterId.upgraded(1));
-    }
-
-    @Test
-    void aFormattedDirectoryCannotJoinAsIfItWereEmpty() throws IOException {
-        Path data = Files.createDirectory(directory.resolve("b"));
-        ClusterMembership.format(data);
-
-        assertThatIOException()
-                .isThrownBy(() -> ClusterMembership.open(data, "b", Set.of("a", "c"), OptionalLong.empty()))
-                .withMessageContaining("start with an empty directory");
-    }
-
-    @Test
-    void aNodeWhoseFileIsDamagedLearnsItsClusterFromTheOneSeedThatIsLeft() throws Exception {
-        Path data = Files.createDirectory(directory.resolve("b"));
-        Files.writeString(data.resolve(ClusterFile.NAME), "not what was written");
-
-        assertReaches(start(ClusterMembership.open(data, "b", FOUNDERS, OptionalLong.empty()), PATIENT), founder("a"));
     }
 
     @Test
@@ -241,28 +103,44 @@ class GatekeeperTest {
     }
 
     @Test
-    void aNodeThatAScreenObjectsToIsToldToStop() throws Exception {
+    void bothEndsListWhyAScreenObjectsAndNeitherStops() throws Exception {
         TestNode a = member("a", PATIENT);
         TestNode unwanted = member(TestNode.UNWANTED, PATIENT);
+        String reason = "unwanted at localhost:" + unwanted.port + " is unwanted";
 
-        callUntil(unwanted, a, unwanted.network.turnedAway()::isDone);
+        assertRefused(unwanted, a, "a says that " + reason, reason);
+        assertThat(troubleOf(unwanted)).contains("stranger");
+        assertThat(unwanted.network.turnedAway()).isNotDone();
 
-        assertThat(unwanted.network.turnedAway().join()).isEqualTo("a says that it is unwanted");
-        assertThat(troubleOf(a)).contains("lost_history");
-        assertThat(a.inbox).isEmpty();
+        a.objects = false;
+        assertReaches(unwanted, a);
     }
 
     @Test
-    void oneThatItOnlyPutsOffIsListedAndComesInLater() throws Exception {
+    void aNodeThatDisconnectsJudgesItsPeersAgain() throws Exception {
         TestNode a = member("a", PATIENT);
-        TestNode doubtful = member(TestNode.DOUBTFUL, PATIENT);
+        TestNode unwanted = member(TestNode.UNWANTED, PATIENT);
+        a.objects = false;
+        assertReaches(unwanted, a);
 
-        callUntil(doubtful, a, () -> troubleOf(a).contains("lost_history"));
-        assertThat(a.inbox).isEmpty();
-        a.hasDoubts = false;
+        a.objects = true;
+        a.run(a.network::disconnectAll);
 
-        assertReaches(doubtful, a);
-        assertThat(doubtful.network.turnedAway()).isNotDone();
+        assertRefused(unwanted, a, "is unwanted", "is unwanted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyTheLanesThatBothScreensPassAreCarried(boolean senderIsSealed) throws Exception {
+        TestNode a = member("a", PATIENT);
+        TestNode b = member("b", PATIENT);
+        a.learn("b", b.port);
+        (senderIsSealed ? a : b).isSealed = true;
+
+        a.send("b", (byte) 1);
+        a.run(() -> a.network.send("b", Lane.RESTORE, new byte[] {2}));
+
+        assertThat(TestNode.next(b.inbox).lane()).isEqualTo(Lane.RESTORE);
     }
 
     @Test
@@ -394,48 +272,18 @@ class GatekeeperTest {
         return node.get(node.network::problems).toString();
     }
 
-    private TestNode founder(String name) throws IOException {
-        Path data = Files.createTempDirectory(directory, name);
-        ClusterMembership.format(data);
-        return start(ClusterMembership.open(data, name, FOUNDERS, OptionalLong.empty()), PATIENT);
-    }
-
-    private TestNode empty(String name) throws IOException {
-        Path data = Files.createTempDirectory(directory, name);
-        return start(ClusterMembership.open(data, name, FOUNDERS, OptionalLong.empty()), PATIENT);
-    }
-
-    private TestNode founderIn(String name, String data) throws IOException {
-        ClusterMembership.format(Files.createDirectory(directory.resolve(data)));
-        return startIn(name, data);
-    }
-
-    private TestNode copyOf(String name) throws IOException {
-        Path copy = Files.createDirectory(directory.resolve("copy-" + name));
-        Files.copy(directory.resolve("source-" + name).resolve(ClusterFile.NAME), copy.resolve(ClusterFile.NAME));
-        return startIn(name, "copy-" + name);
-    }
-
-    private TestNode startIn(String name, String data) throws IOException {
-        return start(ClusterMembership.open(directory.resolve(data), name, FOUNDERS, OptionalLong.empty()), PATIENT);
-    }
-
     private void stop(TestNode node) {
         nodes.remove(node);
         node.close();
     }
 
-    private TestNode member(String name, PeerTimeouts timeouts) throws IOException {
-        return start(TestNode.member(directory, name, 1), timeouts);
-    }
-
     private TestNode secure(String name, ClusterCredentials with) throws IOException {
-        nodes.add(new TestNode(TestNode.member(directory, name, 1), TestNode.freePort(), with, true, PATIENT));
+        nodes.add(new TestNode(name, TestNode.freePort(), with, true, PATIENT));
         return nodes.getLast();
     }
 
-    private TestNode start(ClusterMembership membership, PeerTimeouts timeouts) throws IOException {
-        nodes.add(new TestNode(membership, TestNode.freePort(), credentials, false, timeouts));
+    private TestNode member(String name, PeerTimeouts timeouts) throws IOException {
+        nodes.add(new TestNode(name, TestNode.freePort(), credentials, false, timeouts));
         return nodes.getLast();
     }
 }

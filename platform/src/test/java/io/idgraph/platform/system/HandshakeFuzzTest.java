@@ -36,19 +36,13 @@ class HandshakeFuzzTest {
     private List<String> dial(int damage) {
         var events = new Recorder(new ArrayList<>());
         var channel = new EmbeddedChannel();
-        var listener = new Handshake(
-                SECRET,
-                new Hello("a", "a:1", ClusterId.upgraded(1), Lineage.Origin.NONE, 1, 0, List.of(3L), false, null),
-                false);
+        var listener = new Handshake(SECRET, new Hello("a", "a:1", 1, 0, List.of(3L), false, null), false);
         channel.pipeline().addLast(new Connection(channel, listener, null, PeerTimeouts.DEFAULT, events));
-        var dialer = new Handshake(
-                SECRET,
-                new Hello("b", "b:1", ClusterId.upgraded(1), Lineage.Origin.NONE, 2, 0, List.of(3L), false, null),
-                true);
+        var dialer = new Handshake(SECRET, new Hello("b", "b:1", 2, 0, List.of(3L), false, null), true);
         dialer.readHello(listener.hello());
 
         ByteBuf sent = new Frame(Frame.HELLO, dialer.hello()).writeTo(Unpooled.buffer());
-        new Frame(Frame.PROOF, dialer.proof(false)).writeTo(sent);
+        new Frame(Frame.PROOF, dialer.proof()).writeTo(sent);
         int at = random.nextInt(sent.writerIndex());
         sent.setByte(at, sent.getByte(at) ^ damage);
         Verdict.WELCOME.toFrame().writeTo(sent);
@@ -63,13 +57,9 @@ class HandshakeFuzzTest {
     }
 
     record Recorder(List<String> heard) implements Connection.Events {
-        @Override
-        public boolean shuns(Hello claimed) {
-            return false;
-        }
 
         @Override
-        public Verdict judge(Connection connection, Hello peer, boolean isShunned) {
+        public Verdict judge(Connection connection, Hello peer) {
             heard.add("judged");
             return Verdict.WELCOME;
         }

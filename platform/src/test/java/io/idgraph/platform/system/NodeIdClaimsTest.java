@@ -32,16 +32,7 @@ class NodeIdClaimsTest {
     }
 
     private static Hello claim(long process, long uptimeMillis) {
-        return new Hello(
-                "a",
-                "a:" + process,
-                ClusterId.upgraded(1),
-                Lineage.Origin.NONE,
-                process,
-                uptimeMillis,
-                List.of(),
-                false,
-                null);
+        return new Hello("a", "a:" + process, process, uptimeMillis, List.of(), false, null);
     }
 
     private static Connection connection() {

@@ -146,7 +146,7 @@ class TcpNetworkTest {
         a.send("b", (byte) 2);
         assertThat(next(a.unreachable)).isEqualTo("b");
 
-        TestNode returned = new TestNode(TestNode.member(directory, "b", 1), b.port, credentials, false, PATIENT);
+        TestNode returned = new TestNode("b", b.port, credentials, false, PATIENT);
         nodes.add(returned);
         a.send("b", (byte) 3);
 
@@ -317,8 +317,7 @@ class TcpNetworkTest {
         ClusterCredentials secretsOnly = ClusterCredentials.create(directory.resolve("plain"));
         try (SystemLoop loop = new SystemLoop(failure -> {})) {
             assertThatIOException()
-                    .isThrownBy(() -> TcpNetwork.start(
-                            loop, TestNode.member(directory, "a", 1), new InetSocketAddress(0), "a:1", secretsOnly))
+                    .isThrownBy(() -> TcpNetwork.start(loop, "a", new InetSocketAddress(0), "a:1", secretsOnly))
                     .withMessageContaining("needs TLS");
         }
     }
@@ -349,7 +348,7 @@ class TcpNetworkTest {
 
     private TestNode start(String name, ClusterCredentials with, boolean tls, PeerTimeouts timeouts)
             throws IOException {
-        TestNode node = new TestNode(TestNode.member(directory, name, 1), freePort(), with, tls, timeouts);
+        TestNode node = new TestNode(name, freePort(), with, tls, timeouts);
         nodes.add(node);
         return node;
     }

@@ -10,10 +10,6 @@ import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -33,19 +29,17 @@ final class TestNode implements AutoCloseable {
     /** The name of a node that every other's screen objects to. */
     static final String UNWANTED = "unwanted";
 
-    /** The name of a node that a screen puts off while it has doubts. */
-    static final String DOUBTFUL = "doubtful";
-
-    volatile boolean hasDoubts = true;
+    volatile boolean objects = true;
+    volatile boolean isSealed;
 
     record Received(String from, Lane lane, byte[] message) {}
 
-    TestNode(ClusterMembership membership, int port, ClusterCredentials credentials, boolean tls, PeerTimeouts timeouts)
+    TestNode(String name, int port, ClusterCredentials credentials, boolean tls, PeerTimeouts timeouts)
             throws IOException {
-        this.name = membership.node();
+        this.name = name;
         this.port = port;
         InetSocketAddress listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
-        network = TcpNetwork.start(loop, membership, listen, address(port), credentials, tls, timeouts);
+        network = TcpNetwork.start(loop, name, listen, address(port), credentials, tls, timeouts);
         run(() -> {
             for (Lane lane : Lane.values()) {
                 network.listen(lane, (from, message) -> inbox.add(new Received(from, lane, message)));
@@ -53,26 +47,23 @@ final class TestNode implements AutoCloseable {
             network.onUnreachable(unreachable::add);
             network.consult(new PeerScreen() {
                 @Override
-                public void describeSelf(ByteWriter out) {
-                    out.string(name);
+                public byte[] describeSelf() {
+                    return new ByteWriter().string(name).toBytes();
                 }
 
                 @Override
-                public Objection objectionTo(String peer, ByteReader description) {
-                    return switch (description.string()) {
-                        case UNWANTED -> new Objection("it is unwanted", true);
-                        case DOUBTFUL -> hasDoubts ? new Objection("it is doubtful", false) : null;
-                        default -> null;
-                    };
+                public Objection objectionTo(String peer, ByteReader description, boolean wasDialed) {
+                    return description.string().equals(UNWANTED) && objects
+                            ? new Objection("stranger", "is unwanted")
+                            : null;
+                }
+
+                @Override
+                public boolean passes(Lane lane) {
+                    return lane == Lane.RESTORE || !isSealed;
                 }
             });
         });
-    }
-
-    /** Of a cluster whose mark is this number. */
-    static ClusterMembership member(Path parent, String name, long cluster) throws IOException {
-        return ClusterMembership.open(
-                Files.createTempDirectory(parent, name), name, Set.of(), OptionalLong.of(cluster));
     }
 
     /** Never the same twice, so that no node answers at the address of a stopped one. */

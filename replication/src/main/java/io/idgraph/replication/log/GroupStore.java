@@ -219,6 +219,13 @@ public final class GroupStore {
         }
     }
 
+    /** For a restored cluster, to which nothing was promised. */
+    public void voidPromises() {
+        trust = Trust.UNPROVEN;
+        removal = null;
+        save();
+    }
+
     /** Lets the replica count again. It may have voted in its term and forgotten, so it votes for nobody else in it. */
     public void prove(String self) {
         trust = Trust.PROVEN;

@@ -91,6 +91,21 @@ public final class NodeStore {
         });
     }
 
+    /** Whether the next start would take the directory for a copy. */
+    public static boolean isCopy(Disk disk) throws IOException {
+        long newest = disk.list().stream().mapToLong(Segment::numberOf).reduce(Segment.NO_NUMBER, Math::max);
+        if (newest == Segment.NO_NUMBER) {
+            return false;
+        }
+        try {
+            Segment segment = Segment.open(disk, newest);
+            segment.file.close();
+            return segment.link.identity() != Segment.directoryIdentity(disk);
+        } catch (CorruptFileException damaged) {
+            return false;
+        }
+    }
+
     /**
      * Reads the disk without holding up the loop, and calls back once the new run is on record. A disk that cannot be
      * read at all stops the node.
@@ -143,6 +158,11 @@ public final class NodeStore {
 
     public void recordRunOf(String peer, Run.Point point) {
         record.runs.recordPeer(peer, point, log.record());
+    }
+
+    /** In a restored cluster, their disks may be older than this one. */
+    public void forgetRunsOfPeers() {
+        record.runs.forgetPeers(log.record());
     }
 
     /** Peers hear of it only once it is durable, so that no crash can look like a disk that went back. */

@@ -54,6 +54,10 @@ final class Runs {
         writePeer(node, run, out);
     }
 
+    void forgetPeers(ByteWriter out) {
+        List.copyOf(peers.keySet()).forEach(node -> recordPeer(node, Run.Point.UNKNOWN, out));
+    }
+
     void writeOwn(ByteWriter out) {
         out.constant(RecordKind.OWN_RUNS)
                 .list(own, (run, item) -> item.i64(run))

@@ -190,20 +190,6 @@ public final class Admission {
         return rollCall.hasHadTimeToAnswer(node);
     }
 
-    /** The nodes outside the group that its doubt has long been waiting for. */
-    List<String> awaitedOutsiders() {
-        long waited = context.now() - Math.min(inDoubtSinceMillis, context.now());
-        boolean isWaiting = !isProven()
-                && copy == null
-                && waited > (DOUBT_SILENCES_MAX + 1) * context.settings().silenceMillis();
-        return isWaiting ? context.guide().unheardNodes() : List.of();
-    }
-
-    /** Whether no leader speaks, and no reopening has released this replica or any that is still calling. */
-    boolean isStuck() {
-        return isLonely() && !rollCall.isReleased();
-    }
-
     void reset() {
         reset(new RollCall(context, store.id()));
     }
@@ -275,20 +261,18 @@ public final class Admission {
     }
 
     /**
-     * The disks may be snapshots, so they wait as a restore does. Not for long, as the control group may be down. But a
-     * history that goes on from them outranks none, so every known node that may hold another must have had its say.
+     * The disks may be snapshots of a group that has since moved, so they wait for word of that. Not for long, as the
+     * control group may be down.
      */
     private boolean hasWaitedForNewerNodes() {
         inDoubtSinceMillis = Math.min(inDoubtSinceMillis, context.now());
         long silence = context.settings().silenceMillis();
-        boolean mayGoOn = context.guide().mayReopen(store.id())
+        boolean mayGoOn = context.guide().mayGoOnInDoubt(store.id())
                 || context.now() - inDoubtSinceMillis >= DOUBT_SILENCES_MAX * silence;
         // The doubt may rest on what a new group's founders said a moment before they were admitted.
         Set<String> askedAgain =
                 presentSince(inDoubtSinceMillis + silence / 2).states().keySet();
-        return mayGoOn
-                && context.guide().unheardNodes().isEmpty()
-                && askedAgain.containsAll(rollCall.roster(state()).members());
+        return mayGoOn && askedAgain.containsAll(rollCall.roster(state()).members());
     }
 
     private void admit() {
@@ -300,6 +284,7 @@ public final class Admission {
         if (contact.recentLeader() == null) {
             contact.expectLeader();
         }
+        store.learnTerm(store.log().last().term());
         store.prove(context.self());
         owner.restartRaft();
     }

@@ -3,7 +3,6 @@ package io.idgraph.replication.recovery;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.Message;
-import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.node.NodeContext;
 import java.util.Collection;
 import java.util.List;
@@ -12,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Says why a group has stalled, and {@linkplain Reopening reopens} it from this replica if it has lost too much: on an
- * operator's word, or when every disk is a copy. Meanwhile the replica says only that it is reopening.
+ * Says why a group has stalled, and {@linkplain Reopening reopens} it from this replica if it has lost too much, on an
+ * operator's word. Meanwhile the replica says only that it is reopening.
  */
 public final class Rescue {
     private static final Logger LOG = LoggerFactory.getLogger(Rescue.class);
@@ -50,14 +49,13 @@ public final class Rescue {
         if (reopening != null || !admission.isLonely()) {
             return accepted;
         }
-        Survivors survivors = survivors();
-        return survivors.stallCause() == null ? stallInDoubt(survivors.present()) : stallUnlessRestored(survivors);
+        return stallOf(survivors());
     }
 
     public void acceptLoss(Collection<String> gone) {
-        if (reopening == null && admission.isLonely()) {
+        if (reopening == null && admission.isLonely() && context.guide().mayAcceptLossOf(store.id())) {
             Survivors survivors = survivors();
-            Stall stall = stallUnlessRestored(survivors);
+            Stall stall = stallOf(survivors);
             if (stall != null && gone.containsAll(stall.absent()) && survivors.canReopenWithout(gone)) {
                 reopen(survivors);
             }
@@ -105,7 +103,6 @@ public final class Rescue {
         }
         if (reopening == null) {
             giveUpIfTooLate();
-            reopenIfRestored();
         } else if (reopening.isDone()) {
             Pledges pledges = reopening.pledges();
             end();
@@ -130,19 +127,6 @@ public final class Rescue {
         admission.start();
     }
 
-    /** The survivors are read once: an answer that grew old in between would make a second heir. */
-    private void reopenIfRestored() {
-        if (store.trust() == Trust.OLD || isAtReopening()) {
-            Survivors survivors = survivors();
-            if (isRestored(survivors)
-                    && stallOf(survivors) != null
-                    && context.guide().mayReopen(store.id())
-                    && context.guide().awaitedByRestoreOf(store.id()).isEmpty()) {
-                reopen(survivors);
-            }
-        }
-    }
-
     /** Nothing has been logged since the reopening, so no acknowledged write depends on it. */
     private boolean giveUpIfTooLate() {
         boolean isTooLate =
@@ -157,34 +141,6 @@ public final class Rescue {
 
     private boolean isAtReopening() {
         return store.log().last().isReopening();
-    }
-
-    private boolean isRestored(Survivors survivors) {
-        return (store.trust() == Trust.OLD && survivors.areAllCopies())
-                || (isAtReopening() && admission.isStuck() && survivors.areHalfRestored());
-    }
-
-    /** A restore is a stall only if nodes outside the group still hold it up when its time has come. */
-    private @Nullable Stall stallUnlessRestored(Survivors survivors) {
-        Stall stall = stallOf(survivors);
-        if (stall == null || !isRestored(survivors)) {
-            return stall;
-        }
-        List<String> awaited = context.guide().awaitedByRestoreOf(store.id());
-        return awaited.isEmpty() || !context.guide().mayReopen(store.id())
-                ? null
-                : new Stall(store.id(), stall.cause(), stall.best(), awaited, stall.forgetful(), stall.unproven());
-    }
-
-    /** The first of those that wait reports it, since the best log may be that of one which does not. */
-    private @Nullable Stall stallInDoubt(Roster present) {
-        List<String> unproven =
-                present.membersThatAre(Trust.UNPROVEN::equals).stream().sorted().toList();
-        List<String> awaited =
-                present.isInDoubt() && unproven.indexOf(context.self()) == 0 ? admission.awaitedOutsiders() : List.of();
-        return awaited.isEmpty()
-                ? null
-                : new Stall(store.id(), Stall.Cause.UNPROVEN_DISKS, context.self(), awaited, List.of(), unproven);
     }
 
     private Survivors survivors() {

@@ -67,7 +67,9 @@ record Roster(NavigableMap<String, ReplicaState> states, Hint hint) {
     /** Whether those without proof could have committed entries among themselves, and all have forgotten them. */
     boolean isInDoubt() {
         boolean hasBeenLed = bestLog().term() > 0 || hint.version() > 0;
+        // A restart has just leapt, and its members are all unproven.
         return hasBeenLed
+                && !bestLog().isReopening()
                 && lists().stream()
                         .anyMatch(list -> those(list.voters(), state -> state.trust() != Trust.PROVEN)
                                         .count()

@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,19 +39,6 @@ record Survivors(Roster present) {
     Stall stall(int group, String best, Stall.Cause cause) {
         return new Stall(
                 group, cause, best, present.absent(), forgetful(), present.membersThatAre(Trust.UNPROVEN::equals));
-    }
-
-    /** No accident does this: somebody has restored the whole group, or moved it. */
-    boolean areAllCopies() {
-        return allVotersAre(state -> state.trust() == Trust.OLD);
-    }
-
-    /** The same, but one was reopened and has logged nothing since: a restart came before the others had its copy. */
-    boolean areHalfRestored() {
-        return !present.isSuperseded()
-                && !present.membersThatAre(Trust.OLD::equals).isEmpty()
-                && allVotersAre(
-                        state -> state.trust() == Trust.OLD || state.held().isReopening());
     }
 
     /** The reopened group needs a majority too, so that no write is ever acknowledged from one copy. */
@@ -91,13 +77,6 @@ record Survivors(Roster present) {
 
     private List<String> forgetful() {
         return present.membersThatAre(trust -> trust.isForgetful() || present.isSuperseded());
-    }
-
-    private boolean allVotersAre(Predicate<ReplicaState> test) {
-        return present.absent().isEmpty()
-                && present.newestMembers().voters().stream()
-                        .map(present.states()::get)
-                        .allMatch(test);
     }
 
     private Stream<String> bestFirst() {

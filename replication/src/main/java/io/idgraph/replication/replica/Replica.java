@@ -20,6 +20,7 @@ import io.idgraph.replication.recovery.Admission;
 import io.idgraph.replication.recovery.LogCopy;
 import io.idgraph.replication.recovery.RecoveryOwner;
 import io.idgraph.replication.recovery.Rescue;
+import io.idgraph.replication.recovery.Restarting;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,6 +42,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     private final Checkpoints checkpoints;
     private final Freshness freshness;
     private final Rescue rescue;
+    private final Restarting restarting;
     private final StalledTail tail;
     private final Group group;
     private final boolean ledLast;
@@ -61,6 +63,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         this.admission = new Admission(context, store, this);
         this.checkpoints = new Checkpoints(context, store, this);
         this.rescue = new Rescue(context, store, this, admission);
+        this.restarting = new Restarting(context, store, this, admission);
         this.tail = new StalledTail(context, store, this);
         this.ledLast = context.self().equals(store.votedFor());
         this.group = new ReplicaGroup(this, store, freshness);
@@ -82,6 +85,10 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
 
     Rescue rescue() {
         return rescue;
+    }
+
+    Restarting restarting() {
+        return restarting;
     }
 
     boolean mayAnswer() {
@@ -107,7 +114,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
 
     /** The disk turned out to be old. A reopening goes on, since it makes all earlier promises void. */
     void proofLost() {
-        if (!rescue.isReopening()) {
+        if (!isReopening()) {
             start();
         }
     }
@@ -130,21 +137,25 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     }
 
     void vouch() {
-        if (!rescue.isReopening()) {
+        if (!isReopening()) {
             admission.vouch();
         }
     }
 
     @Nullable
     Stall stall() {
+        if (restarting.isUnderWay()) {
+            return new Stall(store.id(), Stall.Cause.REOPENING, context.self(), List.of(), List.of(), List.of());
+        }
         return leadership != null && leadership.cannotOpen()
                 ? new Stall(store.id(), Stall.Cause.TERM_NOT_OPEN, context.self(), List.of(), List.of(), List.of())
                 : rescue.stall();
     }
 
     void heartbeat() {
+        restarting.heartbeat();
         rescue.heartbeat();
-        if (rescue.isReopening()) {
+        if (isReopening()) {
             return;
         }
         admission.heartbeat();
@@ -169,7 +180,10 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     }
 
     void receive(String from, Message message) {
-        if (rescue.intercepts(from, message) || isFromEarlierHistory(message) || hasDamagedEntry(from, message)) {
+        if (restarting.isUnderWay()
+                || rescue.intercepts(from, message)
+                || isFromEarlierHistory(message)
+                || hasDamagedEntry(from, message)) {
             return;
         }
         switch (message) {
@@ -306,7 +320,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
 
     @Override
     public @Nullable StateMachine committedState() {
-        return rescue.isReopening() ? null : applier.machine();
+        return isReopening() ? null : applier.machine();
     }
 
     @Override
@@ -379,6 +393,10 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         if (raft != null && raft.isLeader()) {
             raft.stepDown(store.term());
         }
+    }
+
+    private boolean isReopening() {
+        return rescue.isReopening() || restarting.isUnderWay();
     }
 
     private boolean isSuperseded() {

@@ -5,10 +5,12 @@ import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Guide;
+import io.idgraph.replication.Holding;
 import io.idgraph.replication.Member;
 import io.idgraph.replication.Replicas;
 import io.idgraph.replication.Replicas.StateMachineFactory;
 import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.replication.Restart;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.checkpoint.CheckpointFiles;
 import io.idgraph.replication.checkpoint.Checkpoints;
@@ -21,10 +23,12 @@ import io.idgraph.replication.model.Message;
 import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.recovery.RunCheck;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -58,6 +62,11 @@ public final class ReplicaHost implements Replicas {
     /** Declares that a stopped node's disk was put back from a snapshot, which nothing on it can show. */
     public static CompletableFuture<Void> markRestored(Disk disk) {
         return NodeStore.markRestored(disk);
+    }
+
+    /** Whether a stopped node's directory is a copy, or was marked, and has not run since. */
+    public static boolean isCopy(Disk disk) throws IOException {
+        return NodeStore.isCopy(disk);
     }
 
     /** Begins reading the disk, and returns at once. */
@@ -138,6 +147,30 @@ public final class ReplicaHost implements Replicas {
     @Override
     public List<Integer> copies() {
         return replicas.keySet().stream().filter(id -> store.group(id).hasLog()).toList();
+    }
+
+    @Override
+    public @Nullable List<Holding> holdings() {
+        return self == null || replicas.values().stream().anyMatch(Replica::isLoading)
+                ? null
+                : replicas.values().stream()
+                        .map(replica -> replica.restarting().holding())
+                        .toList();
+    }
+
+    @Override
+    public CompletableFuture<Void> prepareRestarts(SortedMap<Integer, Restart> restarts) {
+        store.forgetRunsOfPeers();
+        List<Integer> held = copies();
+        restarts.forEach((id, restart) -> {
+            if (held.contains(id) || restart.members().contains(context.self())) {
+                replica(id).restarting().prepare(restart);
+                replica(id).start();
+            }
+        });
+        var synced = new CompletableFuture<Void>();
+        store.log().afterSync(() -> synced.complete(null));
+        return synced;
     }
 
     @Override

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cluster.NodeSettings;
+import io.idgraph.control.identity.RestoreMark;
+import io.idgraph.server.NodeProcess;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
 import java.io.IOException;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Opens what each release wrote. If this fails, users cannot upgrade: change the code, never the archive. */
+/** Opens what each release wrote, as a cold backup. If this fails, users cannot upgrade: change the code, never the archive. */
 @Tag("long")
 class SavedDirectoryTest {
     static List<Path> archives() throws IOException {
@@ -81,7 +83,7 @@ class SavedDirectoryTest {
         try (var cluster = new TestCluster(directory, NodeSettings.defaults(), 0)) {
             TestClient admin = cluster.admin();
             TestCluster.await(() -> {
-                admin.post("/v1/cluster/accept-loss", "{gone: []}");
+                admin.post("/v1/cluster/accept-loss", "{gone: ['node-1', 'node-2']}");
                 var view = admin.get("/v1/cluster");
                 return view.status() == 200
                         && view.ok().get("shards").valueStream().allMatch(shard -> shard.hasNonNull("leader"))
@@ -100,6 +102,7 @@ class SavedDirectoryTest {
         Path directory = unpack(archives().getFirst());
         new TestCluster(directory, NodeSettings.defaults()).stop();
         Path other = unpack(archives().get(1));
+        NodeProcess.markRestored(other.resolve("node-2"), null);
         Files.move(directory.resolve("node-2"), directory.resolve("replaced"));
         Files.move(other, directory.resolve("other"));
         Files.move(directory.resolve("other/node-2"), directory.resolve("node-2"));
@@ -136,6 +139,9 @@ class SavedDirectoryTest {
                 Files.createDirectories(target.getParent());
                 Files.copy(file, target);
             }
+        }
+        for (String node : List.of("node-0", "node-1", "node-2")) {
+            NodeProcess.markRestored(directory.resolve(node), new RestoreMark("saved", true, 0));
         }
         return directory;
     }

@@ -1,8 +1,8 @@
 package io.idgraph.simulator.run;
 
 import io.idgraph.cluster.NodeSettings;
+import io.idgraph.control.Control;
 import io.idgraph.replication.Group;
-import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
@@ -45,7 +45,7 @@ public final class Cluster {
             Machine machine = addNode().machine();
             if (i < FOUNDERS) {
                 founders.put(machine.name(), machine.address());
-                world.await(ReplicaHost.format(machine.start().disk()), 1_000);
+                world.await(Control.format(machine.start().disk()), 1_000);
                 machine.kill();
             }
         }

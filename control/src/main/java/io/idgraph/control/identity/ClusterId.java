@@ -1,4 +1,4 @@
-package io.idgraph.platform.system;
+package io.idgraph.control.identity;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /**
@@ -14,14 +15,15 @@ import java.util.stream.Collectors;
  * Founders are formatted apart and may first start days apart, so a node can lack some marks. Two IDs name the same
  * cluster unless they differ in their founders or in a mark that both have.
  */
-record ClusterId(SortedMap<String, Long> marks) {
+public record ClusterId(SortedMap<String, Long> marks) {
     static final long NO_MARK = 0;
 
     /** That of an empty disk, which has yet to join. */
     static final ClusterId NONE = new ClusterId(new TreeMap<>());
 
-    /** No node can have this name. */
+    // No node can have these names.
     private static final String BEFORE_UPGRADE = "";
+    private static final String RESTORED = " ";
 
     static ClusterId foundedBy(Collection<String> founders, String self, long mark) {
         SortedMap<String, Long> marks = new TreeMap<>();
@@ -34,6 +36,14 @@ record ClusterId(SortedMap<String, Long> marks) {
         return foundedBy(List.of(BEFORE_UPGRADE), BEFORE_UPGRADE, mark);
     }
 
+    static ClusterId restored(long mark) {
+        return foundedBy(List.of(RESTORED), RESTORED, mark);
+    }
+
+    static long drawMark(RandomGenerator random) {
+        return random.nextLong(NO_MARK + 1, Long.MAX_VALUE);
+    }
+
     static ClusterId read(ByteReader in) {
         SortedMap<String, Long> marks = new TreeMap<>();
         in.list(item -> marks.put(item.string(), item.i64()));
@@ -44,11 +54,11 @@ record ClusterId(SortedMap<String, Long> marks) {
         out.list(marks.entrySet(), (mark, item) -> item.string(mark.getKey()).i64(mark.getValue()));
     }
 
-    boolean isKnown() {
+    public boolean isKnown() {
         return !marks.isEmpty();
     }
 
-    boolean agreesWith(ClusterId other) {
+    public boolean agreesWith(ClusterId other) {
         return marks.keySet().equals(other.marks.keySet()) && with(other).equals(other.with(this));
     }
 
@@ -59,11 +69,13 @@ record ClusterId(SortedMap<String, Long> marks) {
         return new ClusterId(merged);
     }
 
-    /** Four digits of each mark. */
+    /** Twelve digits, shared among the marks. */
     @Override
     public String toString() {
+        int digits = marks.size() == 1 ? 12 : 4;
         return marks.values().stream()
-                .map(mark -> mark == NO_MARK ? "????" : HexFormat.of().toHexDigits(mark, 4))
+                .map(mark ->
+                        mark == NO_MARK ? "?".repeat(digits) : HexFormat.of().toHexDigits(mark, digits))
                 .collect(Collectors.joining("-"));
     }
 }

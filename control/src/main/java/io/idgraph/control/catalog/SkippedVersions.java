@@ -1,0 +1,43 @@
+package io.idgraph.control.catalog;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The ranges of versions that a catalog's latest {@link Leaps} have passed over. They are far longer than the runs of
+ * changes between them, so an earlier version that lies in one is from another history.
+ */
+final class SkippedVersions {
+    private static final int KEPT = 64;
+
+    private final List<Range> ranges = new ArrayList<>();
+
+    private record Range(long after, long before) {}
+
+    void add(long after, long before) {
+        if (before > after + 1) {
+            ranges.add(new Range(after, before));
+        }
+        if (ranges.size() > KEPT) {
+            ranges.removeFirst();
+        }
+    }
+
+    boolean contains(long version) {
+        return ranges.stream().anyMatch(range -> range.after() < version && version < range.before());
+    }
+
+    void clear() {
+        ranges.clear();
+    }
+
+    void restore(ByteReader in) {
+        ranges.addAll(in.list(item -> new Range(item.varint(), item.varint())));
+    }
+
+    void writeTo(ByteWriter out) {
+        out.list(ranges, (range, item) -> item.varint(range.after()).varint(range.before()));
+    }
+}

@@ -1,0 +1,82 @@
+package io.idgraph.control.identity;
+
+import io.idgraph.platform.Disk;
+import io.idgraph.platform.WholeFile;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The file that says whose a data directory is.
+ *
+ * @param node empty until the first start
+ * @param seal that of the last restore, if any
+ * @param plan how that restore went on, or null while the node is sealed
+ */
+record ClusterFile(
+        String node,
+        ClusterId cluster,
+        @Nullable Seal seal,
+        @Nullable RestorePlan plan) {
+    static final ClusterFile FORMATTED = new ClusterFile("", ClusterId.NONE, null, null);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterFile.class);
+    private static final String NAME = "cluster";
+    private static final int FORMAT = 2;
+
+    /** Null if there is none, or if it is damaged. */
+    static @Nullable ClusterFile load(Disk disk) throws IOException {
+        ByteReader in;
+        try {
+            in = new WholeFile(disk, NAME).load();
+        } catch (IOException | MalformedException e) {
+            LOG.warn(
+                    "The file {} is damaged, so this node will ask its seeds which cluster it is in: {}",
+                    NAME,
+                    e.toString());
+            return null;
+        }
+        try {
+            return in == null ? null : read(in);
+        } catch (MalformedException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private static ClusterFile read(ByteReader in) {
+        boolean hasRestores = in.requireVersion("the file " + NAME, FORMAT) > 1;
+        return new ClusterFile(
+                in.string(),
+                ClusterId.read(in),
+                hasRestores ? in.optional(Seal::read) : null,
+                hasRestores ? in.optional(RestorePlan::read) : null);
+    }
+
+    CompletableFuture<Void> save(Disk disk) {
+        return new WholeFile(disk, NAME)
+                .save(new ByteWriter()
+                        .u8(FORMAT)
+                        .string(node)
+                        .add(cluster::writeTo)
+                        .optional(seal, Seal::writeTo)
+                        .optional(plan, RestorePlan::writeTo)
+                        .toBytes());
+    }
+
+    boolean isSealed() {
+        return seal != null && plan == null;
+    }
+
+    ClusterFile with(ClusterId next) {
+        return new ClusterFile(node, next, seal, plan);
+    }
+
+    ClusterFile sealedBy(@Nullable Seal next) {
+        return new ClusterFile(node, cluster, next, null);
+    }
+}

@@ -1,0 +1,51 @@
+package io.idgraph.control.identity;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node says of its identity in a handshake.
+ *
+ * @param seal that of its last restore, also once that is over, so that nodes which have yet to hear the plan let it in
+ */
+record Greeting(ClusterId cluster, @Nullable Seal seal, boolean isSealed, long directoryVersion) {
+    static Greeting of(ClusterFile file, long directoryVersion) {
+        Seal seal = file.seal();
+        return new Greeting(
+                file.cluster(), seal == null ? null : seal.withGone(List.of()), file.isSealed(), directoryVersion);
+    }
+
+    static Greeting read(ByteReader in) {
+        return new Greeting(ClusterId.read(in), in.optional(Seal::read), in.bool(), in.varint());
+    }
+
+    byte[] toBytes() {
+        return new ByteWriter()
+                .add(cluster::writeTo)
+                .optional(seal, Seal::writeTo)
+                .bool(isSealed)
+                .varint(directoryVersion)
+                .toBytes();
+    }
+
+    boolean isEmpty() {
+        return !isSealed && !cluster.isKnown();
+    }
+
+    boolean sharesRestoreWith(Greeting other) {
+        return seal != null && other.seal != null && seal.gathersWith(other.seal);
+    }
+
+    boolean isOnSideOf(Greeting other) {
+        return isSealed == other.isSealed && (isSealed ? sharesRestoreWith(other) : cluster.agreesWith(other.cluster));
+    }
+
+    @Override
+    public String toString() {
+        return isSealed && seal != null
+                ? cluster + ", marked with the token " + seal.mark().token()
+                : cluster.toString();
+    }
+}

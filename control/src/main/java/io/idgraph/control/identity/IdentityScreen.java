@@ -1,0 +1,80 @@
+package io.idgraph.control.identity;
+
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.platform.Network;
+import io.idgraph.platform.PeerScreen;
+import io.idgraph.wire.ByteReader;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps two identities, and two histories of one, from talking. Neither side stops or deletes anything. */
+public record IdentityScreen(Identity identity, Supplier<Catalog> directory) implements PeerScreen {
+    public static final String FORKED_HISTORY = "forked_history";
+
+    public static final String FORK_REMEDY =
+            "Several disks have gone back unmarked. Stop all nodes, empty those whose history is not wanted, and run idgraph mark-restored --token on the others";
+
+    private static final String START_EMPTY =
+            "Stop the node that does not belong, or start it on an empty directory, without init";
+
+    @Override
+    public byte @Nullable [] describeSelf() {
+        Greeting own = greeting();
+        return own == null ? null : own.toBytes();
+    }
+
+    @Override
+    public boolean passes(Network.Lane lane) {
+        return lane == Network.Lane.RESTORE || !identity.isSealed();
+    }
+
+    @Override
+    public @Nullable Objection objectionTo(String peer, ByteReader description, boolean wasDialed) {
+        Greeting own = greeting();
+        Greeting theirs = Greeting.read(description);
+        if (own == null || theirs.isEmpty()) {
+            return Objection.LATER;
+        }
+        if (own.isEmpty()) {
+            identity.consider(peer, theirs, wasDialed);
+            return Objection.LATER;
+        }
+        return own.isSealed() || theirs.isSealed()
+                ? objectionInRestore(peer, own, theirs)
+                : objectionToMember(own, theirs);
+    }
+
+    private @Nullable Objection objectionInRestore(String peer, Greeting own, Greeting theirs) {
+        if (!own.sharesRestoreWith(theirs)) {
+            return new Objection(
+                    Identity.OTHER_CLUSTER,
+                    "is not marked for the same restore (its cluster is %s, and this node's is %s). Run idgraph mark-restored with one token on every node of the restore, and stop the others"
+                            .formatted(theirs, own));
+        }
+        RestorePlan plan = identity.plan();
+        return plan == null || plan.admits(peer, Objects.requireNonNull(theirs.seal()))
+                ? null
+                : new Objection(
+                        Identity.OTHER_CLUSTER, "is marked for a restore that has gone on without it. " + START_EMPTY);
+    }
+
+    private @Nullable Objection objectionToMember(Greeting own, Greeting theirs) {
+        if (!own.cluster().agreesWith(theirs.cluster())) {
+            return new Objection(
+                    Identity.OTHER_CLUSTER,
+                    "has the data of another cluster (%s, where this node's is %s). %s"
+                            .formatted(theirs, own, START_EMPTY));
+        }
+        identity.learnMarks(theirs.cluster());
+        return directory.get().hasSkipped(theirs.directoryVersion())
+                ? new Objection(
+                        FORKED_HISTORY, "has changes to the directory that this node's history lacks. " + FORK_REMEDY)
+                : null;
+    }
+
+    private @Nullable Greeting greeting() {
+        ClusterFile file = identity.file();
+        return file == null ? null : Greeting.of(file, directory.get().version());
+    }
+}

@@ -1,0 +1,136 @@
+package io.idgraph.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.identity.RestoreMark;
+import io.idgraph.simulated.World;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A cluster of three grows by n3, which then stays away while the others restart. */
+class ForkTest {
+    private static final List<String> FOUNDERS = List.of("n0", "n1", "n2");
+    private static final List<String> ALL = List.of("n0", "n1", "n2", "n3");
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    private final BareCluster cluster = new BareCluster(1).up(3);
+    private final World world = cluster.world;
+
+    @Test
+    void aNodeThatUnmarkedSnapshotsPredateIsKeptOutUntilItIsEmptied() {
+        growAndThen(cluster.backUp(FOUNDERS, true));
+
+        assertIsKeptOut("forked_history");
+
+        world.machine("n3").kill();
+        world.machine("n3").drive().wipe();
+        cluster.start("n3");
+        cluster.awaitServing(ALL);
+    }
+
+    @Test
+    void soIsOneWhoseIdTheyHaveAsDecommissioned() {
+        cluster.up(4);
+        cluster.ask("n0", admin -> admin.decommission("n3"));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        world.runFor(30_000);
+        world.machine("n3").kill();
+        world.machine("n3").drive().wipe();
+
+        growAndThen(cluster.backUp(FOUNDERS, true));
+
+        assertIsKeptOut("forked_history");
+    }
+
+    @Test
+    void aNodeThatIsMerelyBehindComesInAfterAPowerLoss() {
+        growAndThen(() -> FOUNDERS.forEach(node -> world.machine(node).losePower()));
+        cluster.ensureTenant("n0", "newer", 1);
+
+        cluster.start("n3");
+
+        cluster.awaitServing(ALL);
+    }
+
+    @Test
+    void snapshotsThatMeetANewerDirectoryAtOnceListTheForkAndGoOnOnceMarked() {
+        Runnable restore = cluster.backUp(FOUNDERS, true);
+        cluster.up(4).ensureTenant("n0", "later", 1);
+        world.runFor(2_000);
+        restore.run();
+        FOUNDERS.forEach(cluster::start);
+        world.runFor(30_000);
+
+        assertThat(ALL)
+                .anySatisfy(node ->
+                        assertThat(cluster.problemsOf(node)).contains("forked_history", "mark-restored --token"));
+
+        cluster.markAndStart(ALL, "word");
+        cluster.awaitServing(ALL);
+        assertThat(cluster.<List<TenantEntry>>ask("n0", Administration::tenants))
+                .extracting(TenantEntry::name)
+                .contains("later");
+    }
+
+    @Test
+    void snapshotsFromBeforeARestoreKeepOutItsNodes() {
+        Runnable older = cluster.backUp(FOUNDERS, true);
+        cluster.markAndStart(FOUNDERS, "word");
+
+        growAndThen(older);
+
+        assertIsKeptOut("other_cluster");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,0", "1,0", "0,-1"})
+    void noClockLetsInANodeOfAnAbandonedRestore(int firstSkewHours, int secondSkewHours) {
+        Runnable restore = cluster.backUp(FOUNDERS, false);
+        FOUNDERS.forEach(node -> world.machine(node).jumpWallClock(firstSkewHours * HOUR_MILLIS));
+        cluster.markAndStart(FOUNDERS, "word");
+        growAndThen(() -> {
+            restore.run();
+            FOUNDERS.forEach(
+                    node -> world.machine(node).jumpWallClock((secondSkewHours - firstSkewHours) * HOUR_MILLIS));
+            FOUNDERS.forEach(node -> cluster.mark(node, new RestoreMark("word", true, 0)));
+        });
+        assertIsKeptOut("other_cluster");
+
+        FOUNDERS.forEach(node -> world.machine(node).jumpWallClock(-secondSkewHours * HOUR_MILLIS));
+        ALL.forEach(node -> world.machine(node).kill());
+        FOUNDERS.forEach(cluster::start);
+        assertIsKeptOut("other_cluster");
+    }
+
+    private void growAndThen(Runnable mishap) {
+        cluster.up(4).ensureTenant("n0", "later", 1);
+        world.runFor(5_000);
+        world.machine("n3").kill();
+        world.runFor(90_000);
+        mishap.run();
+        FOUNDERS.forEach(cluster::start);
+        world.runFor(20_000);
+    }
+
+    private void assertIsKeptOut(String problem) {
+        cluster.start("n3");
+        world.runFor(500);
+        List<Integer> copies = cluster.replicas("n3").copies();
+        world.runFor(60_000);
+
+        assertThat(FOUNDERS)
+                .allSatisfy(node -> assertThat(Stream.of(cluster.objection(node, "n3"), cluster.objection("n3", node)))
+                        .anyMatch(objection ->
+                                objection != null && objection.kind().equals(problem)));
+        assertThat(cluster.replicas("n3").copies()).isNotEmpty().isEqualTo(copies);
+        assertThat(cluster.control("n3").administration().cachedTenant("later")).isNotNull();
+        cluster.awaitServing(FOUNDERS);
+        assertThat(cluster.<List<TenantEntry>>ask("n0", Administration::tenants))
+                .isEmpty();
+    }
+}
