@@ -24,6 +24,7 @@ import io.idgraph.cli.operations.DecommissionCommand;
 import io.idgraph.cli.operations.InitCommand;
 import io.idgraph.cli.operations.MarkRestoredCommand;
 import io.idgraph.cli.operations.NodeCommand;
+import io.idgraph.cli.operations.RestoreCommand;
 import io.idgraph.cli.operations.StatusCommand;
 import io.idgraph.cli.operations.VouchCommand;
 import io.idgraph.cli.terminal.Exit;
@@ -84,6 +85,7 @@ import picocli.CommandLine.ScopeType;
             DecommissionCommand.class,
             CompareCommand.class,
             VouchCommand.class,
+            RestoreCommand.class,
             MarkRestoredCommand.class,
             AcceptLossCommand.class,
             TrainCommand.class,

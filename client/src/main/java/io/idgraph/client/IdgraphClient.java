@@ -79,6 +79,11 @@ public final class IdgraphClient {
         return caller.call(Request.of("POST", "v1", "cluster", "compare").withJson(Map.of("id", id)), Comparison.class);
     }
 
+    /** Prepares a restore from an absolute path that every node can reach, or from {@code s3://BUCKET/PREFIX}. */
+    public Restore restore(String url) {
+        return new Restore(caller, url);
+    }
+
     /** Makes any call of the API. Its path starts at the root, with {@code v1}. */
     public JsonNode call(Request request) {
         JsonNode answer = caller.call(request, JsonNode.class);

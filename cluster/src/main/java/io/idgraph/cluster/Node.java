@@ -30,6 +30,7 @@ import io.idgraph.cluster.recovery.SetAsideTenants;
 import io.idgraph.cluster.recovery.SliceCopy;
 import io.idgraph.cluster.replay.Replayer;
 import io.idgraph.cluster.request.RecentResults;
+import io.idgraph.cluster.restore.Restores;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.WorkScheduler;
@@ -132,7 +133,9 @@ public final class Node {
         control.reportMemory(capacity::memory);
         control.reportProblems(setAside::problems);
         control.reportProblems(sequencers::problems);
-        gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), questions, shards);
+        var restores = new Restores(homes, archives, scratch, self.id());
+        restores.start(calls, replicas);
+        gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), restores, questions, shards);
 
         shards.start(replicas, sequencers::leadershipChanged);
         control.start(replicas, groups, shards::loads);

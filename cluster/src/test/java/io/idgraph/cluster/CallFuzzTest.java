@@ -10,6 +10,7 @@ import com.sun.management.ThreadMXBean;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.Refusal;
+import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
@@ -155,6 +156,22 @@ class CallFuzzTest {
         useEveryCall(spread);
         cluster.world.network().setFilter(_ -> true);
         addRareCalls(spread);
+        addCallsOfBackups(spread);
+    }
+
+    private void addCallsOfBackups(TenantEntry tenant) {
+        var home = new Address(tenant.home(), tenant.id());
+        add(Method.OPEN_SNAPSHOT, home.request());
+        add(Method.PIN_SNAPSHOT, home.request().varint(0).varint(0));
+        add(
+                Method.UPLOAD_SNAPSHOT,
+                new ByteWriter().i64(1).string("/archive").add(new SnapshotId(1, 1, 0, 5, 0)::writeTo));
+        for (Method load : List.of(Method.LOAD_RECORDS, Method.LOAD_HOME)) {
+            ByteWriter standIn = new TenantRef(905, 7).writeTo(new ByteWriter().varint(tenant.home()));
+            add(load, standIn.string("/archive").string("object").varint(100));
+        }
+        add(Method.ASK_RESTORE, new ByteWriter().string("n0-0000000000000001").varint(0));
+        add(Method.KEEP_STAND_INS, new ByteWriter().varint(1).i64(1));
     }
 
     private void addRareCalls(TenantEntry tenant) {

@@ -59,6 +59,9 @@ public enum Method {
     COMPARE_REPLICAS,
     ASK_DIGEST,
     REBUILD_REPLICA,
+
+    ASK_RESTORE,
+    KEEP_STAND_INS,
     /** As {@link #CONTROL}, for a change that an operator has asked for. */
     CONTROL_CHANGE;
 

@@ -83,6 +83,12 @@ public interface IdentityService {
     /** Compares every shard's replicas. Repeat it with the same ID until none is running. */
     CompletableFuture<List<Comparison>> compareReplicas(long id);
 
+    /** Gives its ID. It runs on this node until it ends, or nobody has asked after it for a minute. */
+    String beginRestore(RestoreRequest request);
+
+    /** Of one that runs on any node, without the first {@code after} results. */
+    CompletableFuture<RestoreProgress> restoreProgress(String id, int after);
+
     /** Keeps a refusal for the operator to see, in memory and as far as there is room. */
     void noteRefusal(TenantEntry tenant, Refusal refusal);
 

@@ -6,10 +6,13 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.Refusal;
+import io.idgraph.cluster.api.RestoreProgress;
+import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.comparison.Comparisons;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.request.RequestIds;
+import io.idgraph.cluster.restore.Restores;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.control.api.Directory;
@@ -53,6 +56,7 @@ public final class Gateway {
     private final ChangeWatch changeWatch;
     private final Refusals refusals;
     private final Recovery recovery;
+    private final Restores restores;
     private final Readers readers;
     private final List<ExportStream> exports = new ArrayList<>();
 
@@ -64,10 +68,12 @@ public final class Gateway {
             Calls calls,
             GroupCalls groups,
             Directory directory,
+            Restores restores,
             SliceQuestions questions,
             Shards shards) {
         this.loop = loop;
         this.calls = calls;
+        this.restores = restores;
         this.groups = groups;
         this.directory = directory;
         router = new HomeRouter(loop, groups, directory);
@@ -209,6 +215,16 @@ public final class Gateway {
         @Override
         public CompletableFuture<List<Comparison>> compareReplicas(long id) {
             return Comparisons.ask(groups, directory.shards(), id, deadline());
+        }
+
+        @Override
+        public String beginRestore(RestoreRequest request) {
+            return restores.begin(request);
+        }
+
+        @Override
+        public CompletableFuture<RestoreProgress> restoreProgress(String id, int after) {
+            return restores.progress(id, after, readDeadline());
         }
 
         @Override

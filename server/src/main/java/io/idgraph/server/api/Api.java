@@ -7,6 +7,8 @@ import io.idgraph.control.api.NodeHealth;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.Application;
+import io.idgraph.server.http.Application.Admission;
+import io.idgraph.server.http.Application.Work;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
 import io.idgraph.server.http.Response;
@@ -59,6 +61,7 @@ public final class Api implements Application {
                         new RouteCalls(backend.service(), backend.administration()).routes(),
                         new TenantCalls(tenants).routes(),
                         new KeyCalls(backend.administration(), authenticator, health).routes(),
+                        new RestoreCalls(backend.service()).routes(),
                         new OperatorCalls(backend, metrics).routes(),
                         StaticFiles.routes())
                 .flatMap(List::stream)

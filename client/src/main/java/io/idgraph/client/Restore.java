@@ -1,0 +1,94 @@
+package io.idgraph.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A restore from an archive or a lone snapshot. Choose what it takes, and then {@link #run} it. It needs the cluster's admin key. */
+public final class Restore {
+    private final Caller caller;
+    private final Map<String, Object> fields = new LinkedHashMap<>();
+    private DoubleConsumer onProgress = share -> {};
+
+    /**
+     * What became of one tenant.
+     *
+     * @param status {@code restored}, {@code failed}, or {@code restored_before} if an earlier run of all had got that far
+     * @param position the last of its source's log that it has
+     * @param keys how many came with it
+     */
+    public record Result(
+            String tenant,
+            String status,
+            long position,
+            int keys,
+            @Nullable String failure) {}
+
+    record Progress(boolean done, double progress, @Nullable String failure, List<Result> tenants) {}
+
+    Restore(Caller caller, String url) {
+        this.caller = caller;
+        fields.put("url", url);
+    }
+
+    /** Every tenant, with the keys that are for all of them. */
+    public Restore all() {
+        return with("all", true);
+    }
+
+    public Restore tenant(String name) {
+        return with("tenant", name);
+    }
+
+    /** Leaves out what follows this position of the tenant's log. */
+    public Restore to(long position) {
+        return with("to", position);
+    }
+
+    /** Gives the tenant another name, and none of its keys. */
+    public Restore as(String name) {
+        return with("as", name);
+    }
+
+    public Restore partitions(int shards) {
+        return with("partitions", shards);
+    }
+
+    /** Chooses among clusters that wrote to the archive side by side. */
+    public Restore cluster(String id) {
+        return with("cluster", id);
+    }
+
+    /** Is told about once a second what share of the work is done. */
+    public Restore onProgress(DoubleConsumer listener) {
+        onProgress = listener;
+        return this;
+    }
+
+    /** Waits for the end. A tenant that fails stops no other, so look at each result. It is safe to run again. */
+    public List<Result> run() {
+        String id = caller.call(Request.of("POST", "v1", "restores").withJson(fields), JsonNode.class)
+                .path("id")
+                .asText();
+        List<Result> results = new ArrayList<>();
+        Progress progress;
+        do {
+            progress = caller.call(Request.get("v1", "restores", id).with("after", results.size()), Progress.class);
+            results.addAll(progress.tenants());
+            onProgress.accept(progress.progress());
+        } while (!progress.done());
+        if (progress.failure() != null) {
+            throw new IdgraphException(409, "restore_failed", progress.failure(), null);
+        }
+        return results;
+    }
+
+    private Restore with(String field, Object value) {
+        fields.put(field, value);
+        return this;
+    }
+}
