@@ -18,6 +18,7 @@ import io.idgraph.cli.graph.TenantCommand;
 import io.idgraph.cli.local.DownCommand;
 import io.idgraph.cli.local.UpCommand;
 import io.idgraph.cli.operations.AcceptLossCommand;
+import io.idgraph.cli.operations.BackupCommand;
 import io.idgraph.cli.operations.CompareCommand;
 import io.idgraph.cli.operations.CredentialsCommand;
 import io.idgraph.cli.operations.DecommissionCommand;
@@ -82,6 +83,7 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             NodeCommand.class,
             StatusCommand.class,
+            BackupCommand.class,
             DecommissionCommand.class,
             CompareCommand.class,
             VouchCommand.class,

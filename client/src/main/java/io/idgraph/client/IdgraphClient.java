@@ -60,6 +60,10 @@ public final class IdgraphClient {
         return new Keys(request -> call(request.under(Request.get("v1"))));
     }
 
+    public Backups backups() {
+        return new Backups(caller);
+    }
+
     public ClusterInfo cluster() {
         return caller.call(Request.get("v1", "cluster"), ClusterInfo.class);
     }

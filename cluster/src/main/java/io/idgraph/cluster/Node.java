@@ -2,8 +2,11 @@ package io.idgraph.cluster;
 
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
+import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.backup.BackupContext;
+import io.idgraph.cluster.backup.Backups;
 import io.idgraph.cluster.comparison.Comparisons;
 import io.idgraph.cluster.epoch.Delivery;
 import io.idgraph.cluster.epoch.Drafting;
@@ -37,6 +40,7 @@ import io.idgraph.cluster.shard.WorkScheduler;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.slice.SliceWrites;
 import io.idgraph.cluster.snapshot.SnapshotLoads;
+import io.idgraph.cluster.snapshot.SnapshotTaker;
 import io.idgraph.cluster.snapshot.SnapshotUploads;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.Administration;
@@ -69,6 +73,7 @@ public final class Node {
     private final Shards shards;
     private final Capacity capacity;
     private final ExportPins exports;
+    private final Backups backups;
     private final Gateway gateway;
 
     /** Call it on the loop. The seeds map node IDs to peer addresses; a founder's are the three founders. */
@@ -113,6 +118,13 @@ public final class Node {
         new SnapshotLoads(homes, shards, archives).serve(calls);
         new HistoryReads(shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
+        var taker = new SnapshotTaker(homes, archives);
+        backups = new Backups(
+                new BackupContext(loop, groups, control.directory(), archives, taker, scratch),
+                calls,
+                replicas,
+                shards);
+        control.reportProblems(backups::problems);
         new AgreementChecks(homes, shards).start(calls);
         new LogReplay(homes, shards).serve(calls);
         new Replayer(homes, shards).serve(calls);
@@ -148,6 +160,10 @@ public final class Node {
 
     public Identity identity() {
         return control.identity();
+    }
+
+    public BackupService backups() {
+        return backups.service();
     }
 
     public Administration administration() {

@@ -177,6 +177,11 @@ class CallFuzzTest {
     private void addRareCalls(TenantEntry tenant) {
         var home = new Address(tenant.home(), tenant.id());
         var resolve = Query.resolve(identifiers("cookie:1"), true);
+        add(
+                Method.BACKUP,
+                new ByteWriter().u8(2).string("job").optionalString("/lone").optionalString("spread"));
+        add(Method.CHECK_ARCHIVE, new ByteWriter().string("/archive").i64(1));
+        add(Method.SURVEY_LOGS, new ByteWriter().varint(tenant.home()).i64(1));
         add(Method.NAME_LEADER, new ByteWriter().varint(tenant.home()));
         add(Method.READ_EXCLUSIVELY, home.request().add(resolve::writeTo));
         add(

@@ -198,7 +198,12 @@ public final class NodeProcess implements AutoCloseable {
                 new HeapWatch(options.memoryBytes(), node::tableBytes, Runtime.getRuntime()::totalMemory, System::gc);
         heapWatch.start();
         var backend = new Api.Backend(
-                node.service(), node.administration(), node.health(), credentials.adminKey(), options.openMetrics());
+                node.service(),
+                node.administration(),
+                node.backups(),
+                node.health(),
+                credentials.adminKey(),
+                options.openMetrics());
         Rehearsal.run(listener, backend);
         listener.bind(options.http(), tls, new Api(backend, metrics));
         listens = true;

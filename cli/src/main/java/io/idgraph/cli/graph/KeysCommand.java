@@ -51,6 +51,10 @@ public final class KeysCommand {
                     ? client.call(request().under(Request.get("v1")))
                     : client.tenant(owner).call(request());
             terminal.show(answer);
+            if (!answer.path("archived").asBoolean(true)) {
+                terminal.remark(
+                        "The revocation is not archived yet, so a restore could undo it. See: idgraph backup status");
+            }
             List<String> unconfirmed = answer.path("unconfirmed_nodes")
                     .valueStream()
                     .map(JsonNode::asText)

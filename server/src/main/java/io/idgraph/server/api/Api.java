@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyScope;
@@ -41,7 +42,7 @@ public final class Api implements Application {
     public record Backend(
             IdentityService service,
             Administration administration,
-
+            BackupService backups,
             NodeHealth health,
             String adminKey,
             boolean openMetrics) {}
@@ -60,8 +61,9 @@ public final class Api implements Application {
                         new FeedCalls(tenants, readShares, authenticator).routes(),
                         new RouteCalls(backend.service(), backend.administration()).routes(),
                         new TenantCalls(tenants).routes(),
-                        new KeyCalls(backend.administration(), authenticator, health).routes(),
                         new RestoreCalls(backend.service()).routes(),
+                        new BackupCalls(backend.backups()).routes(),
+                        new KeyCalls(backend.administration(), backend.backups(), authenticator, health).routes(),
                         new OperatorCalls(backend, metrics).routes(),
                         StaticFiles.routes())
                 .flatMap(List::stream)

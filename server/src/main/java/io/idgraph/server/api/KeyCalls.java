@@ -2,6 +2,7 @@ package io.idgraph.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.cluster.api.BackupService;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
@@ -19,7 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Makes, lists and revokes keys: a tenant's own under its path, and those for every tenant under {@code /v1}. */
-record KeyCalls(Administration administration, Authenticator authenticator, NodeHealth health) {
+record KeyCalls(Administration administration, BackupService backups, Authenticator authenticator, NodeHealth health) {
     private static final int NAME_CHARACTERS_MAX = 100;
 
     List<Route> routes() {
@@ -67,11 +68,15 @@ record KeyCalls(Administration administration, Authenticator authenticator, Node
 
     private CompletableFuture<Response> revoke(Call call) {
         String id = call.parameters().getLast();
-        return call.inTime(limit -> administration.within(limit).revokeKey(ownerIn(call), id))
-                .thenApply(unconfirmed -> Response.json(json -> {
-                    json.writeStringField("revoked", id);
-                    JsonParts.texts(json, "unconfirmed_nodes", unconfirmed);
-                }));
+        return call.inTime(limit -> administration
+                .within(limit)
+                .revokeKey(ownerIn(call), id)
+                .thenCompose(unconfirmed -> backups.areKeysArchived(limit)
+                        .thenApply(archived -> Response.json(json -> {
+                            json.writeStringField("revoked", id);
+                            JsonParts.texts(json, "unconfirmed_nodes", unconfirmed);
+                            json.writeObjectField("archived", archived.orElse(null));
+                        }))));
     }
 
     private CompletableFuture<Response> own(Call call) {

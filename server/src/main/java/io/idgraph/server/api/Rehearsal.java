@@ -17,7 +17,8 @@ public final class Rehearsal {
     public static void run(HttpListener listener, Api.Backend real) {
         String key = UUID.randomUUID().toString();
         String tenant = UUID.randomUUID().toString();
-        var backend = new Api.Backend(real.service(), real.administration(), new Unhindered(), key, false);
+        var backend =
+                new Api.Backend(real.service(), real.administration(), real.backups(), new Unhindered(), key, false);
         String unknownKey = new Authenticator(key, real.administration()).newKey();
         String lookup = "GET /v1/tenants/" + tenant + "/resolve?identifier=login:a&timeout=1";
         String write = "POST /v1/events?timeout=1";

@@ -2,6 +2,7 @@ package io.idgraph.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyEntry;
@@ -49,8 +50,13 @@ final class StandInNode implements AutoCloseable {
 
     StandInNode(HttpLimits limits) throws IOException {
         listener = new HttpListener(loop, limits);
-        var backend =
-                new Api.Backend(standIn(IdentityService.class), standIn(Administration.class), health, "key", false);
+        var backend = new Api.Backend(
+                standIn(IdentityService.class),
+                standIn(Administration.class),
+                standIn(BackupService.class),
+                health,
+                "key",
+                false);
         address = listener.bind(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, new Api(backend, new Metrics()));
     }

@@ -1,0 +1,57 @@
+package io.idgraph.cluster.api;
+
+import io.idgraph.cluster.archive.SavedSnapshot;
+import io.idgraph.control.api.BackupSetting;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the archive has of this cluster.
+ *
+ * @param tenants by name; none unless the cluster writes to an archive
+ */
+public record BackupStatus(BackupSetting setting, boolean areKeysArchived, List<Tenant> tenants) {
+    /**
+     * One tenant.
+     *
+     * @param position the end of its log, or null if its home did not answer
+     * @param archivedTo how far a restore would get, or null if there could be none
+     * @param oldest of the snapshots that are kept
+     * @param error why the last step for it failed
+     */
+    public record Tenant(
+            String name,
+            @Nullable Long position,
+            @Nullable Long archivedTo,
+            @Nullable SavedSnapshot oldest,
+            @Nullable SavedSnapshot newest,
+            @Nullable String error) {
+        private static Tenant read(ByteReader in) {
+            return new Tenant(
+                    in.string(),
+                    in.optional(ByteReader::varint),
+                    in.optional(ByteReader::varint),
+                    in.optional(SavedSnapshot::read),
+                    in.optional(SavedSnapshot::read),
+                    in.optional(ByteReader::string));
+        }
+
+        private void writeTo(ByteWriter out) {
+            out.string(name);
+            out.optional(position, (number, item) -> item.varint(number));
+            out.optional(archivedTo, (number, item) -> item.varint(number));
+            out.optional(oldest, SavedSnapshot::writeTo).optional(newest, SavedSnapshot::writeTo);
+            out.optionalString(error);
+        }
+    }
+
+    public static BackupStatus read(ByteReader in) {
+        return new BackupStatus(BackupSetting.read(in), in.bool(), in.list(Tenant::read));
+    }
+
+    public ByteWriter writeTo(ByteWriter out) {
+        return out.add(setting::writeTo).bool(areKeysArchived).list(tenants, Tenant::writeTo);
+    }
+}

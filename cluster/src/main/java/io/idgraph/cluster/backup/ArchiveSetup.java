@@ -1,0 +1,112 @@
+package io.idgraph.cluster.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.control.api.BackupSetting;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** Carries out {@code backup set}, once the place has proved to be one that all nodes share. */
+final class ArchiveSetup {
+    private static final long USUAL_KEEP_MILLIS = Duration.ofDays(7).toMillis();
+    private static final long CHECK_MILLIS = 1_500;
+
+    private final BackupContext context;
+    private final Calls calls;
+
+    ArchiveSetup(BackupContext context, Calls calls) {
+        this.context = context;
+        this.calls = calls;
+        calls.serve(
+                Method.CHECK_ARCHIVE,
+                (_, in) -> context.archives()
+                        .open(in.string())
+                        .get(Layout.claim(in.i64()))
+                        .handle((_, thrown) -> new ByteWriter()
+                                .optionalString(
+                                        thrown == null
+                                                ? null
+                                                : ServiceException.of(thrown).getMessage())));
+    }
+
+    /** Whether the archive has this cluster's claim. It fails if that cannot be told. */
+    static CompletableFuture<Boolean> isClaimed(Archive archive, long cluster) {
+        return archive.get(Layout.claim(cluster)).handle((_, thrown) -> {
+            if (thrown != null && ServiceException.of(thrown).failure() == Failure.UNAVAILABLE) {
+                throw ServiceException.of(thrown);
+            }
+            return thrown == null;
+        });
+    }
+
+    CompletableFuture<BackupSetting> set(String url, OptionalLong keepMillis, long deadline) {
+        return context.directory().refresh(deadline).thenCompose(_ -> {
+            BackupSetting old = context.catalog().setting();
+            long keep = keepMillis.orElse(old.keepMillis() > 0 ? old.keepMillis() : USUAL_KEEP_MILLIS);
+            return Waits.until(
+                            context.loop(),
+                            deadline,
+                            clusterAt(context.archives().open(url), old))
+                    .thenCompose(cluster -> {
+                        var setting = new BackupSetting(
+                                url,
+                                keep,
+                                cluster.orElseThrow(() -> new ServiceException(
+                                        Failure.UNAVAILABLE, "the archive " + url + " did not answer in time")));
+                        return context.catalog().set(setting, deadline).thenApply(_ -> setting);
+                    });
+        });
+    }
+
+    /** The cluster keeps its ID only where it has been writing all along. A refusal is final, so clients show it at once. */
+    private CompletableFuture<Long> clusterAt(Archive archive, BackupSetting old) {
+        boolean isSame = old.writes() && old.url().equals(archive.url());
+        return (isSame ? isClaimed(archive, old.cluster()) : completedFuture(false))
+                .thenCompose(goesOn -> goesOn ? completedFuture(old.cluster()) : claimForAll(archive))
+                .exceptionally(thrown -> {
+                    throw new ServiceException(
+                            Failure.CONFLICT, ServiceException.of(thrown).getMessage());
+                });
+    }
+
+    private CompletableFuture<Long> claimForAll(Archive archive) {
+        return archive.claim(context.loop().random()).thenCompose(cluster -> {
+            List<String> nodes = context.catalog().nodes();
+            return Sweep.over(nodes, nodes.size(), node -> requireSeenBy(node, archive.url(), cluster))
+                    .whenComplete((_, thrown) -> {
+                        if (thrown != null) {
+                            Futures.detach(archive.delete(Layout.claim(cluster)));
+                        }
+                    })
+                    .thenApply(_ -> cluster);
+        });
+    }
+
+    /** A node that is silent now lists a problem later, if its writes fail. */
+    private CompletableFuture<?> requireSeenBy(String node, String url, long cluster) {
+        return calls.call(
+                        node, Method.CHECK_ARCHIVE, new ByteWriter().string(url).i64(cluster), CHECK_MILLIS)
+                .handle((reply, thrown) -> {
+                    String failure = thrown == null ? reply.optional(ByteReader::string) : null;
+                    if (failure != null) {
+                        throw new ServiceException(
+                                Failure.CONFLICT,
+                                "all nodes must share the archive, but " + node + " cannot read what "
+                                        + calls.localNode() + " wrote: " + failure);
+                    }
+                    return node;
+                });
+    }
+}

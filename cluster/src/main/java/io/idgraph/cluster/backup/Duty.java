@@ -1,0 +1,119 @@
+package io.idgraph.cluster.backup;
+
+import io.idgraph.cluster.api.BackupStatus;
+import io.idgraph.cluster.archive.Archives.Destination;
+import io.idgraph.cluster.archive.SavedSnapshot;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.platform.Problem;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** One control leader's care of one archive. Its successor needs nothing from it, and starts by listing the archive. */
+final class Duty {
+    private static final long SURVEY_MILLIS = 5_000;
+
+    /** A round looks at every tenant, so rounds are fewer in a large cluster. */
+    private static final int TENANTS_PER_MILLI_OF_REST = 10;
+
+    private final BackupContext context;
+    private final Destination destination;
+    private final Findings findings = new Findings();
+    private final RegisterKeeper register;
+    private final LogSurvey survey;
+    private final SnapshotSchedule schedule;
+    private final LogPruner pruner;
+    private long surveyAt = Long.MIN_VALUE;
+    private long roundAt = Long.MIN_VALUE;
+
+    Duty(BackupContext context, Destination destination) {
+        this.context = context;
+        this.destination = destination;
+        register = new RegisterKeeper(context, destination);
+        survey = new LogSurvey(context, destination.cluster());
+        schedule = new SnapshotSchedule(context, destination, findings);
+        pruner = new LogPruner(context, destination, schedule);
+    }
+
+    Destination destination() {
+        return destination;
+    }
+
+    void tick() {
+        register.tick();
+        long now = context.loop().millis();
+        if (now >= surveyAt) {
+            surveyAt = now + SURVEY_MILLIS;
+            Futures.detach(survey.refresh());
+        }
+        if (now >= roundAt) {
+            schedule.update(survey);
+            roundAt = now + schedule.tenants().size() / TENANTS_PER_MILLI_OF_REST;
+            var retention = retention();
+            schedule.run(retention, register.hasSaved());
+            pruner.tick(retention);
+        }
+    }
+
+    void end() {
+        register.stop();
+        schedule.pause();
+    }
+
+    CompletableFuture<Boolean> awaitRegister(long deadline) {
+        return register.await(deadline);
+    }
+
+    String whyNoRegister() {
+        return register.obstacle();
+    }
+
+    CompletableFuture<SavedSnapshot> take(TenantEntry tenant) {
+        if (schedule.find(tenant.lineage().id()) == null) {
+            schedule.update(survey);
+        }
+        TenantBackup backup = schedule.find(tenant.lineage().id());
+        return backup == null ? ServiceException.failed(Failure.UNKNOWN_TENANT, "the tenant is gone") : backup.take();
+    }
+
+    /** As the homes say now. */
+    CompletableFuture<BackupStatus> status() {
+        return survey.refresh().thenApply(_ -> {
+            schedule.update(survey);
+            return new BackupStatus(
+                    context.catalog().setting(),
+                    register.isCurrent(),
+                    schedule.tenants().stream()
+                            .map(TenantBackup::status)
+                            .sorted(Comparator.comparing(BackupStatus.Tenant::name))
+                            .toList());
+        });
+    }
+
+    /** Takes the outcome of a check of the whole archive. */
+    void checked(List<String> flaws, List<Long> harmedLineages) {
+        findings.replace(flaws);
+        harmedLineages.stream()
+                .flatMap(lineage -> Stream.ofNullable(schedule.find(lineage)))
+                .forEach(TenantBackup::startAnew);
+    }
+
+    List<Problem> problems() {
+        return Stream.concat(schedule.problems().stream(), findings.problems().stream())
+                .toList();
+    }
+
+    /** One machine's wrong clock must not expire anything. */
+    private Retention retention() {
+        long keepMillis = context.catalog().setting().keepMillis();
+        try {
+            return new Retention(context.directory().nowMillis(), keepMillis, true);
+        } catch (ServiceException clocksDisagree) {
+            return new Retention(context.directory().roughMillis(), keepMillis, false);
+        }
+    }
+}

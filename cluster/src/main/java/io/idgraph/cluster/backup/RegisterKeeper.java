@@ -1,0 +1,138 @@
+package io.idgraph.cluster.backup;
+
+import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Archives.Destination;
+import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.Register;
+import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.control.api.BackupCatalog;
+import io.idgraph.rpc.Futures;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Archives the tenants' names, the keys and the revocations at each change, and again if the archive spoils them. */
+final class RegisterKeeper {
+    private static final long CHECK_MILLIS = 10_000;
+    private static final long RETRY_MILLIS = 1_000;
+
+    /** A register is written whole, so a rest after each makes a stream of changes share one. */
+    private static final int RECORDS_PER_MILLI_OF_REST = 50;
+
+    private final BackupContext context;
+    private final Archive archive;
+    private final long cluster;
+    private final Set<Long> rivals = new HashSet<>();
+    private final List<Waiter> waiters = new ArrayList<>();
+    private List<String> copies = List.of();
+    private long savedVersion = -1;
+    private @Nullable String lastFailure;
+    private boolean isBusy;
+    private long saveAt = Long.MIN_VALUE;
+    private long checkAt;
+
+    private record Waiter(long version, long deadline, CompletableFuture<Boolean> isSaved) {}
+
+    RegisterKeeper(BackupContext context, Destination destination) {
+        this.context = context;
+        archive = destination.archive();
+        cluster = destination.cluster();
+    }
+
+    /** Whether the archive has a register, as it must before any snapshot. */
+    boolean hasSaved() {
+        return !copies.isEmpty();
+    }
+
+    /** Why a wait has ended in vain. */
+    String obstacle() {
+        return lastFailure != null ? lastFailure : "the archive " + archive.url() + " did not answer in time";
+    }
+
+    boolean isCurrent() {
+        if (hasSaved() && !context.catalog().mayHaveChangedSince(savedVersion)) {
+            savedVersion = context.directory().version();
+            return true;
+        }
+        return false;
+    }
+
+    /** Whether all that this node's catalog has now reached the archive by the deadline. */
+    CompletableFuture<Boolean> await(long deadline) {
+        var waiter = new Waiter(context.directory().version(), deadline, new CompletableFuture<>());
+        waiters.add(waiter);
+        tick();
+        return waiter.isSaved();
+    }
+
+    void tick() {
+        long now = context.loop().millis();
+        boolean isCurrent = isCurrent();
+        if (!isBusy && !isCurrent && now >= saveAt) {
+            save();
+        } else if (!isBusy && isCurrent && now >= checkAt) {
+            check();
+        }
+        for (Waiter waiter : List.copyOf(waiters)) {
+            boolean isSaved = hasSaved() && savedVersion >= waiter.version();
+            if (isSaved || now >= waiter.deadline()) {
+                waiters.remove(waiter);
+                waiter.isSaved().complete(isSaved);
+            }
+        }
+    }
+
+    void stop() {
+        saveAt = Long.MAX_VALUE;
+        checkAt = Long.MAX_VALUE;
+        List.copyOf(waiters).forEach(waiter -> waiter.isSaved().complete(false));
+    }
+
+    private void save() {
+        BackupCatalog catalog = context.catalog();
+        long version = context.directory().version();
+        var register = new Register(false, Register.namesOf(catalog.tenants()), catalog.keys(), catalog.revoked());
+        int records = register.tenants().size()
+                + register.keys().size()
+                + register.revoked().size();
+        isBusy = true;
+        Futures.whenDone(register.save(archive, cluster, version, context.loop().random()), (saved, failure) -> {
+            isBusy = false;
+            long now = context.loop().millis();
+            saveAt = Math.max(saveAt, now + (failure == null ? records / RECORDS_PER_MILLI_OF_REST : RETRY_MILLIS));
+            lastFailure = failure == null ? null : failure.getMessage();
+            if (failure == null) {
+                copies = saved;
+                savedVersion = version;
+                tick();
+            }
+        });
+    }
+
+    /** This is also how an idle cluster learns that its archive is gone: the write that follows fails. */
+    private void check() {
+        isBusy = true;
+        checkAt = context.loop().millis() + CHECK_MILLIS;
+        Futures.whenDone(Sweep.over(copies, archive::get).thenCompose(_ -> noteRivals()), (_, failure) -> {
+            isBusy = false;
+            if (failure != null) {
+                copies = List.of();
+            }
+        });
+    }
+
+    /** A restore prefers the latest cluster, unless an earlier one was still alive. */
+    private CompletableFuture<Void> noteRivals() {
+        return archive.clusters()
+                .thenCompose(all -> Sweep.over(
+                        all.stream()
+                                .filter(other -> other > cluster && !rivals.contains(other))
+                                .toList(),
+                        other -> archive.put(Layout.rivals(cluster) + Layout.number(other), new ByteWriter())
+                                .thenRun(() -> rivals.add(other))));
+    }
+}

@@ -1,0 +1,53 @@
+package io.idgraph.cluster.backup;
+
+import io.idgraph.cluster.archive.SavedSnapshot;
+import io.idgraph.cluster.archive.SnapshotId;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * When a tenant needs a new snapshot, and which of its snapshots no restore needs.
+ *
+ * @param isAgreed whether the cluster's clocks agree on the time. Otherwise nothing expires
+ */
+record Retention(long nowMillis, long keepMillis, boolean isAgreed) {
+    static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
+    /** Ten minutes of replay. */
+    private static final long EVENTS_BETWEEN_SNAPSHOTS_MAX = 30_000_000;
+
+    private static final long PERIOD_MILLIS_MIN = 30_000;
+
+    /** Even an idle tenant gets one a day: that replaces one which has rotted, and lets the shards' old logs go. */
+    boolean isStale(SavedSnapshot newest, long position) {
+        long age = Math.abs(ageOf(newest.id()));
+        long events = position - newest.position();
+        return newest.id().release() != SnapshotId.RELEASE
+                || age > DAY_MILLIS
+                || events > EVENTS_BETWEEN_SNAPSHOTS_MAX
+                || (events > 0 && age > Math.max(keepMillis, PERIOD_MILLIS_MIN));
+    }
+
+    /** How many of these, oldest first, can go. The last from before the window stays, since a restore to its start needs it. */
+    int expiredAmong(List<SavedSnapshot> saved) {
+        int base = 0;
+        while (isAgreed && base + 1 < saved.size() && ageOf(saved.get(base + 1).id()) > keepMillis) {
+            base++;
+        }
+        return base;
+    }
+
+    /** For parts without a manifest, which an earlier control leader may still be finishing. */
+    boolean isAbandoned(SnapshotId unfinished) {
+        return isAgreed && ageOf(unfinished) > DAY_MILLIS;
+    }
+
+    /** For a tenant that the cluster no longer has, and that may have lived on for a day after the snapshot. */
+    boolean hasOutlived(SnapshotId snapshot) {
+        return isAgreed && ageOf(snapshot) > keepMillis + DAY_MILLIS;
+    }
+
+    private long ageOf(SnapshotId snapshot) {
+        return nowMillis - snapshot.begunMillis();
+    }
+}

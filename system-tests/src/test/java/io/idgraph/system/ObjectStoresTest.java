@@ -1,0 +1,130 @@
+package io.idgraph.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.idgraph.platform.ObjectStore;
+import io.idgraph.platform.StoreException;
+import io.idgraph.platform.StoreException.Kind;
+import io.idgraph.platform.system.SystemLoop;
+import io.idgraph.server.store.Stores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.RestoreSystemProperties;
+
+/** The real stores keep the promises on which the archive rests. */
+class ObjectStoresTest {
+    /** More than one page of an S3 listing. */
+    private static final int MANY = 1_100;
+
+    @AutoClose
+    private final SystemLoop loop = new SystemLoop();
+
+    private final Stores stores = new Stores(loop);
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void aDirectoryKeepsThePromisesAndHidesItsFiles() throws IOException {
+        ObjectStore store = stores.open("file://" + directory.resolve("archive"));
+
+        keepsThePromises(store);
+
+        assertThat(Files.getPosixFilePermissions(directory.resolve("archive/a/large")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        Files.writeString(directory.resolve("file"), "");
+        assertThat(failureOf(() -> stores.open(directory + "/file/below").create("a", new byte[1])))
+                .hasMessage("Not a directory");
+    }
+
+    @Test
+    @Tag("long")
+    @RestoreSystemProperties
+    void s3KeepsThePromisesAndNamesItsFaults() throws Exception {
+        ObjectStore store = stores.open("s3://" + S3Server.BUCKET + "/some/prefix");
+        try (var server = new S3Server(directory)) {
+            server.systemProperties().forEach(System::setProperty);
+
+            keepsThePromises(store);
+
+            assertThat(await(() -> stores.open("s3://" + S3Server.BUCKET).list("some/")))
+                    .containsExactly("prefix/");
+            assertThat(failureOf(() -> stores.open("s3://no-such-bucket").get("a")))
+                    .hasMessage("S3 answered 404 NoSuchBucket");
+            System.setProperty("aws.secretAccessKey", "wrong");
+            assertThat(failureOf(() ->
+                            stores.open("s3://" + S3Server.BUCKET + "/other").get("a")))
+                    .hasMessage("S3 answered 403 SignatureDoesNotMatch");
+        }
+        assertThat(failureOf(() -> store.get("a/large")).kind()).isEqualTo(Kind.UNREACHABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "relative", "gs://bucket", "s3://", "s3://key:hunter2@bucket", "s3://bucket/a/../b"})
+    void aUrlThatNamesNoStoreIsRefusedWithoutBeingShown(String url) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> stores.open(url))
+                .withMessage("an archive's URL is an absolute path or s3://BUCKET/PREFIX, and has no credentials");
+    }
+
+    private void keepsThePromises(ObjectStore store) {
+        assertThat(await(() -> store.list(""))).isEmpty();
+        byte[] large = new byte[20 << 20];
+        new SplittableRandom(1).nextBytes(large);
+        assertThat(await(() -> store.create("a/large", large))).isTrue();
+        assertThat(await(() -> store.create("a/large", new byte[1]))).isFalse();
+        assertThat(await(() -> store.create("a/large", large))).isFalse();
+        assertThat(await(() -> store.get("a/large"))).isEqualTo(large);
+        assertThat(failureOf(() -> store.get("a/none")).kind()).isEqualTo(Kind.MISSING);
+        assertThat(failureOf(() -> store.get("a/../../outside")).kind()).isEqualTo(Kind.DAMAGED);
+
+        List<CompletableFuture<Boolean>> rivals = IntStream.range(0, 12)
+                .mapToObj(i -> start(() -> store.create("a/b/claim", new byte[] {(byte) i})))
+                .toList();
+        List<Integer> winners =
+                IntStream.range(0, 12).filter(i -> rivals.get(i).join()).boxed().toList();
+        assertThat(winners).containsExactly((int) await(() -> store.get("a/b/claim"))[0]);
+        assertThat(await(() -> store.list("a/"))).containsExactly("b/", "large");
+
+        await(() -> store.delete("a/b/claim"));
+        await(() -> store.delete("a/b/claim"));
+        assertThat(await(() -> store.list("a/b/"))).isEmpty();
+
+        List<String> names =
+                IntStream.range(0, MANY).mapToObj("%04d"::formatted).toList();
+        for (int from = 0; from < MANY; from += 50) {
+            names.subList(from, from + 50).stream()
+                    .map(name -> start(() -> store.create("many/" + name, new byte[1])))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        assertThat(await(() -> store.list("many/"))).isEqualTo(names);
+    }
+
+    private <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> call) {
+        return CompletableFuture.supplyAsync(call, loop).thenCompose(future -> future);
+    }
+
+    private <T> T await(Supplier<CompletableFuture<T>> call) {
+        return start(call).join();
+    }
+
+    private <T> StoreException failureOf(Supplier<CompletableFuture<T>> call) {
+        return (StoreException) catchThrowable(() -> await(call)).getCause();
+    }
+}
