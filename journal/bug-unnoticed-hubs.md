@@ -6,3 +6,4 @@
 - **No fix for the slow hub:** one email with eight new cookies a day, and no login, is byte for byte one reader whose browser forgets its cookies. Rules see only events, so they block both or neither. Blocking both was the rule until 0.2.0, and [shattered real people](hubs-by-rate.md). A lower rate moves the line, and leaves the same pair of stories below it.
 - **Fixed:** after an upgrade from 0.2.0 or earlier a hub needed more than 20 emails, since the first edition did not count held hashes. It did list them, so the list is now counted too. That costs an upgraded tenant a read of up to 8 KiB for each new email of an identifier with 20 partners.
 - **Test:** the first two of `UnnoticedHubsTest`, expected to fail, and `hashesThatWereHeldBeforeAnUpgradeCountTowardsAHub`.
+- **Settled in 0.5.0.** That goes for the hash. Every listed filler is hashed, at the usual domains and under every calling code, and a test walks the lists. The hash of an unlisted one is 32 bytes like any other, so the manual states that limit.

@@ -70,7 +70,7 @@ public final class MultiTenantWriter implements AutoCloseable {
     }
 
     /**
-     * The same for an event that is already JSON in UTF-8. A {@code tenant} field of its own does not count. Anything but
+     * The same for an event that is already JSON in UTF-8. It is refused if its own {@code tenant} field names another. Anything but
      * one JSON object is refused at once, as {@code malformed_json}.
      */
     public CompletableFuture<Result> addJson(String tenant, byte[] event) {

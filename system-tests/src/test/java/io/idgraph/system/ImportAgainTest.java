@@ -1,5 +1,6 @@
 package io.idgraph.system;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.client.Event;
@@ -13,28 +14,44 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(SharedCluster.class)
 class ImportAgainTest {
     @Test
-    @ExpectedToFail(value = "the first run might as well have stopped early", withExceptions = AssertionError.class)
-    void addsNoOfficeNumberThatWasLeftOutWhileItsRowWasHeld(@TempDir Path directory)
+    void addsNothingThoughARowThatWasHeldIsFreeByThen(@TempDir Path directory)
             throws IOException, InterruptedException {
         Tenant tenant = SharedCluster.newTenant("freed-row", Map.of());
         Path file = Files.writeString(
                 directory.resolve("file"), "login,email,phone,mobile\nbob,bob@x.org,,\nann,bob@x.org,+14155552000,\n");
-        Run.onSharedCluster("import", file.toString(), "--tenant", "freed-row").succeeded();
+        Run.onSharedCluster("import", file.toString(), "--tenant", "freed-row", "--column", "phone=phone")
+                .succeeded();
         tenant.send(List.of(Event.unlink("u", "login:bob", "email:bob@x.org")));
         awaitRepair(tenant);
         long identifiers = tenant.info().identifiers();
 
-        Run.onSharedCluster("import", file.toString(), "--tenant", "freed-row").succeeded();
+        Run.onSharedCluster("import", file.toString(), "--tenant", "freed-row", "--column", "phone=phone")
+                .succeeded();
 
         assertThat(tenant.info().identifiers()).isEqualTo(identifiers);
     }
 
-    /** Until then Ann's row is still held. A timeout is no AssertionError, which would pass for the expected failure. */
+    @Test
+    @ExpectedToFail(value = "it needs the fourth edition's introductions", withExceptions = AssertionError.class)
+    void aPhoneOfTwoLoginsJoinsNoGuest(@TempDir Path directory) throws IOException {
+        Tenant tenant = SharedCluster.newTenant("shared-phone", Map.of("phone_region", "US"));
+        Path file = Files.writeString(
+                directory.resolve("file"),
+                "user_id,email,phone\nomar,,+14155552671\npia,,(415) 555-2671\n,ines@acme.org,415 555 2671\n");
+
+        for (int again = 0; again < 2; again++) {
+            Run.onSharedCluster("import", file.toString(), "--tenant", "shared-phone")
+                    .succeeded();
+
+            assertThat(tenant.info().profiles()).isEqualTo(3);
+        }
+    }
+
+    /** Until then Ann's row is still held.  */
     private static void awaitRepair(Tenant tenant) throws InterruptedException {
         long end = System.nanoTime() + Duration.ofSeconds(60).toNanos();
         while (tenant.resolve("login:ann").orElseThrow().size() == 1) {

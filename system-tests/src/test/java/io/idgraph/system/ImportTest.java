@@ -28,9 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(SharedCluster.class)
 class ImportTest {
@@ -210,137 +208,79 @@ class ImportTest {
         assertThat(run.err()).contains("is not whole, valid gzip");
     }
 
+    /** A second system's customer 17 is byte for byte the first one's change of address. */
     @Test
-    @ExpectedToFail("a few such rows could as well be changes of address")
-    void twoSystemsThatNumberTheirCustomersAlikeStayApart() throws IOException {
+    void oneLoginInTwoFilesIsOnePersonUnlessTheSecondHasATypeOfItsOwn() throws IOException {
         Tenant tenant = SharedCluster.newTenant("two-numberings", Map.of());
-
         importing("two-numberings", "user_id,email\n17,ines@example.com\n").succeeded();
-        importing("two-numberings", "customer_id,email\n17,omar@example.org\n").succeeded();
 
-        assertThat(tenant.info().profiles()).isEqualTo(2);
+        importing("two-numberings", "customer_id,email\n17,omar@example.org\n", "--column", "customer_id=crm_id")
+                .succeeded();
+        importing("two-numberings", "customer_id,email\n17,ines@example.org\n").succeeded();
+
+        assertThat(membersOf(tenant, "login:17"))
+                .containsExactlyInAnyOrder("login:17", "email:ines@example.com", "email:ines@example.org");
     }
 
     @Test
-    void colleaguesWhoShareAPhoneStayApart() throws IOException {
+    void asksAboutAPhoneBesideAMobile() throws IOException {
         Tenant tenant = SharedCluster.newTenant("switchboard", Map.of());
+        String sheet = "Email,Phone,Mobile\nines@example.com,+14155550141,\n,+14155550141,+14155550152\n";
 
-        Run run = importing(
-                        "switchboard",
-                        "Email,Phone,Mobile\nines@example.com,+14155550141,\n,+14155550141,+14155550152\n")
-                .succeeded();
+        Run asked = importing("switchboard", sheet);
+        assertThat(asked.exitCode()).isEqualTo(Exit.FAILED);
+        assertThat(asked.err()).contains("--column 'Phone=phone' or --ignore 'Phone'");
+        assertThat(tenant.info().identifiers()).isZero();
 
-        assertThat(tenant.info().profiles()).isEqualTo(2);
-        assertThat(run.err()).contains("line 3: ignored phone:+14155550141: not_read");
-    }
-
-    @Test
-    void soDoTheyIfTheyComeInTwoFiles() throws IOException {
-        Tenant tenant = SharedCluster.newTenant("two-offices", Map.of());
-
-        importing("two-offices", "Email,Phone,Mobile\nines@example.com,+14155550141,+14155550151\n")
-                .succeeded();
-        importing("two-offices", "user_id,Email,Phone,Mobile\nomar,,+14155550141,+14155550152\n")
-                .succeeded();
-
+        importing("switchboard", sheet, "--ignore", "Phone").succeeded();
         assertThat(tenant.info().profiles()).isEqualTo(2);
     }
 
+    /** These rows are as much a customer and her own call as two colleagues. */
     @Test
-    @ExpectedToFail("these rows could as well be a customer and her own call")
-    void soDoTheyIfItIsTheOnlyPhone() throws IOException {
-        Tenant tenant = SharedCluster.newTenant("only-switchboard", Map.of());
+    void aPhoneIntroducesItsOnlyLoginAndEmail() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("only-phone", Map.of());
 
-        importing("only-switchboard", "user_id,email,phone\n,ines@example.com,+14155550141\nomar,,+14155550141\n")
+        importing("only-phone", "user_id,email,phone\n,ines@example.com,+14155550141\nines,,+14155550141\n")
                 .succeeded();
 
-        assertThat(tenant.info().profiles()).isEqualTo(2);
+        assertThat(tenant.info().profiles()).isOne();
     }
 
     @Test
-    void unlessTheFileGivesThatPhoneToTwoLogins() throws IOException {
-        Tenant tenant = SharedCluster.newTenant("shared-phone", Map.of("phone_region", "US"));
-        String file = "user_id,email,phone\n,ines@acme.org,415 555 2671\nomar,,+14155552671\npia,,(415) 555-2671\n";
-
-        Run run = importing("shared-phone", file).succeeded();
-
-        assertThat(tenant.info().profiles()).isEqualTo(3);
-        assertThat(run.err()).contains("line 2: ignored phone:415 555 2671: not_read");
-    }
-
-    @Test
-    void anOfficeNumberBesideAHeldEmailJoinsNoColleagues() throws IOException {
-        Tenant tenant = SharedCluster.newTenant("team-address", Map.of());
-
-        importing("team-address", """
-                Customer ID,Email,Phone,Mobile
-                ,ann@acme.org,+14155552000,+14155552671
-                16,sales@acme.org,,+14155552672
-                17,sales@acme.org,+14155552000,+14155552673
-                """).succeeded();
-
-        assertThat(membersOf(tenant, "login:17")).doesNotContain("email:ann@acme.org");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"block, admin", "block, write", "unlink, admin", "unlink, write"})
-    void norBesideOneThatIsBlockedOrRetracted(String op, String role) throws IOException {
-        String name = "office-" + op + "-" + role;
-        Tenant tenant = SharedCluster.newTenant(name, Map.of());
-        tenant.send(
-                op.equals("block")
-                        ? List.of(Event.block("b", "email:sales@acme.org"))
-                        : List.of(
-                                Event.unlink("u", "email:sales@acme.org", "login:17"),
-                                Event.unlink("u", "email:sales@acme.org", "phone:+14155552673")));
-
-        importingWithKey(name, tenant.keys().create(role, "").key(), """
-                Customer ID,Email,Phone,Mobile
-                ,ann@acme.org,+14155552000,+14155552671
-                17,sales@acme.org,+14155552000,+14155552673
-                """).succeeded();
-
-        assertThat(membersOf(tenant, "login:17")).containsExactlyInAnyOrder("login:17", "phone:+14155552673");
-    }
-
-    @Test
-    void aNumberGoesWithItsRowsEmailUnlessThatIsSomebodyElses() throws IOException {
-        Tenant tenant = SharedCluster.newTenant("couple", Map.of());
-        String sheet = """
-                Customer ID,Email,Phone,Mobile
-                1,home@x.org,+14155552001,+14155552671
-                2,home@x.org,+14155552002,+14155552672
-                3,own@x.org,+14155552003,+14155552671
-                4,four@x.org,12,+14155552674
+    void refusesTheLinesOfOtherTenantsAlsoInADryRun() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("brand-a", Map.of());
+        String lines = """
+                {"tenant": "brand-a", "ts": 1, "identifiers": ["login:7", "cookie:a"]}
+                {"tenant": "brand-b", "ts": 1, "identifiers": ["login:7", "cookie:b"]}
                 """;
 
-        for (int again = 0; again < 2; again++) {
-            Run run = importing("couple", sheet).succeeded();
-
-            assertThat(run.out()).startsWith("4 events: 2 applied, 2 held; 2 values ignored");
-            assertThat(run.err()).contains("line 3: ignored phone:+14155552002: not_read", "line 5: ignored phone:12");
-            assertThat(membersOf(tenant, "login:1"))
-                    .contains("phone:+14155552001")
-                    .hasSize(4);
-            assertThat(membersOf(tenant, "login:3"))
-                    .contains("phone:+14155552003")
-                    .hasSize(3);
+        for (Run run : List.of(importing("brand-a", lines, "--dry-run"), importing("brand-a", lines))) {
+            assertThat(run.exitCode()).isEqualTo(Exit.REFUSED);
+            assertThat(run.err()).contains("line 2: refused (other_tenant)").doesNotContain("line 1");
         }
+        assertThat(membersOf(tenant, "login:7")).containsExactlyInAnyOrder("login:7", "cookie:a");
     }
 
     @Test
-    void linksTheOfficeNumbersOfALongFileThatBreaksOff() throws IOException {
-        Tenant tenant = SharedCluster.newTenant("many-offices", Map.of());
-        int rows = 10_500;
-        String sheet = IntStream.range(0, rows)
-                .mapToObj(i -> "u%1$d,e%1$d@x.org,+1415%2$d,\n".formatted(i, 2_340_000 + i))
-                .collect(Collectors.joining("", "user_id,Email,Phone,Mobile\n", "\"broken\n"));
+    void sendsNothingOfAFileWithRoundedIdsUnlessTheyAreVouchedFor() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("rounded", Map.of());
+        String sheet = "login,cookie\n412345678901234000,a\n412345678901234000,b\n512345678901234000,c\n";
 
-        Run run = importing("many-offices", sheet);
+        assertThat(importing("rounded", sheet).exitCode()).isEqualTo(Exit.FAILED);
+        assertThat(tenant.info().identifiers()).isZero();
 
-        assertThat(run.out()).startsWith("10,500 events: 10,500 applied");
-        assertThat(List.of(tenant.info().profiles(), tenant.info().identifiers()))
-                .containsExactly((long) rows, 3L * rows);
+        importing("rounded", sheet, "--round-ids").succeeded();
+    }
+
+    @Test
+    void aRepairedPhoneMeetsTheOneThatAnApplicationSent() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("lost-zero", Map.of("phone_region", "AU"));
+        tenant.send(List.of(Event.link(1, "phone:0412 345 678", "cookie:c")));
+
+        importing("lost-zero", "login,mobile\nann,412345678\n").succeeded();
+
+        assertThat(membersOf(tenant, "login:ann")).contains("cookie:c");
     }
 
     @Test

@@ -6,9 +6,9 @@ import io.idgraph.client.Result;
 import io.idgraph.connectors.file.Importer;
 import io.idgraph.connectors.file.Row;
 import io.idgraph.connectors.file.Rows;
-import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.server.intake.EventParser;
 import io.idgraph.server.intake.MalformedJsonException;
+import io.idgraph.server.intake.Recipient;
 import io.idgraph.server.intake.RefusalReason;
 import io.idgraph.server.intake.Remark;
 import io.idgraph.server.intake.RequestTooLargeException;
@@ -16,7 +16,7 @@ import java.io.IOException;
 import java.util.List;
 
 /** Judges a file's rows with a node's own parser, and sends nothing. It cannot know what would be held. */
-record DryRun(Spelling spelling, EventFormat format) {
+record DryRun(Recipient recipient, EventFormat format) {
     void run(Rows rows, Importer.Listener listener) throws IOException {
         for (Row row = rows.next(); row != null; row = rows.next()) {
             listener.finished(row.line(), judge(row));
@@ -25,14 +25,14 @@ record DryRun(Spelling spelling, EventFormat format) {
 
     private Result judge(Row row) {
         return switch (row) {
-            case Row.Link link -> link.result(judge(EventJson.of(link.event())));
+            case Row.Link link -> judge(EventJson.of(link.event()));
             case Row.Json json -> EventJson.isOneObject(json.event()) ? judge(json.event()) : EventJson.MALFORMED;
             case Row.Unusable unusable -> unusable.result();
         };
     }
 
     private Result judge(byte[] event) {
-        var parser = new EventParser(event, event.length, spelling, System.currentTimeMillis());
+        var parser = new EventParser(event, event.length, recipient, System.currentTimeMillis());
         try {
             List<Remark> remarks =
                     (format == EventFormat.SEGMENT ? parser.segmentEvents() : parser.nativeEvents(false)).remarks();

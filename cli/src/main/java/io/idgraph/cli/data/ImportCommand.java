@@ -11,19 +11,23 @@ import io.idgraph.client.IdgraphException;
 import io.idgraph.client.Request;
 import io.idgraph.client.Tenant;
 import io.idgraph.connectors.file.ColumnChoice;
+import io.idgraph.connectors.file.CsvHeader;
 import io.idgraph.connectors.file.CsvOptions;
 import io.idgraph.connectors.file.CsvRows;
+import io.idgraph.connectors.file.FileCheck;
 import io.idgraph.connectors.file.ImportSource;
 import io.idgraph.connectors.file.Importer;
 import io.idgraph.connectors.file.JsonLines;
 import io.idgraph.connectors.file.LoginSample;
 import io.idgraph.connectors.file.Rows;
-import io.idgraph.connectors.file.SharedPhones;
 import io.idgraph.connectors.file.SharedValues;
+import io.idgraph.connectors.file.StaffLogins;
+import io.idgraph.connectors.file.Target;
 import io.idgraph.connectors.file.TextFile;
 import io.idgraph.connectors.file.Times;
-import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.connectors.file.ZeroedIds;
 import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.server.intake.Recipient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -31,7 +35,7 @@ import java.nio.charset.Charset;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -81,6 +85,9 @@ public final class ImportCommand extends TenantScoped {
             description = "The file's logins are the tenant's, even if most of them have other emails there.")
     private boolean newEmails;
 
+    @Option(names = "--round-ids", description = "Long numeric IDs are whole, even if most of them end in zeros.")
+    private boolean roundIds;
+
     @Option(names = "--dry-run", description = "Say what would be read, left out and refused, and send nothing.")
     private boolean dryRun;
 
@@ -103,7 +110,6 @@ public final class ImportCommand extends TenantScoped {
     private EventFormat format = EventFormat.NATIVE;
 
     private @Nullable Spelling spelling;
-    private @Nullable Normaliser normaliser;
 
     @Override
     public Integer call() throws IOException {
@@ -111,52 +117,51 @@ public final class ImportCommand extends TenantScoped {
         try (ImportSource source = new ImportSource(file, columns.namesCustomType());
                 InputStream bytes = source.open()) {
             TextFile text = new TextFile(bytes, encoding);
-            if (text.looksLikeJson()) {
-                return take(json(text), format);
-            }
+            boolean isJson = text.looksLikeJson();
+            // Of a pipe, the checks see only the beginning.
+            TextFile toCheck = source.canBeReadAgain() ? text : text.beginning();
             CsvOptions options = new CsvOptions(delimiter, columns, new Times(timeFormat, timeZone));
-            // Each check of a pipe needs a reader of its own, made before the rows are read.
-            Iterator<TextFile> beginnings = List.of(text.beginning(), text.beginning(), text.beginning())
-                    .iterator();
-            CsvRows rows = new CsvRows(text, options);
-            rows.header().describe().forEach(terminal::remark);
-            SharedValues sharedValues = new SharedValues(rows.header());
-            if (sharedValues.hasColumnsToCheck()) {
-                refuseIfAny(
-                        sharedValues.findIn(source.canBeReadAgain() ? rows : new CsvRows(beginnings.next(), options)));
-                rows = fromStart(source, rows, options);
+            Target target = new Target(tenantName, this::spelling);
+            if (isJson) {
+                check(json(toCheck, target), List.of(), ZeroedIds.inJson());
+            } else {
+                checkCsv(new CsvRows(toCheck, options, target));
             }
-            LoginSample logins = new LoginSample(rows.header());
-            if (!newEmails && logins.hasColumnsToCheck()) {
-                compare(logins, source.canBeReadAgain() ? rows : new CsvRows(beginnings.next(), options));
-                rows = fromStart(source, rows, options);
-            }
-            SharedPhones phones = new SharedPhones(rows.header(), this::normaliser);
-            if (phones.hasColumnsToCheck()) {
-                phones.findIn(source.canBeReadAgain() ? rows : new CsvRows(beginnings.next(), options));
-                rows = fromStart(source, rows, options);
-            }
-            return take(phones.leftOutOf(rows), EventFormat.NATIVE);
+            TextFile whole = source.canBeReadAgain() ? new TextFile(source.open(), encoding) : text;
+            return isJson
+                    ? take(json(whole, target), format)
+                    : take(new CsvRows(whole, options, target), EventFormat.NATIVE);
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
     }
 
-    private CsvRows fromStart(ImportSource source, CsvRows rows, CsvOptions options) throws IOException {
-        return source.canBeReadAgain() ? new CsvRows(new TextFile(source.open(), encoding), options) : rows;
+    private void checkCsv(CsvRows rows) throws IOException {
+        CsvHeader header = rows.header();
+        header.describe().forEach(terminal::remark);
+        List<FileCheck> checks = new ArrayList<>(List.of(new SharedValues(header), new StaffLogins(header)));
+        LoginSample logins = new LoginSample(header, toRead());
+        if (!newEmails && logins.hasColumnsToCheck() && hasLoginsToCompare()) {
+            checks.add(logins);
+        }
+        check(rows, checks, ZeroedIds.inCsv(header));
     }
 
-    private void compare(LoginSample logins, Rows rows) throws IOException {
-        Tenant tenant = toRead();
+    private boolean hasLoginsToCompare() throws IOException {
         try {
-            if (tenant.info().identifiers() > 0) {
-                logins.takeFrom(rows);
-                refuseIfAny(logins.objectionOf(tenant).stream().toList());
-            }
+            return toRead().info().identifiers() > 0;
         } catch (IdgraphException e) {
-            if (!dryRun && e.status() != 403 && e.status() != 404) {
-                throw e;
-            }
-            terminal.remark("The file's logins are not compared with the tenant's: " + e.getMessage());
+            goOnWithout(e, "The file's logins are not compared with the tenant's");
+            return false;
         }
+    }
+
+    /** An outage must not change what is sent, so only a dry run goes on after one. */
+    private void goOnWithout(IdgraphException failure, String consequence) {
+        if (!dryRun && failure.status() != 403 && failure.status() != 404) {
+            throw failure;
+        }
+        terminal.remark(consequence + ": " + failure.getMessage());
     }
 
     /** A dry run goes on without the cluster, so it waits only as long as it takes to try other nodes. */
@@ -164,7 +169,12 @@ public final class ImportCommand extends TenantScoped {
         return dryRun ? tenant() : patientTenant(RETRY_FOR);
     }
 
-    private void refuseIfAny(List<String> objections) throws IOException {
+    private void check(Rows rows, List<FileCheck> others, ZeroedIds zeroed) throws IOException {
+        List<FileCheck> checks = new ArrayList<>(others);
+        if (!roundIds) {
+            checks.add(zeroed);
+        }
+        List<String> objections = FileCheck.run(checks, rows);
         if (!objections.isEmpty()) {
             objections.forEach(terminal::remark);
             throw new IOException("nothing was imported, because the file would merge different people");
@@ -177,11 +187,11 @@ public final class ImportCommand extends TenantScoped {
 
     private int rehearse(Rows rows, EventFormat eventFormat) throws IOException {
         ImportReport report = new ImportReport(terminal);
-        new DryRun(spelling(), eventFormat).run(rows, report);
+        new DryRun(new Recipient(tenantName, spelling()), eventFormat).run(rows, report);
         return report.rehearsed() ? Exit.OK : Exit.REFUSED;
     }
 
-    private Spelling spelling() throws IOException {
+    private Spelling spelling() {
         if (spelling == null) {
             try {
                 JsonNode policy = toRead().call(Request.get());
@@ -189,28 +199,13 @@ public final class ImportCommand extends TenantScoped {
                         policy.path("phone_region").textValue(),
                         policy.path("hashed_emails").asBoolean());
             } catch (IdgraphException e) {
-                terminal.remark(
-                        "Phones are judged without a region, since the tenant's cannot be read: " + e.getMessage());
+                goOnWithout(e, "Phones are checked and repaired without the tenant's region, which cannot be read");
                 spelling = new Spelling(null, false);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
         }
         return spelling;
-    }
-
-    private boolean isValid(String identifier) {
-        byte[] text = identifier.getBytes(UTF_8);
-        return normaliser().normalise(text, 0, text.length) == null;
-    }
-
-    private Normaliser normaliser() {
-        try {
-            if (normaliser == null) {
-                normaliser = Normaliser.of(spelling());
-            }
-            return normaliser;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private int load(Rows rows, EventFormat eventFormat) throws IOException {
@@ -228,7 +223,7 @@ public final class ImportCommand extends TenantScoped {
         return report.done() ? Exit.OK : Exit.REFUSED;
     }
 
-    private Rows json(TextFile text) throws IOException {
+    private Rows json(TextFile text, Target target) throws IOException {
         if (!renames.isEmpty() || !only.isEmpty() || !ignored.isEmpty() || !accepted.isEmpty()) {
             throw new IOException("the file is JSON, which has no columns to choose");
         }
@@ -236,6 +231,6 @@ public final class ImportCommand extends TenantScoped {
             throw new IOException(
                     "--time-zone and --time-format are only for CSV. Give each time in the JSON its offset");
         }
-        return new JsonLines(text, format, this::isValid);
+        return new JsonLines(text, format, target);
     }
 }

@@ -40,11 +40,8 @@ public interface IdentityService {
     @Nullable
     String fixedSpelling(TenantEntry tenant);
 
-    /**
-     * For a caller that has the spelling: when the tenant left the first edition of the rules. It is 0 if it never had
-     * that edition, and {@link Long#MAX_VALUE} if it still has. Any thread.
-     */
-    long firstEditionUntil(TenantEntry tenant);
+    /** For a caller that has the spelling. Any thread. */
+    Upgrades upgradesOf(TenantEntry tenant);
 
     /** Saves a batch of at least one event, which was normalised with the given spelling. */
     CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch);

@@ -2,6 +2,7 @@ package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.Edition;
@@ -23,7 +24,7 @@ final class Descriptions {
     private final Loop loop;
     private final HomeRouter router;
     private final Map<Integer, Fixed> fixedSpellings = new ConcurrentHashMap<>();
-    private final Map<Integer, Long> upgradeTimes = new ConcurrentHashMap<>();
+    private final Map<Integer, Upgrades> upgradeTimes = new ConcurrentHashMap<>();
 
     /** At most one question is under way for each tenant, however many requests wait. */
     private final Map<Integer, CompletableFuture<String>> spellingsAsked = new HashMap<>();
@@ -75,8 +76,8 @@ final class Descriptions {
     }
 
     /** Any thread. */
-    long firstEditionUntil(TenantEntry tenant) {
-        return upgradeTimes.getOrDefault(tenant.id(), Long.MAX_VALUE);
+    Upgrades upgradesOf(TenantEntry tenant) {
+        return upgradeTimes.getOrDefault(tenant.id(), Upgrades.PENDING);
     }
 
     /** A replica that has identifiers has the final spelling, so the leader is needed only for an empty tenant. */
@@ -118,8 +119,8 @@ final class Descriptions {
         return router.call(tenant, Method.DESCRIBE_TENANT, (out, _) -> out.zigzag(atLeast), atLeast, deadline)
                 .thenApply(reply -> {
                     var info = TenantInfo.read(reply);
+                    upgradeTimes.put(tenant.id(), Upgrades.of(info.policy()));
                     if (info.policy().edition() != Edition.FIRST) {
-                        upgradeTimes.put(tenant.id(), info.policy().upgradedAt());
                         fixedSpellings.compute(
                                 tenant.id(),
                                 (_, _) -> info.counts().identifiers() > 0

@@ -10,6 +10,7 @@ import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.comparison.Comparisons;
+import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.request.RequestIds;
 import io.idgraph.cluster.restore.Restores;
@@ -145,8 +146,8 @@ public final class Gateway {
         }
 
         @Override
-        public long firstEditionUntil(TenantEntry tenant) {
-            return descriptions.firstEditionUntil(tenant);
+        public Upgrades upgradesOf(TenantEntry tenant) {
+            return descriptions.upgradesOf(tenant);
         }
 
         @Override

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param type an identifier type, {@link #TIME}, or null if the column is skipped
  * @param isVerbatim whether its values are taken as they stand
- * @param mayBeSwitchboard whether {@link Switchboards} decides on its values
+ * @param namesTenant whether it says which tenant a row belongs to
  */
-record Column(String name, @Nullable String type, boolean isVerbatim, boolean mayBeSwitchboard) {
+record Column(String name, @Nullable String type, boolean isVerbatim, boolean namesTenant) {
     static final String TIME = "ts";
 
     boolean isTime() {

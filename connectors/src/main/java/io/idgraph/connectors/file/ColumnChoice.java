@@ -1,5 +1,6 @@
 package io.idgraph.connectors.file;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -7,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,20 +28,18 @@ public record ColumnChoice(Map<String, String> types, Set<String> only, Set<Stri
         return named().filter(name -> !has(verbatim, name)).map(this::typeOf).anyMatch(KnownColumns::isCustomType);
     }
 
+    /** A column that is given as the login takes the place of the well-known ones. */
     List<Column> apply(List<String> names) {
-        Function<String, @Nullable String> typeInFile =
-                name -> !isNamed(name) && KnownColumns.isShared(name, names) ? null : typeOf(name);
-        int bestLogin = names.stream()
-                .filter(name -> "login".equals(typeInFile.apply(name)))
-                .mapToInt(this::rankAsLogin)
-                .min()
-                .orElse(0);
+        boolean isLoginGiven = types.keySet().stream().anyMatch(name -> "login".equals(typeOf(name.strip())));
         return names.stream()
                 .map(name -> {
-                    String type = typeInFile.apply(name);
-                    boolean isOtherLogin = "login".equals(type) && rankAsLogin(name) > bestLogin && !isNamed(name);
-                    boolean mayBeSwitchboard = !isNamed(name) && KnownColumns.isBesideMobile(name, names);
-                    return new Column(name, isOtherLogin ? null : type, has(verbatim, name), mayBeSwitchboard);
+                    String type = typeOf(name);
+                    boolean isOthers = KnownColumns.isShared(name, names) || (isLoginGiven && "login".equals(type));
+                    return new Column(
+                            name,
+                            isOthers && !isNamed(name) ? null : type,
+                            has(verbatim, name),
+                            KnownColumns.namesTenant(name) && !has(ignored, name));
                 })
                 .toList();
     }
@@ -51,7 +49,7 @@ public record ColumnChoice(Map<String, String> types, Set<String> only, Set<Stri
         return KnownColumns.typeOf(name) != null || isNamed(name);
     }
 
-    /** As after a join of customers with those who referred them. Unless the user names them, one is somebody else's. */
+    /** One of them is a cashier's, a referrer's or another system's, and only the user can say which. */
     List<String> rivalLogins(List<Column> columns) {
         List<String> logins = columns.stream()
                 .filter(column -> "login".equals(column.type()) && !has(types.keySet(), column.name()))
@@ -71,13 +69,20 @@ public record ColumnChoice(Map<String, String> types, Set<String> only, Set<Stri
                 .toList();
     }
 
-    /** Those that are the person's own in one of the tables that have this header, and not in the other. */
-    List<Column> undecided(List<Column> columns) {
+    /** A question for each well-known column that, under this header, may as well be somebody else's. */
+    List<String> questions(List<Column> columns) {
         List<String> names = columns.stream().map(Column::name).toList();
-        return columns.stream()
-                .filter(column -> column.type() != null && !isNamed(column.name()))
-                .filter(column -> KnownColumns.mayBeScreensProperty(column.name(), names))
-                .toList();
+        List<String> questions = new ArrayList<>();
+        for (Column column : columns) {
+            String doubt = column.type() == null || isNamed(column.name())
+                    ? null
+                    : KnownColumns.doubtAbout(column.name(), names);
+            if (doubt != null) {
+                questions.add("\"%1$s\" %2$s. Add --column '%1$s=%3$s' or --ignore '%1$s'"
+                        .formatted(column.name(), doubt, column.type()));
+            }
+        }
+        return questions;
     }
 
     List<String> missingFrom(List<String> names) {
@@ -92,10 +97,6 @@ public record ColumnChoice(Map<String, String> types, Set<String> only, Set<Stri
         return Stream.of(types.keySet(), only, ignored, verbatim)
                 .flatMap(Set::stream)
                 .map(String::strip);
-    }
-
-    private int rankAsLogin(String name) {
-        return has(types.keySet(), name) || name.equalsIgnoreCase("login") ? 0 : KnownColumns.rankAsLogin(name);
     }
 
     private @Nullable String typeOf(String name) {

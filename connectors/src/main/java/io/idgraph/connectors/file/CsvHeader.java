@@ -33,7 +33,7 @@ public final class CsvHeader {
                                 : '"' + column.name() + "\" as " + column.type())
                         .collect(joining(", ")));
         List<String> skipped = columns.stream()
-                .filter(column -> column.type() == null && !column.name().isEmpty())
+                .filter(column -> column.type() == null && !column.name().isEmpty() && !column.namesTenant())
                 .map(Column::name)
                 .toList();
         if (!skipped.isEmpty()) {
@@ -70,20 +70,24 @@ public final class CsvHeader {
         }
         List<String> rivals = choice.rivalLogins(columns);
         if (!rivals.isEmpty()) {
-            problems.add("each of " + quoted(rivals)
-                    + " could be the login; rename the one that is not, or give it a type with --column");
+            problems.add(
+                    ("each of %s could be the login. Name the person's own, as in --column '%s=login', which skips the"
+                                    + " others, or rename them if they have one name")
+                            .formatted(
+                                    quoted(rivals),
+                                    rivals.stream()
+                                            .filter(KnownColumns::isCustomers)
+                                            .findFirst()
+                                            .orElse(rivals.getFirst())));
         }
         List<String> repeated = choice.repeatedNames(columns);
         if (!repeated.isEmpty()) {
             problems.add("several columns are named " + quoted(repeated)
                     + "; rename those that are somebody else's, or read them all with --column 'NAME=TYPE'");
         }
-        for (Column column : choice.undecided(columns)) {
-            problems.add(
-                    ("\"%1$s\" is the person's own in Segment's table of identifies, but may be a friend's in one of"
-                                    + " screens or pages, and this could be either. Add --column '%1$s=%2$s' or --ignore '%1$s'")
-                            .formatted(column.name(), column.type()));
-        }
+        problems.addAll(choice.questions(columns.stream()
+                .filter(column -> !rivals.contains(column.name()))
+                .toList()));
         if (columns.stream().filter(Column::isTime).count() > 1) {
             problems.add("there may be at most one ts column");
         }

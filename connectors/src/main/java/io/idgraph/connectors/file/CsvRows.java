@@ -21,10 +21,13 @@ public final class CsvRows implements Rows {
     private final Iterator<CSVRecord> records;
     private final int linesAbove;
     private final RowShape shape;
-    private final Switchboards switchboards = new Switchboards();
+    private final String tenant;
+    private final Repairs repairs;
 
-    public CsvRows(TextFile file, CsvOptions options) throws IOException {
+    public CsvRows(TextFile file, CsvOptions options, Target target) throws IOException {
         this.file = file;
+        this.tenant = target.tenant();
+        this.repairs = new Repairs(target.spelling());
         this.header = new CsvHeader(HeadRow.findHeader(file.head(), options), options.columns());
         this.shape = new RowShape(header, file.head());
         this.times = options.times();
@@ -76,12 +79,18 @@ public final class CsvRows implements Rows {
 
     private Row toRow(long line, List<String> cells) {
         List<String> identifiers = new ArrayList<>();
-        List<String> officeNumbers = new ArrayList<>();
+
         long ts = 0;
         for (int i = 0; i < shape.namedWidth(); i++) {
             Column column = header.columns().get(i);
             String type = column.type();
             String cell = cells.get(i);
+            if (column.namesTenant() && !cell.isEmpty() && !cell.equalsIgnoreCase(tenant)) {
+                return new Row.Unusable(
+                        line,
+                        "the row names the tenant \"%s\". If every row is %s's, add --ignore '%s'"
+                                .formatted(cell, tenant, column.name()));
+            }
             if (type == null || Cells.isMissing(cell)) {
                 continue;
             }
@@ -100,31 +109,16 @@ public final class CsvRows implements Rows {
                 }
                 ts = millis.getAsLong();
             } else {
-                List<String> values = column.isVerbatim() ? List.of(cell) : Repairs.apply(type, cell);
-                for (String value : values) {
-                    identifiers.add(type + ":" + value);
-                    if (column.mayBeSwitchboard()) {
-                        officeNumbers.add(identifiers.getLast());
-                    }
-                }
+                List<String> values = column.isVerbatim() ? List.of(cell) : repairs.apply(type, cell);
+                values.forEach(value -> identifiers.add(type + ":" + value));
             }
         }
         if (header.columns().size() > 1 && Cells.isTotal(cells.getFirst()) && areTotals(identifiers)) {
             return new Row.Unusable(line, "this is a row of totals");
         }
-        return link(line, ts, identifiers, officeNumbers);
-    }
-
-    private Row link(long line, long ts, List<String> identifiers, List<String> officeNumbers) {
-        boolean mayJoinColleagues = !officeNumbers.isEmpty() && !switchboards.areAloneAmong(identifiers);
-        String email = mayJoinColleagues ? switchboards.emailAmong(identifiers).orElse(null) : null;
-        OfficeRow office = email != null && identifiers.size() > 2 ? new OfficeRow(email, officeNumbers) : null;
-        List<String> unread = mayJoinColleagues && email == null ? officeNumbers : List.of();
-        // One at a time, since the mobile may be the same number.
-        unread.forEach(identifiers::remove);
         return identifiers.isEmpty()
                 ? new Row.Unusable(line, "the row has no identifier")
-                : new Row.Link(line, new Event("link", null, ts, identifiers).asConfirmed(), unread, office);
+                : new Row.Link(line, new Event("link", null, ts, identifiers).asConfirmed());
     }
 
     /** A person named Total has something besides counts. */

@@ -13,23 +13,34 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Repairs the identifiers in a JSON event. The rest keeps its text: written anew, a number or a string could change. */
 final class JsonEvents {
     private static final Map<String, String> SEGMENT_TYPES = Map.of(
-            "/userId", "login",
-            "/traits/email", "email",
-            "/context/traits/email", "email",
-            "/properties/email", "email",
-            "/traits/phone", "phone",
-            "/context/traits/phone", "phone",
-            "/context/device/id", "device",
-            "/anonymousId", "cookie",
-            "/previousId", "cookie");
+            "/userId",
+            "login",
+            "/traits/email",
+            "email",
+            "/context/traits/email",
+            "email",
+            "/properties/email",
+            "email",
+            "/traits/phone",
+            "phone",
+            "/context/traits/phone",
+            "phone",
+            "/context/device/id",
+            "device",
+            "/context/externalIds//id",
+            "external",
+            "/anonymousId",
+            "cookie",
+            "/previousId",
+            "cookie");
 
     private static final String NATIVE_PLACE = "/identifiers/";
     private static final int DEPTH_MAX = 4;
@@ -41,11 +52,11 @@ final class JsonEvents {
     private record Value(String place, String text, int start, int end) {}
 
     private final EventFormat format;
-    private final Predicate<String> isValid;
+    private final Repairs repairs;
 
-    JsonEvents(EventFormat format, Predicate<String> isValid) {
+    JsonEvents(EventFormat format, Repairs repairs) {
         this.format = format;
-        this.isValid = isValid;
+        this.repairs = repairs;
     }
 
     Row toRow(long line, String text) {
@@ -60,19 +71,34 @@ final class JsonEvents {
                 && values.stream()
                         .anyMatch(value -> value.place().equals("/op") && REACH_BOTH_SPELLINGS.contains(value.text()));
         StringBuilder repaired = new StringBuilder(text);
+        List<String> identifiers = new ArrayList<>();
         for (Value value : values.reversed()) {
+            String prefix = prefixOf(value);
+            if (prefix == null) {
+                continue;
+            }
             String repair = repairOf(value);
+            identifiers.add(prefix + Objects.requireNonNullElse(repair, value.text()));
             // Written anew, a value that a node refuses for its escape would pass as another.
             if (repair != null && !hasBrokenEscape(text.substring(value.start(), value.end()))) {
                 String quoted = TextNode.valueOf(repair).toString();
-                if (keepsBoth && isValid.test(value.text())) {
+                if (keepsBoth && repairs.isValid(value.text())) {
                     repaired.insert(value.end(), "," + quoted);
                 } else {
                     repaired.replace(value.start(), value.end(), quoted);
                 }
             }
         }
-        return new Row.Json(line, repaired.toString().getBytes(UTF_8));
+        return new Row.Json(line, repaired.toString().getBytes(UTF_8), identifiers);
+    }
+
+    /** What makes an identifier of the value's text, or null if it is none. */
+    private @Nullable String prefixOf(Value value) {
+        if (format != EventFormat.SEGMENT) {
+            return value.place().equals(NATIVE_PLACE) ? "" : null;
+        }
+        String type = SEGMENT_TYPES.get(value.place());
+        return type == null ? null : type + ':';
     }
 
     private @Nullable String repairOf(Value value) {
@@ -81,7 +107,7 @@ final class JsonEvents {
             return type == null ? null : repairOf(type, value.text());
         }
         int colon = value.text().indexOf(':');
-        if (colon < 0 || !value.place().equals(NATIVE_PLACE)) {
+        if (colon < 0) {
             return null;
         }
         String type = value.text().substring(0, colon);
@@ -94,8 +120,8 @@ final class JsonEvents {
      * A list of addresses stays as it is: in an event it is more often an invitation's than one person's. So does a
      * value with half a character, which UTF-8 would turn into a question mark.
      */
-    private static @Nullable String repairOf(String type, String value) {
-        List<String> repaired = Repairs.apply(type, value);
+    private @Nullable String repairOf(String type, String value) {
+        List<String> repaired = repairs.apply(type, value);
         boolean isRepaired = repaired.size() == 1 && !repaired.getFirst().equals(value);
         return isRepaired && UTF_8.newEncoder().canEncode(value) ? repaired.getFirst() : null;
     }

@@ -2,7 +2,6 @@ package io.idgraph.connectors.file;
 
 import io.idgraph.client.EventFormat;
 import java.io.IOException;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One event on each line. Their identifiers are repaired, and the cluster judges the rest. */
@@ -11,9 +10,8 @@ public final class JsonLines implements Rows {
     private final JsonEvents events;
     private long line;
 
-    /** {@code isValid} says whether the tenant could have stored an identifier. */
-    public JsonLines(TextFile file, EventFormat format, Predicate<String> isValid) throws IOException {
-        this.events = new JsonEvents(format, isValid);
+    public JsonLines(TextFile file, EventFormat format, Target target) throws IOException {
+        this.events = new JsonEvents(format, new Repairs(target.spelling()));
         this.file = file;
         if (file.head().stripLeading().startsWith("[")) {
             throw new BadFileException(1, "this is a JSON array; write one event on each line, as jq -c '.[]' does");

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * identifiers. A billing phone, an account's ID or an owner's email is not among them.
  */
 final class KnownColumns {
-    /** Best first. Two of these in one file are two systems' numbers, and 17 in each is two people. */
+
     private static final List<String> LOGINS = List.of("login", "loginid", "userid", "customerid");
 
     private static final Map<String, String> NAMES_BY_TYPE = Map.of(
@@ -37,6 +38,12 @@ final class KnownColumns {
     /** Of Segment's tracks, pages and screens. Its identifies can look like screens, and then keep their context. */
     private static final List<List<String>> MARKS_OF_EVENT_TABLES =
             List.of(List.of("event", "eventtext"), List.of("path", "url"), List.of("name", "contexttraitsemail"));
+
+    /** Where a table has such a column, its "user" is often whoever entered the record. A client ID may be a browser's. */
+    private static final Pattern CUSTOMERS = Pattern.compile(
+            "(customer|cust|buyer|shopper|guest|patient|contact|requester)(id|no|number|ref|uuid)|partnerid");
+
+    private static final List<String> MARKS_OF_A_TILL = List.of("locationid", "sourcename");
 
     private static final Map<String, String> TYPES = new HashMap<>();
 
@@ -74,16 +81,32 @@ final class KnownColumns {
         };
     }
 
-    /** In Segment's table of screens {@code name} is the screen's, and in that of identifies it is the person's. */
-    static boolean mayBeScreensProperty(String name, List<String> names) {
-        List<String> all = fold(names);
-        return isProperty(name)
-                && all.containsAll(List.of("receivedat", "name"))
-                && (all.contains("userid") || all.contains("anonymousid"));
+    static boolean namesTenant(String name) {
+        return fold(name).matches("tenant(id|name)?");
     }
 
-    static boolean isBesideMobile(String name, List<String> names) {
-        return "phone".equals(typeOf(name)) && !isMobile(name) && names.stream().anyMatch(KnownColumns::isMobile);
+    static boolean isCustomers(String name) {
+        return CUSTOMERS.matcher(fold(name)).matches();
+    }
+
+    /** Why a well-known column may or may not be the person's own in a table with these columns, or null. */
+    static @Nullable String doubtAbout(String name, List<String> names) {
+        List<String> all = fold(names);
+        // In the table of screens `name` is the screen's, and in that of identifies it is the person's.
+        if (isProperty(name)
+                && all.containsAll(List.of("receivedat", "name"))
+                && (all.contains("userid") || all.contains("anonymousid"))) {
+            return "is the person's own in Segment's table of identifies, but may be a friend's in one of screens or"
+                    + " pages, and this could be either";
+        }
+        if ("phone".equals(typeOf(name)) && !isMobile(name) && names.stream().anyMatch(KnownColumns::isMobile)) {
+            return "stands beside a column of mobiles, so it may be a whole office's number";
+        }
+        boolean isSale = names.stream().anyMatch(KnownColumns::isCustomers) || all.containsAll(MARKS_OF_A_TILL);
+        if (fold(name).equals("userid") && isSale && !all.contains("receivedat") && !all.contains("anonymousid")) {
+            return "may be the member of staff who served the customer, as in Shopify's orders";
+        }
+        return null;
     }
 
     private static boolean isMobile(String name) {
@@ -97,11 +120,6 @@ final class KnownColumns {
     /** In Segment's, each property is a plain column, and an invitation's {@code email} is the friend's. */
     private static boolean isTableOfAnEvent(List<String> folded) {
         return folded.contains("receivedat") && MARKS_OF_EVENT_TABLES.stream().anyMatch(folded::containsAll);
-    }
-
-    /** Lower is better. */
-    static int rankAsLogin(String name) {
-        return LOGINS.indexOf(fold(name));
     }
 
     private static List<String> fold(List<String> names) {

@@ -8,7 +8,6 @@ import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
 import io.idgraph.graph.identifier.Normaliser;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -24,7 +23,7 @@ import java.util.zip.CRC32;
  * Some of a file's logins with their emails, to tell whether it numbers people as the tenant does. If another system
  * numbered them, nearly every login that the tenant knows has another email there.
  */
-public final class LoginSample {
+public final class LoginSample implements FileCheck {
     private static final int LOGINS_MAX = 5_000;
     private static final int EMAILS_PER_LOGIN_MAX = 20;
     private static final int LOOKUPS_PER_CALL = 1_000;
@@ -38,13 +37,15 @@ public final class LoginSample {
     private record Person(String login, long line, Set<Identifier> emails) {}
 
     private final List<Column> columns;
+    private final Tenant tenant;
     private final Normaliser normaliser = new Normaliser(null);
 
     /** The lowest checksums are kept, so the sample is even, and has all the rows of each login in it. */
     private final TreeMap<Long, Person> people = new TreeMap<>();
 
-    public LoginSample(CsvHeader header) {
+    public LoginSample(CsvHeader header, Tenant tenant) {
         columns = header.columns();
+        this.tenant = tenant;
     }
 
     public boolean hasColumnsToCheck() {
@@ -54,15 +55,17 @@ public final class LoginSample {
                         .isPresent();
     }
 
-    public void takeFrom(Rows rows) throws IOException {
-        rows.forEachLinkBeforeAnyBreak(this::take);
+    @Override
+    public boolean wantsRows() {
+        return true;
     }
 
     /** Says so if most of the logins that have an email in the tenant have none of those that the file gives them. */
-    public Optional<String> objectionOf(Tenant tenant) {
+    @Override
+    public List<String> objections() {
         List<Person> strangers = new ArrayList<>();
         int same = 0;
-        for (Person person : knownTo(tenant)) {
+        for (Person person : knownToTenant()) {
             List<Identifier> emails = tenant.resolveAll(List.of(person.login()), true).getFirst().stream()
                     .flatMap(profile -> emailsAmong(profile.identifiers()))
                     .toList();
@@ -73,12 +76,13 @@ public final class LoginSample {
             }
         }
         return strangers.size() < STRANGERS_MIN || strangers.size() <= same
-                ? Optional.empty()
-                : Optional.of(objection(strangers, same));
+                ? List.of()
+                : List.of(objection(strangers, same));
     }
 
-    private void take(Row.Link row) {
-        List<String> cells = row.event().identifiers();
+    @Override
+    public void look(Row row) {
+        List<String> cells = row.identifiers();
         cells.stream()
                 .filter(text -> text.startsWith("login:"))
                 .flatMap(this::linkable)
@@ -114,7 +118,7 @@ public final class LoginSample {
         }
     }
 
-    private List<Person> knownTo(Tenant tenant) {
+    private List<Person> knownToTenant() {
         List<Person> known = new ArrayList<>();
         for (List<Person> some : people.values().stream()
                 .gather(Gatherers.windowFixed(LOOKUPS_PER_CALL))

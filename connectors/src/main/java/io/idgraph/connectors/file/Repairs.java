@@ -1,12 +1,22 @@
 package io.idgraph.connectors.file;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.graph.identifier.Digests;
+import io.idgraph.graph.identifier.Flaw;
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.PhoneScreen;
+import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.identifier.Wrappings;
 import java.text.Normalizer;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Undoes what exports do to a value, where that leaves no doubt. The API only leaves such values out. These rules must not
@@ -25,29 +35,78 @@ final class Repairs {
                     + ")\\.?)\\s*(?:[,;][,;\\s]*|$)",
             Pattern.CASE_INSENSITIVE);
 
+    /** Minus signs, Japanese and Chinese marks, tildes, dots in the middle of the line, and tabs. */
+    private static final Pattern ODD_PUNCTUATION = Pattern.compile(
+            "[\\u2212\\u2043\\u30FC\\uFF70\\u30FB\\uFF65\\u00B7\\u2022\\uFF08\\uFF09\\uFF0E\\uFF0F\\uFF3B\\uFF3D\\u2053\\u223C\\uFF5E~\\t]");
+
+    private static final Pattern MAY_LACK_ZERO = Pattern.compile("[1-9][\\d .-]{6,20}");
+
     private static final int LONGEST = 2048;
 
-    private Repairs() {}
+    private final Supplier<Spelling> spelling;
+    private @Nullable Normaliser normaliser;
+
+    /** The tenant's spelling is asked for only if a value needs it. */
+    Repairs(Supplier<Spelling> spelling) {
+        this.spelling = spelling;
+    }
+
+    /** Whether the tenant could have stored an identifier. */
+    boolean isValid(String identifier) {
+        byte[] text = identifier.getBytes(UTF_8);
+        return normaliser().normalise(text, 0, text.length) == null;
+    }
 
     /** One value, or each of the addresses in a list. */
-    static List<String> apply(String type, String value) {
+    List<String> apply(String type, String value) {
+        List<String> values = unwrapped(type, value);
+        return type.equals("phone") ? List.of(withLeadingZero(values.getFirst())) : values;
+    }
+
+    /** A spreadsheet drops the 0 of a phone that it takes for a number. Only one that a node would leave out gains it. */
+    private String withLeadingZero(String phone) {
+        String region = MAY_LACK_ZERO.matcher(phone).matches() ? spelling.get().phoneRegion() : null;
+        boolean isIncomplete =
+                region != null && isValid("phone:" + phone) && normaliser().linkFlaw() == Flaw.INCOMPLETE_PHONE;
+        return isIncomplete ? Objects.requireNonNullElse(PhoneScreen.withLostZero(phone, region), phone) : phone;
+    }
+
+    private Normaliser normaliser() {
+        if (normaliser == null) {
+            normaliser = Normaliser.of(spelling.get());
+        }
+        return normaliser;
+    }
+
+    private static List<String> unwrapped(String type, String value) {
         if (value.length() > LONGEST || isPlain(type, value)) {
             return List.of(value);
         }
-        String text = Wrappings.unquoted(Cells.text(Wrappings.visible(value)));
+        String text = Wrappings.unwrapped(Cells.text(Wrappings.visible(value)));
         if (type.equals("email")) {
             return addresses(text);
+        }
+        if (type.equals(Kind.EMAIL_HASH) || type.equals(Kind.PHONE_HASH)) {
+            return List.of(Digests.bare(text));
         }
         if (WIDE_DIGITS.matcher(text).matches()) {
             text = Normalizer.normalize(text, Normalizer.Form.NFKC);
         }
         Matcher number = ZERO_FRACTION.matcher(text);
         text = number.matches() ? number.group(1) : text;
-        return List.of(type.equals("phone") ? PhoneScreen.withoutTrunkZero(text) : text);
+        return List.of(type.equals("phone") ? PhoneScreen.withoutTrunkZero(withPlainPunctuation(text)) : text);
+    }
+
+    /** What libphonenumber reads besides the punctuation that a node takes. Such a phone was invalid, so none changes. */
+    private static String withPlainPunctuation(String phone) {
+        return ODD_PUNCTUATION.matcher(phone).replaceAll(" ").strip();
     }
 
     /** Spares nearly every value the patterns. */
     private static boolean isPlain(String type, String value) {
+        if (type.endsWith("_sha256")) {
+            return false;
+        }
         for (int i = 0; i < value.length(); i++) {
             char c = value.charAt(i);
             boolean isInnerDot = c == '.' && i < value.length() - (type.equals("email") ? 1 : 3);

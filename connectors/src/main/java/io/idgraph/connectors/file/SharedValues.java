@@ -8,7 +8,6 @@ import io.idgraph.graph.identifier.InvalidIdentifierException;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.VendorTypes;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,7 +22,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the columns, such as a country, a plan or a device's model, whose values are shared by the rows of different people. */
-public final class SharedValues {
+public final class SharedValues implements FileCheck {
     /** A value that many rows share keeps coming back, so it is never the one that is forgotten. */
     private static final int SIGHTINGS_MAX = 200_000;
 
@@ -31,6 +30,8 @@ public final class SharedValues {
 
     /** The digits that every spelling of one number ends in. */
     private static final int PHONE_DIGITS = 7;
+
+    private static final Pattern NOT_A_DIGIT = Pattern.compile("[^0-9]");
 
     /** Unlike a kind or a model: long, with a digit, and without spaces. */
     private static final Pattern DEVICE_ID = Pattern.compile("device:(?=.*\\d)\\S{14,}");
@@ -47,6 +48,7 @@ public final class SharedValues {
     private record Sighting(String type, int person, long line) {}
 
     private final List<Column> columns;
+    private final boolean hasSeveralTypes;
     private final Set<String> unjudged;
     private final Normaliser normaliser = new Normaliser(null);
     private final Map<String, Evidence> evidence = new HashMap<>();
@@ -59,6 +61,7 @@ public final class SharedValues {
         columns = header.columns().stream()
                 .filter(column -> column.type() != null && !column.isTime())
                 .toList();
+        hasSeveralTypes = columns.stream().map(Column::type).distinct().count() > 1;
         unjudged = columns.stream()
                 .filter(SharedValues::isQuestioned)
                 .map(Column::type)
@@ -70,23 +73,22 @@ public final class SharedValues {
         return !column.isVerbatim() && (mayBeModels || KnownColumns.isCustomType(column.type()));
     }
 
-    public boolean hasColumnsToCheck() {
-        return !unjudged.isEmpty()
-                && (columns.stream().map(Column::type).distinct().count() > 1
-                        || (unjudged.contains("device") && columns.size() > 1));
+    @Override
+    public boolean wantsRows() {
+        return !unjudged.isEmpty() && (hasSeveralTypes || (unjudged.contains("device") && columns.size() > 1));
     }
 
-    /** One sentence for each such column. */
-    public List<String> findIn(Rows rows) throws IOException {
-        rows.forEachLinkBeforeAnyBreak(this::look);
+    @Override
+    public List<String> objections() {
         if (unjudged.contains("device")) {
             shortIds.objection().ifPresent(objections::add);
         }
         return objections;
     }
 
-    private void look(Row.Link row) {
-        List<Cell> cells = row.event().identifiers().stream()
+    @Override
+    public void look(Row row) {
+        List<Cell> cells = row.identifiers().stream()
                 .map(this::normalised)
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparing(Cell::evidence).thenComparing(Cell::identifier))
@@ -163,11 +165,8 @@ public final class SharedValues {
     /** Null for what the cluster will leave out, such as a placeholder. */
     private @Nullable Cell normalised(String text) {
         if (text.startsWith("phone:")) {
-            // Only the tenant knows the region that a phone needs.
-            String digits = text.replaceAll("[^0-9]", "");
-            return digits.length() < PHONE_DIGITS
-                    ? null
-                    : new Cell("phone", digits.substring(digits.length() - PHONE_DIGITS), Evidence.PHONE);
+            String digits = endOfPhone(text);
+            return digits.isEmpty() ? null : new Cell("phone", digits, Evidence.PHONE);
         }
         try {
             Identifier identifier = normaliser.parse(text);
@@ -176,5 +175,11 @@ public final class SharedValues {
         } catch (InvalidIdentifierException ignored) {
             return null;
         }
+    }
+
+    /** Stands in for a phone, since only the tenant knows the region that it needs. Empty if it is too short. */
+    static String endOfPhone(String phone) {
+        String digits = NOT_A_DIGIT.matcher(phone).replaceAll("");
+        return digits.length() < PHONE_DIGITS ? "" : digits.substring(digits.length() - PHONE_DIGITS);
     }
 }

@@ -134,6 +134,12 @@ class CsvRowsTest {
                 "web,2026-03-01 18:02:12,login/web,2026-03-01 18:03:12,view | line 1: this row holds data",
                 "ts                      | no column of identifiers",
                 "user_id,email,User ID   | could be the login",
+                "user_id,customer_id     | --column 'customer_id=login'",
+                "login,email,user_id     | could be the login",
+                "user_id,email,buyer_id  | may be the member of staff",
+                "email,user_id,location_id,source_name | --ignore 'user_id'",
+                "Email,Phone,Mobile      | --column 'Phone=phone' or --ignore 'Phone'",
+                "Telephone,Cell Phone    | a whole office's number",
                 "email,name,Email        | several columns are named \"Email\"",
                 "login,phone,name,phone  | several columns are named \"phone\"",
                 "login,cookie/a,b/cookie,login/c,d | line 3: this header differs from the first",
@@ -161,6 +167,15 @@ class CsvRowsTest {
             login  | 12345678901234567.0                         | login:12345678901234567.0
             login  | \uff11\uff10\uff10                       | login:100
             login  | 1.2                                         | login:1.2
+            login  | '-Kq2x                                      | login:-Kq2x
+            email  | '+tag@example.com                           | email:+tag@example.com
+            login  | ObjectId("5f1d7f3e")                        | login:5f1d7f3e
+            login  | {"$oid": "5f1d7f3e"}                        | login:5f1d7f3e
+            login  | NumberLong(17)                              | login:17
+            device | UUID('6ba7b810')                            | device:6ba7b810
+            cookie | b'c1'                                       | cookie:c1
+            phone  | \uff0803\uff091234\u30fc5678               | phone:03 1234 5678
+            phone  | +44\u221220\u22127946\u22120958             | phone:+44 20 7946 0958
             cookie | %22c1%22                                    | cookie:c1
             cookie | \\"c1\\"                                | cookie:c1
             phone  | '+14155550101                               | phone:+14155550101
@@ -282,8 +297,10 @@ class CsvRowsTest {
     }
 
     @Test
-    void readsOnlyTheBestOfSeveralSystemsLoginsAndPassesAnIndexAndALongName() throws IOException {
-        assertThat(read(",Customer ID,\"Why did\nyou join?\",user_id\n0,17,-,42\n"))
+    void readsOnlyTheLoginThatItIsGivenAndPassesAnIndexAndALongName() throws IOException {
+        var given = new ColumnChoice(Map.of("user_id", "login"), Set.of(), Set.of(), Set.of());
+
+        assertThat(read(",Customer ID,\"Why did\nyou join?\",user_id\n0,17,-,42\n", given))
                 .containsExactly("3 0 [login:42]");
     }
 
@@ -328,26 +345,8 @@ class CsvRowsTest {
         assertThat(read("received_at,user_id,email\n1,ann,a@x.org")).containsExactly("2 0 [login:ann, email:a@x.org]");
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            Email,Phone,Mobile           | a@x.org,1,2 | [email:a@x.org, phone:1, phone:2]
-            Email,Phone,Mobile           | ,1,2        | [phone:2]
-            Email,Phone,Mobile           | NULL,1,2    | [email:NULL, phone:2]
-            Email,Phone,Mobile           | ,1,         | [phone:1]
-            Email,Phone,Mobile,Cookie    | ,1,,c       | [cookie:c]
-            user_id,Email,Phone,Mobile   | 7,,1,       | [login:7]
-            user_id,Phone,Mobile         | 7,1,2       | [login:7, phone:2]
-            user_id,Email,Phone,Mobile   | ,a@x.org,1, | [email:a@x.org, phone:1]
-            Telephone,Cell Phone         | 1,2         | [phone:2]
-            Email,Phone,Cookie           | ,1,c        | [phone:1, cookie:c]
-            """)
-    void aPhoneBesideAMobileJoinsOnlyRowsThatTheRulesCanTellApart(String header, String row, String link)
-            throws IOException {
-        assertThat(read(header + "\n" + row)).containsExactly("2 0 " + link);
-    }
-
     @Test
-    void unlessTheUserNamesItsColumn() throws IOException {
+    void aPhoneBesideAMobileIsReadIfTheUserNamesIt() throws IOException {
         assertThat(read("Phone,Mobile\n1,2", new ColumnChoice(Map.of("Phone", "phone"), Set.of(), Set.of(), Set.of())))
                 .containsExactly("2 0 [phone:1, phone:2]");
     }
@@ -393,7 +392,7 @@ class CsvRowsTest {
     }
 
     private static List<String> read(byte[] file, Charset encoding, CsvOptions options) throws IOException {
-        Rows rows = new CsvRows(new TextFile(new ByteArrayInputStream(file), encoding), options);
+        Rows rows = new CsvRows(new TextFile(new ByteArrayInputStream(file), encoding), options, Targets.SHOP);
         List<String> described = new ArrayList<>();
         for (Row row = rows.next(); row != null; row = rows.next()) {
             described.add(row.line() + " "

@@ -49,8 +49,8 @@ class FileFuzzTest {
     private static Rows open(byte[] file) throws IOException {
         var text = new TextFile(new ByteArrayInputStream(file), UTF_8);
         return text.looksLikeJson()
-                ? new JsonLines(text, EventFormat.NATIVE, _ -> true)
-                : new CsvRows(text, CsvOptions.DEFAULT);
+                ? new JsonLines(text, EventFormat.NATIVE, Targets.SHOP)
+                : new CsvRows(text, CsvOptions.DEFAULT, Targets.SHOP);
     }
 
     private static int count(Rows rows, long linesMax) throws IOException {

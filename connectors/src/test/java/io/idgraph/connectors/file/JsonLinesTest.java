@@ -20,6 +20,8 @@ class JsonLinesTest {
             NATIVE  | {"identifiers": ["login:sam\\ud83d", "cookie:%22c%22"]}     | {"identifiers": ["login:sam\\ud83d", "cookie:c"]}
             NATIVE  | {"identifiers": ["login:%22sam\\ud83d%22"]}                 | {"identifiers": ["login:%22sam\\ud83d%22"]}
             SEGMENT | {"userId": 1.2345678901234568e+16, "anonymousId": "%22c%22"} | {"userId": 1.2345678901234568e+16, "anonymousId": "c"}
+            SEGMENT | {"userId": "ObjectId(5f1d)", "anonymousId": "'-c"}          | {"userId": "5f1d", "anonymousId": "-c"}
+            NATIVE  | {"op": "unlink", "identifiers": ["login:'=a", "login:b"]}   | {"op": "unlink", "identifiers": ["login:'=a","login:=a", "login:b"]}
             SEGMENT | {"userId":48211.0,"n":NaN,"name":"Jos\ufffd"}               | {"userId":"48211","n":NaN,"name":"Jos\ufffd"}
             """)
     void repairsIdentifiersAndLeavesAllOtherTextAlone(EventFormat format, String line, String expected)
@@ -70,6 +72,6 @@ class JsonLinesTest {
 
     private static Row read(byte[] file, EventFormat format) throws IOException {
         var text = new TextFile(new ByteArrayInputStream(file), UTF_8);
-        return new JsonLines(text, format, identifier -> !identifier.contains("'")).next();
+        return new JsonLines(text, format, Targets.SHOP).next();
     }
 }

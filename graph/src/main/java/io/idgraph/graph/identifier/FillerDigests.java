@@ -2,6 +2,7 @@ package io.idgraph.graph.identifier;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import io.idgraph.wire.LittleEndian;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -10,6 +11,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** MD5, SHA-1 and SHA-256 of the usual spellings of placeholders. They are worked out when the first digest is seen. */
@@ -24,8 +26,19 @@ final class FillerDigests {
             ".",
             "\"\"",
             "NaN",
+            "***",
+            "xxx",
+            "XXX",
+            "xxxx",
+            "XXXX",
+            "[ ]",
+            "{ }",
             "[object Object]",
             "00000000-0000-0000-0000-000000000000");
+
+    private static final List<String> OTHER_DOMAINS =
+            List.of("site", "deleted", "removed", "redacted", "anonymized", "privacy");
+    private static final List<String> OTHER_TOP_DOMAINS = List.of("net", "org", "de", "co.uk");
 
     /** Eight bytes tell a digest from any other. */
     private static final LongSet STARTS = digestStarts();
@@ -37,21 +50,25 @@ final class FillerDigests {
     }
 
     private static LongSet digestStarts() {
-        List<byte[]> values = Stream.of(words(), emails(), phones())
-                .flatMap(List::stream)
-                .distinct()
-                .map(value -> value.getBytes(UTF_8))
-                .toList();
         LongSet starts = new LongOpenHashSet();
-        for (String algorithm : List.of("MD5", "SHA-1", "SHA-256")) {
-            try {
-                MessageDigest digest = MessageDigest.getInstance(algorithm);
-                values.forEach(value -> starts.add(LittleEndian.getLong(digest.digest(value), 0)));
-            } catch (NoSuchAlgorithmException e) {
-                throw new IllegalStateException("every Java runtime has " + algorithm, e);
-            }
-        }
+        List<String> words = words();
+        List<String> usual = Stream.of(words, emails(List.of("com", "invalid")), phones(Set.of(1)))
+                .flatMap(List::stream)
+                .toList();
+        List.of("MD5", "SHA-1", "SHA-256").forEach(algorithm -> add(algorithm, usual, starts));
+        // The hash types take only this one, and the longer lists would cost three times as much for all.
+        add("SHA-256", emails(OTHER_TOP_DOMAINS), starts);
+        add("SHA-256", phones(PhoneNumberUtil.getInstance().getSupportedCallingCodes()), starts);
         return starts;
+    }
+
+    private static void add(String algorithm, List<String> values, LongSet starts) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance(algorithm);
+            values.forEach(value -> starts.add(LittleEndian.getLong(digest.digest(value.getBytes(UTF_8)), 0)));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java runtime has " + algorithm, e);
+        }
     }
 
     private static List<String> words() {
@@ -66,23 +83,38 @@ final class FillerDigests {
         return spellings;
     }
 
-    private static List<String> emails() {
-        List<String> mailboxes = Stream.concat(Fillers.NO_MAILBOX.stream(), Fillers.IDLE_WORDS.stream())
+    /** Each filler that is an address, at the domains that fillers usually have. */
+    private static List<String> emails(List<String> topDomains) {
+        List<String> domains = Stream.of(Fillers.NO_MAILBOX, Fillers.IDLE_WORDS, Fillers.PROVIDERS)
+                .flatMap(List::stream)
                 .toList();
-        return Stream.concat(mailboxes.stream(), Fillers.PROVIDERS.stream())
-                .flatMap(domain -> mailboxes.stream().map(mailbox -> mailbox + '@' + domain + ".com"))
-                .toList();
+        List<String> emails = new ArrayList<>();
+        for (String top : topDomains) {
+            combine(Fillers.IDLE_WORDS, domains, top, emails);
+            for (List<String> mailboxes : List.of(Fillers.NO_MAILBOX, Fillers.REMOVED_MAILBOX)) {
+                combine(mailboxes, domains, top, emails);
+                combine(mailboxes, OTHER_DOMAINS, top, emails);
+            }
+            combine(Fillers.REMOVED_MAILBOX, List.of("example"), top, emails);
+        }
+        return emails;
     }
 
-    private static List<String> phones() {
+    private static void combine(List<String> mailboxes, List<String> domains, String top, List<String> emails) {
+        mailboxes.forEach(mailbox -> domains.forEach(domain -> emails.add(mailbox + '@' + domain + '.' + top)));
+    }
+
+    private static List<String> phones(Set<Integer> countries) {
         List<String> numbers = new ArrayList<>(PhoneScreen.COUNTED_UP);
         for (int digit = 0; digit <= 9; digit++) {
             for (int length = 7; length <= 12; length++) {
                 numbers.add(Integer.toString(digit).repeat(length));
             }
         }
-        return numbers.stream()
-                .flatMap(number -> Stream.of(number, "+" + number, "1" + number, "+1" + number))
+        List<String> prefixes = new ArrayList<>(List.of("", "+"));
+        countries.forEach(country -> prefixes.addAll(List.of("" + country, "+" + country)));
+        return prefixes.stream()
+                .flatMap(prefix -> numbers.stream().map(prefix::concat))
                 .toList();
     }
 }

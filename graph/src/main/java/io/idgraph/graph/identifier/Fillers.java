@@ -25,6 +25,16 @@ final class Fillers {
                     + "consent revoked,consent withdrawn,denied,declined,refused,withheld,do not track,do not sell,"
                     + "do not contact,no tracking,tracking disabled,limit ad tracking,NOTARGET,unsubscribed";
 
+    /** What vendors leave in place of a person who has been erased. */
+    private static final String REMOVED =
+            "deleted,deleted user,deleted_user,deleted-user,user deleted,deleted account,deleted customer,"
+                    + "permanently deleted user,removed,removed user,erased,forgotten,purged,scrubbed,anonymized,anonymised,"
+                    + "anonymized user,anonymised user,redacted,redacted for privacy,gdpr,gdpr deleted,gdpr removed,gdpr redacted,data deleted";
+
+    /** How programs print nothing, a promise or an erased value, without brackets or other odd characters. */
+    private static final String PROGRAMS =
+            "kotlin.Unit,Optional.empty,ZoneAwarePromise,Invalid Date,[deleted],[removed],[Filtered],[object Promise]";
+
     /** What PostHog and Google's AMP client ID service give every visitor who has no ID. */
     private static final String VENDORS_NO_ID = "$posthog_cookieless,$posthog_cklsh,cookieless,$RETRIEVING";
 
@@ -33,8 +43,9 @@ final class Fillers {
 
     /** Matched whatever their letter case and punctuation. */
     static final List<String> WORDS = Stream.concat(
-                    Stream.of(String.join(",", NOTHING, NOBODY, NO_CONSENT, VENDORS_NO_ID, FIELD_NAMES)
-                            .split(",", -1)),
+                    Stream.of(
+                            String.join(",", NOTHING, NOBODY, REMOVED, PROGRAMS, NO_CONSENT, VENDORS_NO_ID, FIELD_NAMES)
+                                    .split(",", -1)),
                     Placeholders.VALUES.stream().filter(value -> value.matches("[<\\[]?[a-z][a-z_/ ]*[>\\]]?")))
             .toList();
 
@@ -52,6 +63,7 @@ final class Fillers {
             "0.0",
             "-1.0",
             "$ERROR",
+            "0.0.0.0",
             NO_MAC,
             "02:00:00:00:00:00",
             "02-00-00-00-00-00",
@@ -60,17 +72,30 @@ final class Fillers {
     /** Mailboxes that are nobody's at any domain. */
     static final List<String> NO_MAILBOX =
             List.of(("noemail,no-email,no_email,no.email,nomail,noemailaddress,noreply,no-reply,"
-                            + "donotreply,do-not-reply,none,null,undefined,unknown,notprovided,declined,refused,optout,redacted")
+                            + "donotreply,do-not-reply,none,null,undefined,unknown,notprovided,declined,refused,optout")
                     .split(",", -1));
+
+    /** The same, even at example.com, where some vendors put them. */
+    static final List<String> REMOVED_MAILBOX = Stream.of(REMOVED.split(",", -1))
+            .filter(word -> !word.equals("gdpr"))
+            .map(word -> word.replace(" ", ""))
+            .toList();
+
+    /** Reserved for addresses that must reach nobody, such as WordPress's for an erased customer. */
+    static final String NO_DOMAIN = ".invalid";
 
     /** Words that could be somebody's mailbox or domain, but not both at once, nor a mailbox at a large provider. */
     static final List<String> IDLE_WORDS = List.of(
-            "na,no,not,test,email,mail,fake,dummy,sample,guest,anonymous,nobody,invalid,asdf,xxx".split(",", -1));
+            "na,no,not,test,email,mail,fake,dummy,sample,guest,anonymous,anon,nobody,invalid,asdf,xxx".split(",", -1));
 
     static final List<String> PROVIDERS = List.of("gmail", "yahoo", "hotmail", "outlook", "aol", "icloud", "domain");
 
     private static final Set<String> FOLDED_WORDS = folded(WORDS);
     private static final Set<String> FOLDED_NO_MAILBOX = folded(NO_MAILBOX);
+    private static final Set<String> FOLDED_REMOVED_MAILBOX = folded(REMOVED_MAILBOX);
+
+    /** With no digits but an algorithm's, so that it is no ID. */
+    private static final String MACRO_NAME = "(?i:md5|sha1|sha256|[a-z_.-]){2,40}";
 
     private static final Pattern SHAPES = Pattern.compile(String.join(
             "|",
@@ -83,7 +108,16 @@ final class Fillers {
             // A spreadsheet's error, in any language.
             "#(?:NV|N/[A-Z]|DIV/0!|[\\p{Lu}\\u00A1\\u00BF/_]{3,}+[!?])",
             // The name of a .NET type.
-            "System\\.[A-Z][^@]*+"));
+            "System\\.[A-Z][^@]*+",
+            // A macro that was never filled in: {sha1_idfa}, __GAID__, %ADID%, $IDFA, {0}, %s.
+            "[<\\[{]" + MACRO_NAME + "[>\\]}]|(__|%|##?|@@|!!|\\$\\$?)(?=.*(?:[A-Z]{2}|_))" + MACRO_NAME + "\\1",
+            "\\$(?:[A-Z_]*(?:ID|IDFA|IDFV)|\\([A-Za-z_.]++\\))|\\{\\d}|%(?:\\(\\w++\\))?[sdv@]|%![a-z]\\(.*",
+            // An object as JSON that has no value but zeros and nulls, or is React Native's promise.
+            "\\{(?:\\s*+\"?\\w++\"?\\s*+:\\s*+(?:0|null|false|true|\\[]|\\{}|\"\")\\s*+,?)++}|\\{\\s*+\"?_(?:\\w|\\d\\d)\"?\\s*+:.*}",
+            // A promise, a function or an object, as JavaScript, Dart, Python, Ruby, Java and Kotlin print it.
+            "(?s:(?:Zone\\w*)?Promise ?\\{.*|(?:async )?(?:function\\b[\\w$ ]*+\\(.*}|\\([\\w, ]*+\\) ?=>.*)|Instance of '.*|Closure: .*)",
+            "<(?:[\\w.<> ]+ at 0x|bound method |(?:Future|Task) pending).*>|#<[A-Z].*>",
+            "(?:(?:[a-z]\\w*+\\.){2,9}+[A-Za-z][\\w$]*+|\\w*Coroutine\\{\\w++})@\\p{XDigit}{1,8}(?:\\[.*)?"));
 
     /** What opens and closes a mask, or a template that was never filled in. No pattern, which could take quadratic time. */
     private static final Map<String, String> GAPS =
@@ -133,6 +167,9 @@ final class Fillers {
         }
         String mailbox = fold(value.substring(0, at));
         String domain = value.substring(at + 1, dot);
+        if (FOLDED_REMOVED_MAILBOX.contains(mailbox) || value.endsWith(NO_DOMAIN)) {
+            return true;
+        }
         if (FOLDED_NO_MAILBOX.contains(mailbox)) {
             return !domain.equals("example");
         }

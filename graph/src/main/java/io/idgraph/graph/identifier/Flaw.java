@@ -13,11 +13,13 @@ public enum Flaw {
     TRUNK_ZERO("the phone has a trunk 0 after its country code"),
     PLACEHOLDER("the value is a placeholder that names nobody"),
     INCOMPLETE_PHONE("the phone lacks the area code or trunk prefix that its region needs"),
-    QUOTED("the value is in quotes"),
+    QUOTED("the value is in quotes, or in a wrapper such as ObjectId(...)"),
     INVISIBLE_CHARACTER("the value has an invisible character, such as a byte-order mark"),
     FLOATING_POINT("the value is an ID that has been through a floating-point number, as in 48211.0"),
     NOT_A_STRING("an identifier is a JSON string"),
-    NOT_READ("the field may describe somebody other than the sender");
+    NOT_READ(
+            "the field is not read, since it may describe somebody other than the sender or has another name than the usual one"),
+    INVALID_HASH("a SHA-256 is 64 hex digits with no prefix, or base64");
 
     private final String code = name().toLowerCase(Locale.ROOT);
     private final String explanation;

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.wire.LittleEndian;
 import java.net.URLDecoder;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,14 +25,15 @@ final class LinkScreen {
     private static final long[] CLASSES = new long[256];
 
     private static final int ESCAPINGS_MAX = 3;
-    private static final int SHA256_BYTES = 32;
+
     private static final byte[] NO_MAC = Fillers.NO_MAC.getBytes(UTF_8);
+    private static final byte[] NO_DOMAIN = Fillers.NO_DOMAIN.getBytes(UTF_8);
 
     private static final Pattern EMAIL =
             Pattern.compile("[^\\p{Z}\\p{Cc}<>()\\[\\],;:\"@\\\\]++@[\\p{L}\\p{M}\\p{N}_.+-]++(?<![_.+-])");
     private static final Pattern FLOATING_POINT =
             Pattern.compile("\\d+\\.0{1,2}|\\d([.,]\\d+)?[Ee]\\+\\d{1,3}|\\d[.,]\\d+E\\d\\d?");
-    private static final Pattern BASE64_DIGEST = Pattern.compile("[\\w+/-]{43}=?");
+
     private static final Pattern WELL_ESCAPED = Pattern.compile("[^%]*+(?:%\\p{XDigit}{2}[^%]*+)++");
 
     static {
@@ -49,8 +49,18 @@ final class LinkScreen {
         int length = end - start;
         if (HashedEmails.isHash(packed, 0)) {
             // The text may have been base64, so only the packed digest tells.
-            return isFillerSha256(packed, HashedEmails.DIGEST_AT) ? Flaw.PLACEHOLDER : null;
+            return isFillerDigest(packed, HashedEmails.DIGEST_AT, Digests.SHA256_BYTES) ? Flaw.PLACEHOLDER : null;
         }
+        Flaw flaw = flawOfText(kind, packed, text, start, end);
+        if (flaw != null || !PackedIdentifier.isOfHashType(packed)) {
+            return flaw;
+        }
+        boolean isHex = length == 2 * Digests.SHA256_BYTES && PackedIdentifier.hexDigitsAt(packed) > 0;
+        return isHex || Digests.isSendableSha256(new String(text, start, length, UTF_8)) ? null : Flaw.INVALID_HASH;
+    }
+
+    private static @Nullable Flaw flawOfText(Kind kind, byte[] packed, byte[] text, int start, int end) {
+        int length = end - start;
         int digits = PackedIdentifier.hexDigitsAt(packed);
         if (digits > 0) {
             boolean isDigest = length == 32 || length == 40 || length == 64;
@@ -71,6 +81,8 @@ final class LinkScreen {
         long mailbox = sum(text, start, at);
         return mailbox < ODD
                 && CLASSES[text[end - 1] & 0xFF] == LETTER
+                && !(end - at > NO_DOMAIN.length
+                        && Ascii.startsWithIgnoringCase(text, end - NO_DOMAIN.length, NO_DOMAIN))
                 && (mailbox >= DIGIT || !Fillers.mayBeWord(text[start], (int) mailbox));
     }
 
@@ -86,18 +98,28 @@ final class LinkScreen {
         long sum = sum(text, start, end);
         int length = end - start;
         int letters = (int) (sum & COUNT);
-        if ((sum & (COUNT * ODD)) != 0 || hasLengthOfBase64Digest(length)) {
+        if ((sum & (COUNT * ODD)) != 0 || text[start] == '_' || Digests.mayBePrinted(text, start, end)) {
             return false;
         }
         if ((sum & (COUNT * AT)) != 0) {
-            return isUsualEmail(text, start, end);
+            return hasDottedDomain(text, end) && isUsualEmail(text, start, end);
+        }
+        if (length > 7 && text[start] == 'S' && text[start + 6] == '.') {
+            return false;
         }
         if ((sum & (COUNT * DIGIT)) == 0) {
-            return !Fillers.mayBeWord(text[start], letters)
-                    && !(length > 7 && text[start] == 'S' && text[start + 6] == '.');
+            return !Fillers.mayBeWord(text[start], letters);
         }
         // What is left to rule out is a number with a sign, a zero fraction or an exponent.
         return letters > 1 || (letters == 0 ? text[start] != '-' && text[end - 1] != '0' : text[start] > '9');
+    }
+
+    private static boolean hasDottedDomain(byte[] text, int end) {
+        int at = end - 1;
+        while (text[at] != '@' && text[at] != '.') {
+            at--;
+        }
+        return text[at] == '.';
     }
 
     private static long sum(byte[] text, int start, int end) {
@@ -110,7 +132,7 @@ final class LinkScreen {
 
     static @Nullable Flaw examine(Kind kind, String value) {
         String visible = Wrappings.visible(value);
-        String unquoted = Wrappings.unquoted(visible);
+        String unquoted = Wrappings.unwrapped(visible);
         if (isPlaceholder(unquoted, ESCAPINGS_MAX)) {
             return Flaw.PLACEHOLDER;
         }
@@ -131,28 +153,23 @@ final class LinkScreen {
         if (Placeholders.matches(bytes, 0, bytes.length) || Fillers.matches(value)) {
             return true;
         }
-        if (hasLengthOfBase64Digest(value.length())
-                && BASE64_DIGEST.matcher(value).matches()) {
-            return isFillerSha256(
-                    Base64.getDecoder().decode(value.replace('-', '+').replace('_', '/')), 0);
+        byte[] digest = Digests.decode(value);
+        if (digest != null) {
+            return isFillerDigest(digest, 0, digest.length);
         }
         return escapings > 0
                 && value.indexOf('%') >= 0
                 && WELL_ESCAPED.matcher(value).matches()
                 && isPlaceholder(
-                        Wrappings.unquoted(URLDecoder.decode(value, UTF_8).strip()), escapings - 1);
+                        Wrappings.unwrapped(URLDecoder.decode(value, UTF_8).strip()), escapings - 1);
     }
 
-    private static boolean isFillerSha256(byte[] digest, int offset) {
+    private static boolean isFillerDigest(byte[] digest, int offset, int length) {
         byte first = digest[offset];
         // Each byte equals the next, if the two overlapping ranges are equal.
         boolean isBlank = (first == 0 || first == -1)
-                && Arrays.equals(digest, offset, offset + SHA256_BYTES - 1, digest, offset + 1, offset + SHA256_BYTES);
+                && Arrays.equals(digest, offset, offset + length - 1, digest, offset + 1, offset + length);
         return isBlank || FillerDigests.contains(digest, offset);
-    }
-
-    private static boolean hasLengthOfBase64Digest(int length) {
-        return length == 43 || length == 44;
     }
 
     private static long classOf(char c) {

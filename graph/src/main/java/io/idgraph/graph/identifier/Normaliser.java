@@ -150,7 +150,10 @@ public final class Normaliser {
      * serves for reads and for other events. Ask before the text that was normalised changes.
      */
     public @Nullable Flaw linkFlaw() {
-        if (isUsualUuid || (kind == Kind.EMAIL && hasUsualMailbox())) {
+        if (isUsualUuid) {
+            return kind == Kind.OTHER && PackedIdentifier.isOfHashType(packed()) ? Flaw.INVALID_HASH : null;
+        }
+        if (kind == Kind.EMAIL && hasUsualMailbox()) {
             return null;
         }
         if (kind != Kind.PHONE) {

@@ -94,6 +94,10 @@ public final class PackedIdentifier {
         return hasType(bytes, offset, EMAIL_HASH) ? Kind.EMAIL : hasType(bytes, offset, PHONE_HASH) ? Kind.PHONE : kind;
     }
 
+    static boolean isOfHashType(byte[] bytes) {
+        return kind(bytes, 0) != countsAs(bytes, 0);
+    }
+
     static boolean isOneWithItsHash(byte[] bytes, int offset) {
         return code(bytes, offset) == ONE_WITH_ITS_HASH;
     }

@@ -3,8 +3,12 @@ package io.idgraph.graph.identifier;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.i18n.phonenumbers.NumberParseException;
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.Leniency;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberType;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.ValidationResult;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
 import java.util.BitSet;
 import java.util.List;
@@ -20,6 +24,9 @@ public final class PhoneScreen {
 
     private static final PhoneNumberUtil NUMBERS = PhoneNumberUtil.getInstance();
     private static final Pattern FLOATING_POINT = Pattern.compile("\\+?\\d{6,}\\.0{1,2}");
+    /** Local numbers are shorter. */
+    private static final int MOBILE_DIGITS_MIN = 9;
+
     private static final BitSet COUNTRY_CODES = new BitSet();
     private static final Map<String, Plan> PLANS = new ConcurrentHashMap<>();
 
@@ -46,6 +53,29 @@ public final class PhoneScreen {
         byte[] text = phone.getBytes(US_ASCII);
         boolean hasZero = Phones.isE164(text, 0, text.length) && text[nationalStart(text, 0)] == '0';
         return hasZero ? Objects.requireNonNullElse(Phones.byLibrary(phone, null), phone) : phone;
+    }
+
+    /**
+     * The number in E.164 if it is whole but for a leading 0, or else null. A local number can look like one of another
+     * town, so only a mobile's counts, or one as long as any in the region.
+     */
+    public static @Nullable String withLostZero(String spelling, String region) {
+        String digits = PhoneNumberUtil.normalizeDigitsOnly(spelling);
+        try {
+            PhoneNumber number = NUMBERS.parse("0" + digits, region);
+            boolean isWhole = switch (NUMBERS.getNumberType(number)) {
+                case MOBILE -> digits.length() >= MOBILE_DIGITS_MIN;
+                case FIXED_LINE, FIXED_LINE_OR_MOBILE ->
+                    NUMBERS.isPossibleNumberForTypeWithReason(
+                                    NUMBERS.parse("0" + digits + "0", region), PhoneNumberType.FIXED_LINE)
+                            == ValidationResult.TOO_LONG;
+                default -> false;
+            };
+            boolean isAtHome = number.getCountryCode() == NUMBERS.getCountryCodeForRegion(region);
+            return isWhole && isAtHome ? NUMBERS.format(number, PhoneNumberFormat.E164) : null;
+        } catch (NumberParseException e) {
+            return null;
+        }
     }
 
     /** Takes a number in E.164. */

@@ -41,16 +41,6 @@ final class Phones {
         return common != null ? common : byLibrary(spelling, region);
     }
 
-    /** Whether a number in E.164 lies in a range that its country gives out. No identifier may depend on that. */
-    static boolean isInUse(String number) {
-        PhoneNumberUtil numbers = PhoneNumberUtil.getInstance();
-        try {
-            return numbers.isValidNumber(numbers.parse(number, null));
-        } catch (NumberParseException e) {
-            return false;
-        }
-    }
-
     /** Ten digits among plain punctuation, which libphonenumber converts alike but at many times an event's cost. */
     private static @Nullable String northAmerican(String spelling) {
         StringBuilder number = new StringBuilder("+1");

@@ -67,7 +67,47 @@ class LinkScreenTest {
                 "\"(not set)\"",
                 "null\u200b",
                 "ffffffff-ffff-ffff-ffff-ffffffffffff",
-                "noemail@gmail.com"
+                "noemail@gmail.com",
+                "Deleted User",
+                "ANONYMISED",
+                "redacted for privacy",
+                "0.0.0.0",
+                "deleted@site.invalid",
+                "{\"_U\":0,\"_V\":0,\"_W\":null,\"_X\":null}",
+                "{\"_40\": 0, \"_65\": 1, \"_55\": \"a7\", \"_72\": null}",
+                "{\"isFulfilled\":false,\"isRejected\":false}",
+                "{\"__zone_symbol__state\":null,\"__zone_symbol__value\":[]}",
+                "%7B%22_x%22%3A0%7D",
+                "Promise { <pending> }",
+                "Instance of 'Future<String?>'",
+                "<coroutine object device_id at 0x7f3a2c1b9e40>",
+                "<bound method User.get_id of <User 1>>",
+                "#<User:0x000055d0>",
+                "function getId() { [native code] }",
+                "() => id2",
+                "kotlin.Unit",
+                "Optional.empty",
+                "java.util.concurrent.CompletableFuture@5ca881b5[Not completed]",
+                "com.google.android.gms.tasks.zzw@a1b2c3d",
+                "DeferredCoroutine{Active}@4f1e",
+                "__GAID__",
+                "__IDFA_MD5__",
+                "{sha1_idfa}",
+                "[IDFA_MD5]",
+                "%ADID%",
+                "##IDFA##",
+                "$IDFA",
+                "$(ADID)",
+                "{0}",
+                "%s",
+                "%(uid)s",
+                "%!s(<nil>)",
+                "0xD41D8CD98F00B204E9800998ECF8427E",
+                "\\xda39a3ee5e6b4b0d3255bfef95601890afd80709",
+                "1B2M2Y8AsgTpgAmY7PhCfg==",
+                "sha256:e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855",
+                "D4-1D-8C-D9-8F-00-B2-04-E9-80-09-98-EC-F8-42-7E",
+                "0x0000000000000000000000000000000000000000"
             })
     void leavesOutPlaceholdersOfAnyType(String value) {
         for (String type : List.of("login:", "uid2:", "cookie:")) {
@@ -95,6 +135,19 @@ class LinkScreenTest {
             cookie:"7c1e5b0a"                    | QUOTED
             cookie:%227c1e5b0a%22                | QUOTED
             login:'6400100200301                 | QUOTED
+            login:'-Kq2x                         | QUOTED
+            login:'@ada                          | QUOTED
+            login:ObjectId("5f1d7f3e")           | QUOTED
+            login:Optional(17)                   | QUOTED
+            login:b'17'                          | QUOTED
+            email:anonymized@example.com         | PLACEHOLDER
+            email:Deleted.User@shop.de           | PLACEHOLDER
+            email:u7@anonymous.INVALID           | PLACEHOLDER
+            email_sha256:ada@example.com         | INVALID_HASH
+            email_sha256:Binary                  | INVALID_HASH
+            email_sha256:1bc29b36f623ba82aaf6724fd3b16718     | INVALID_HASH
+            phone_sha256:6ba7b810-9dad-11d1-80b4-00c04fd430c8 | INVALID_HASH
+            phone_sha256:0x5f70bf18a086007016e948b04aed3b82103a36bea41755b6cddfaf10ace3c6ef | INVALID_HASH
             login:48211.0                        | FLOATING_POINT
             login:6.4001E+12                     | FLOATING_POINT
             login:6,4001E12                      | FLOATING_POINT
@@ -108,6 +161,19 @@ class LinkScreenTest {
     @ValueSource(
             strings = {
                 "login:Nat",
+                "login:'t Hooft",
+                "login:_ada_",
+                "login:__x9__",
+                "login:$ADA",
+                "login:function",
+                "login:Promise",
+                "login:Long (Ann)",
+                "login:ann@corp",
+                "login:{\"id\":7}",
+                "login:[1042]",
+                "wallet:0x52908400098527886E0F7030069857D2E4169EE7",
+                "email:gdpr@shop.de",
+                "email:deleted7@shop.de",
                 "login:test",
                 "login:x",
                 "login:xavier",
@@ -184,6 +250,9 @@ class LinkScreenTest {
                 "test@test.com",
                 "noemail@gmail.com",
                 "+19999999999",
+                "deleted@site.invalid",
+                "[deleted]",
+                "anonymized@example.com",
                 "0000000000"
             })
     void theHashOfAPlaceholderIsAPlaceholder(String value) throws NoSuchAlgorithmException {
@@ -200,11 +269,65 @@ class LinkScreenTest {
     }
 
     @Test
+    void everyListedFillerIsLeftOutAsAHashToo() {
+        Stream<String> emails = Stream.concat(Fillers.NO_MAILBOX.stream(), Fillers.REMOVED_MAILBOX.stream())
+                .flatMap(mailbox ->
+                        Stream.of("@gmail.com", "@site.invalid", "@none.net").map(mailbox::concat));
+
+        assertThat(Stream.concat(
+                        emails,
+                        Stream.of(Placeholders.VALUES, Fillers.WORDS, Fillers.SENTINELS)
+                                .flatMap(List::stream)))
+                .allSatisfy(filler -> {
+                    assertThat(LinkScreen.examine(Kind.LOGIN, filler)).isEqualTo(Flaw.PLACEHOLDER);
+                    assertThat(FillerDigests.contains(digest("SHA-256", filler), 0))
+                            .isTrue();
+                });
+    }
+
+    @Test
+    void soIsTheHashOfAFillerPhoneOfAnyCountry() throws NoSuchAlgorithmException {
+        assertThat(linkFlaw("phone_sha256:" + HexFormat.of().formatHex(digest("SHA-256", "+447777777777")), null))
+                .isEqualTo(Flaw.PLACEHOLDER);
+    }
+
+    @Test
     void theQuickPassClearsNothingThatACloserLookWouldNot() {
         String[] types = {"email:", "login:"};
         String[] pieces = {
-            "no", "ne", "Opt", "out", "na", "T", "x", "@", "@na.com", "@b.c", ".", "0", "1", "99", "-", "_", "+", "E",
-            "/", ":", "System", "\"", "%22", "%", " "
+            "no",
+            "ne",
+            "Opt",
+            "out",
+            "na",
+            "T",
+            "x",
+            "@",
+            "@na.com",
+            "@b.c",
+            ".",
+            "0",
+            "1",
+            "99",
+            "-",
+            "_",
+            "+",
+            "E",
+            "/",
+            ":",
+            "System",
+            "\"",
+            "%22",
+            "%",
+            " ",
+            "__",
+            "ID",
+            "MD5",
+            "a.b.",
+            "@1f",
+            ".invalid",
+            "deleted",
+            "="
         };
         Random random = new Random(1);
         Normaliser normaliser = new Normaliser(null);

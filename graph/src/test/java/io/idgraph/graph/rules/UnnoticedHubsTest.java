@@ -24,11 +24,20 @@ class UnnoticedHubsTest {
     private final LocalTenant tenant = new LocalTenant();
 
     @Test
-    @ExpectedToFail(value = "a hash does not show its mailbox", withExceptions = AssertionError.class)
-    void theHashOfAFillerIsLeftOutOfLinksAtAnyDomain() {
-        String filler = "email:noemail@corner-shop.com";
+    void theHashOfAListedFillerIsLeftOutOfLinks() {
+        String filler = "email:noemail@domain.co.uk";
 
-        assertThat(linkFlaw(Identifiers.hashed(filler))).isEqualTo(linkFlaw(filler));
+        assertThat(linkFlaw(Identifiers.hashed(filler)))
+                .isEqualTo(linkFlaw(filler))
+                .isEqualTo(Flaw.PLACEHOLDER);
+    }
+
+    @Test
+    void theHashOfAnyOtherIsBlockedAsAHub() {
+        String hash = Identifiers.hashed("email:noemail@corner-shop.com");
+        IntStream.range(0, 21).forEach(customer -> tenant.apply(link(START, "login:u" + customer, hash)));
+
+        assertThat(tenant.repair()).extracting(Event::op).contains(Op.BLOCK);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Refusal;
+import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -15,6 +16,7 @@ import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
 import io.idgraph.server.intake.MalformedJsonException;
+import io.idgraph.server.intake.Recipient;
 import io.idgraph.server.intake.RefusalReason;
 import io.idgraph.server.intake.Remark;
 import io.idgraph.server.intake.SegmentCall;
@@ -193,8 +195,9 @@ final class IntakeCalls {
         RequestBody body = call.request().body();
         return tenants.withSpelling(call, tenant -> {
             long now = intake.nowMillis();
-            long firstEditionUntil = source.equals("segment") ? service.firstEditionUntil(tenant.entry()) : 0;
-            var parser = new EventParser(body.array(), body.length(), tenant.spelling(), firstEditionUntil, now);
+            Upgrades upgrades = source.equals("segment") ? service.upgradesOf(tenant.entry()) : Upgrades.NONE;
+            var recipient = new Recipient(call.tenant(), tenant.spelling(), upgrades);
+            var parser = new EventParser(body.array(), body.length(), recipient, now);
             return intake.parse(call, body.length(), () -> parse.apply(parser))
                     .thenCompose(sent -> write(call, tenant, sent)
                             .thenApply(outcomes ->

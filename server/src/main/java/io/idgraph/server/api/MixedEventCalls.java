@@ -3,6 +3,7 @@ package io.idgraph.server.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Outcomes;
@@ -11,6 +12,7 @@ import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
 import io.idgraph.server.intake.MixedSubmission;
+import io.idgraph.server.intake.Recipient;
 import io.idgraph.server.intake.RefusalReason;
 import io.idgraph.server.intake.RequestTooLargeException;
 import io.idgraph.server.intake.Submission;
@@ -81,13 +83,11 @@ final class MixedEventCalls {
         }
 
         @Override
-        public Spelling spellingOf(Tenants.Tenant tenant) {
-            return tenant.spelling();
-        }
-
-        @Override
-        public long firstEditionUntil(Tenants.Tenant tenant) {
-            return isSegment() ? tenants.service().firstEditionUntil(tenant.entry()) : 0;
+        public Recipient recipientOf(String name, Tenants.Tenant tenant) {
+            return new Recipient(
+                    name,
+                    tenant.spelling(),
+                    isSegment() ? tenants.service().upgradesOf(tenant.entry()) : Upgrades.NONE);
         }
 
         boolean isSegment() {
@@ -164,9 +164,7 @@ final class MixedEventCalls {
         private CompletableFuture<?> findAndSend(TenantWrite write, MixedSubmission.Unparsed<Tenants.Tenant> events) {
             return tenants.find(call, events.name())
                     .thenCompose(tenant -> intake.parse(
-                                    call,
-                                    events.json().length,
-                                    () -> parse(events, tenant.spelling(), firstEditionUntil(tenant)))
+                                    call, events.json().length, () -> parse(events, recipientOf(events.name(), tenant)))
                             .thenCompose(submission -> {
                                 write.part = new MixedSubmission.Parsed<>(tenant, submission);
                                 return isAnswered || !write.hasEvents()
@@ -179,9 +177,8 @@ final class MixedEventCalls {
                     });
         }
 
-        private Submission parse(
-                MixedSubmission.Unparsed<Tenants.Tenant> events, Spelling spelling, long firstEditionUntil) {
-            var parser = new EventParser(events.json(), events.json().length, spelling, firstEditionUntil, now);
+        private Submission parse(MixedSubmission.Unparsed<Tenants.Tenant> events, Recipient recipient) {
+            var parser = new EventParser(events.json(), events.json().length, recipient, now);
             return isSegment() ? parser.segmentEvents() : parser.nativeEvents(EventIntake.hasWriteKey(call));
         }
 
@@ -205,7 +202,8 @@ final class MixedEventCalls {
 
         private Submission judgedWithoutPolicy(MixedSubmission.Unparsed<Tenants.Tenant> events) {
             try {
-                return parse(events, new Spelling(null, false), 0).withRefusalsOfEveryPolicy();
+                return parse(events, new Recipient(events.name(), new Spelling(null, false)))
+                        .withRefusalsOfEveryPolicy();
             } catch (RequestTooLargeException perhapsOnlyThisWay) {
                 return Submission.unjudged(events.eventCount());
             }

@@ -10,21 +10,18 @@ import java.util.function.Supplier;
 public final class EventParser {
     private final byte[] body;
     private final int length;
-    private final Spelling spelling;
-    private final long firstEditionUntil;
+    private final Recipient recipient;
     private final long nowMillis;
 
-    /** For a tenant that never had the first edition of the rules. */
+    /** For a new tenant with no name, so that an event which names one is refused. */
     public EventParser(byte[] body, int length, Spelling spelling, long nowMillis) {
-        this(body, length, spelling, 0, nowMillis);
+        this(body, length, new Recipient("", spelling), nowMillis);
     }
 
-    /** @param firstEditionUntil when the tenant left that edition, or 0 */
-    public EventParser(byte[] body, int length, Spelling spelling, long firstEditionUntil, long nowMillis) {
-        this.firstEditionUntil = firstEditionUntil;
+    public EventParser(byte[] body, int length, Recipient recipient, long nowMillis) {
         this.body = body;
         this.length = length;
-        this.spelling = spelling;
+        this.recipient = recipient;
         this.nowMillis = nowMillis;
     }
 
@@ -64,7 +61,7 @@ public final class EventParser {
     }
 
     private EventSorter single(EventFormat format) {
-        return new EventSorter.Single(new SubmissionBuilder(spelling, firstEditionUntil, nowMillis, length), format);
+        return new EventSorter.Single(new SubmissionBuilder(recipient, nowMillis, length), format);
     }
 
     private <S extends EventSorter> S arrayOrLines(Supplier<S> sorters) {

@@ -1,6 +1,5 @@
 package io.idgraph.server.intake;
 
-import io.idgraph.graph.identifier.Spelling;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +21,7 @@ public record MixedSubmission<T>(List<Part<T>> parts, int[] partOfEvent) {
         @Nullable
         T known(String name);
 
-        Spelling spellingOf(T tenant);
-
-        /** When the tenant left the first edition of the rules, or 0. */
-        long firstEditionUntil(T tenant);
+        Recipient recipientOf(String name, T tenant);
     }
 
     /** One tenant's events. */

@@ -17,7 +17,13 @@ final class NativeFormat implements EventFormat {
     private static final byte[] UNSURE = "unsure".getBytes(US_ASCII);
     private static final byte[] IGNORED_TS = "ignored_ts".getBytes(US_ASCII);
     private static final byte[] TRUE = "true".getBytes(US_ASCII);
-    private static final Op[] OPS = Op.values();
+    private static final byte[] TENANT = "tenant".getBytes(US_ASCII);
+    private static final FieldNames ANY_OP = new FieldNames("op");
+    private static final FieldNames ANY_TENANT = new FieldNames("tenant");
+
+    /** The others are the system's own. */
+    private static final Op[] OPS = {Op.LINK, Op.UNLINK, Op.RELEASE, Op.RETRY, Op.BLOCK, Op.UNBLOCK};
+
     private static final byte[][] OP_NAMES =
             Arrays.stream(OPS).map(op -> op.text().getBytes(US_ASCII)).toArray(byte[][]::new);
 
@@ -25,6 +31,10 @@ final class NativeFormat implements EventFormat {
     private @Nullable Op op;
     private long ts;
     private boolean isUnsure;
+    private boolean isMisspelt;
+    private boolean isOtherTenants;
+    private boolean hasIdentifiers;
+    private boolean hasEnvelope;
 
     NativeFormat(boolean linksOnly) {
         this.linksOnly = linksOnly;
@@ -35,9 +45,16 @@ final class NativeFormat implements EventFormat {
         op = Op.LINK;
         ts = Timestamps.ABSENT;
         isUnsure = false;
+        isMisspelt = false;
+        isOtherTenants = false;
+        hasIdentifiers = false;
+        hasEnvelope = false;
         for (boolean more = json.enterObject(); more; more = json.nextField()) {
             if (json.textIs(IDENTIFIERS)) {
+                hasIdentifiers = true;
                 readIdentifiers(json, events);
+            } else if (json.textIs(TENANT)) {
+                isOtherTenants |= events.recipient().isOtherThan(json);
             } else if (json.textIs(TS)) {
                 ts = Timestamps.read(json);
             } else if (json.textIs(ID)) {
@@ -53,14 +70,30 @@ final class NativeFormat implements EventFormat {
             } else if (json.textIs(IGNORED_TS)) {
                 events.setIgnoredTs(Timestamps.read(json));
             } else {
-                json.skipValue();
+                readOther(json, events);
             }
+        }
+    }
+
+    /** An unlink whose op went unread would be saved as a link. */
+    private void readOther(JsonScanner json, SubmissionBuilder events) {
+        if (ANY_OP.match(json)) {
+            isMisspelt |= readOp(json) != Op.LINK;
+        } else if (ANY_TENANT.match(json)) {
+            isOtherTenants |= events.recipient().isOtherThan(json);
+        } else {
+            hasEnvelope |= FieldNames.ENVELOPES.match(json);
+            json.skipValue();
         }
     }
 
     @Override
     public void finish(JsonScanner json, SubmissionBuilder events) {
-        if (op == null) {
+        if (isOtherTenants) {
+            events.refuse(RefusalReason.OTHER_TENANT);
+        } else if (hasEnvelope && !hasIdentifiers) {
+            events.refuse(RefusalReason.IN_ENVELOPE);
+        } else if (op == null || isMisspelt) {
             events.refuse(RefusalReason.UNKNOWN_OP);
         } else if (linksOnly && op != Op.LINK) {
             events.refuse(RefusalReason.FORBIDDEN_OP);

@@ -24,7 +24,10 @@ public enum RefusalReason {
     TOO_FEW_IDENTIFIERS("this op needs two different identifiers"),
     TOO_MANY_IDENTIFIERS("an event has at most 16 identifiers"),
     MALFORMED_REQUEST("an SDK's whole request could not be read"),
-    REQUEST_TOO_LARGE("an SDK's whole request, or one tenant's part of a request, was too large");
+    REQUEST_TOO_LARGE("an SDK's whole request, or one tenant's part of a request, was too large"),
+    OTHER_TENANT("the event's \"tenant\" names another tenant than the one that it was sent to"),
+    IN_ENVELOPE(
+            "the event seems to lie in an envelope's \"payload\", \"after\" or \"data\", as Kafka Connect, Debezium and CloudEvents put it; send it alone");
 
     private final String code = name().toLowerCase(Locale.ROOT);
     private final String explanation;

@@ -12,31 +12,37 @@ enum SegmentField {
     ROOT(null, ""),
     BATCH(ROOT, "batch"),
     WRITE_KEY(ROOT, "writeKey"),
-    TYPE(ROOT, "type"),
+    TENANT(ROOT, "tenant", new FieldNames("tenant")),
+    ENVELOPE(ROOT, "payload", FieldNames.ENVELOPES),
+    LOOSE_EMAIL(ROOT, "email", FieldNames.EMAILS),
+    LOOSE_PHONE(ROOT, "phone", FieldNames.PHONES),
+    TYPE(ROOT, "type", new FieldNames("type")),
     MESSAGE_ID(ROOT, "messageId"),
     TIMESTAMP(ROOT, "timestamp"),
     ORIGINAL_TIMESTAMP(ROOT, "originalTimestamp"),
     SENT_AT(ROOT, "sentAt"),
     RECEIVED_AT(ROOT, "receivedAt"),
-    USER_ID(ROOT, "userId"),
-    ANONYMOUS_ID(ROOT, "anonymousId"),
-    PREVIOUS_ID(ROOT, "previousId"),
-    GROUP_ID(ROOT, "groupId"),
-    TRAITS(ROOT, "traits"),
-    TRAITS_EMAIL(TRAITS, "email"),
-    TRAITS_PHONE(TRAITS, "phone"),
-    PROPERTIES(ROOT, "properties"),
-    PROPERTIES_EMAIL(PROPERTIES, "email"),
-    PROPERTIES_PHONE(PROPERTIES, "phone"),
-    CONTEXT(ROOT, "context"),
-    CONTEXT_TRAITS(CONTEXT, "traits"),
-    CONTEXT_EMAIL(CONTEXT_TRAITS, "email"),
-    CONTEXT_PHONE(CONTEXT_TRAITS, "phone"),
-    DEVICE(CONTEXT, "device"),
-    DEVICE_ID(DEVICE, "id"),
-    ADVERTISING_ID(DEVICE, "advertisingId"),
-    AD_TRACKING_ENABLED(DEVICE, "adTrackingEnabled"),
-    EXTERNAL_IDS(CONTEXT, "externalIds"),
+    USER_ID(ROOT, "userId", new FieldNames("userid")),
+    ANONYMOUS_ID(ROOT, "anonymousId", new FieldNames("anonymousid")),
+    PREVIOUS_ID(ROOT, "previousId", new FieldNames("previousid")),
+    GROUP_ID(ROOT, "groupId", new FieldNames("groupid")),
+    TRAITS(ROOT, "traits", new FieldNames("traits")),
+    TRAITS_EMAIL(TRAITS, "email", FieldNames.EMAILS),
+    TRAITS_PHONE(TRAITS, "phone", FieldNames.PHONES),
+    TRAITS_USER_ID(TRAITS, "userId", new FieldNames("userid")),
+    PROPERTIES(ROOT, "properties", new FieldNames("properties")),
+    PROPERTIES_EMAIL(PROPERTIES, "email", FieldNames.EMAILS),
+    PROPERTIES_PHONE(PROPERTIES, "phone", FieldNames.PHONES),
+    CONTEXT(ROOT, "context", new FieldNames("context")),
+    CONTEXT_TRAITS(CONTEXT, "traits", new FieldNames("traits")),
+    CONTEXT_EMAIL(CONTEXT_TRAITS, "email", FieldNames.EMAILS),
+    CONTEXT_PHONE(CONTEXT_TRAITS, "phone", FieldNames.PHONES),
+    CONTEXT_USER_ID(CONTEXT_TRAITS, "userId", new FieldNames("userid")),
+    DEVICE(CONTEXT, "device", new FieldNames("device")),
+    DEVICE_ID(DEVICE, "id", new FieldNames("id")),
+    ADVERTISING_ID(DEVICE, "advertisingId", new FieldNames("advertisingid")),
+    AD_TRACKING_ENABLED(DEVICE, "adTrackingEnabled", new FieldNames("adtrackingenabled")),
+    EXTERNAL_IDS(CONTEXT, "externalIds", new FieldNames("externalids")),
     LIBRARY(CONTEXT, "library"),
     LIBRARY_NAME(LIBRARY, "name"),
     LIBRARY_VERSION(LIBRARY, "version"),
@@ -59,23 +65,33 @@ enum SegmentField {
     @SuppressWarnings("ImmutableEnumChecker") // Never changed, and never handed out.
     private final byte[] key;
 
+    @SuppressWarnings("ImmutableEnumChecker") // It has no way to change.
+    private final FieldNames otherNames;
+
     SegmentField(@Nullable SegmentField parent, String key) {
-        this.parent = parent;
-        this.key = key.getBytes(US_ASCII);
+        this(parent, key, new FieldNames());
     }
 
-    /**
-     * Consumes this field's object, and notes by ordinal where each known field below it has a value that is not null.
-     */
-    void locateChildren(JsonScanner json, int[] positions) {
+    SegmentField(@Nullable SegmentField parent, String key, FieldNames otherNames) {
+        this.parent = parent;
+        this.key = key.getBytes(US_ASCII);
+        this.otherNames = otherNames;
+    }
+
+    /** Consumes this field's object, and notes where each known field below it has a value that is not null. */
+    void locateChildren(JsonScanner json, SegmentFields found, boolean isUnderOtherName) {
         for (boolean more = json.enterObject(); more; more = json.nextField()) {
             SegmentField child = childNamed(json);
+            boolean isVariant = isUnderOtherName || child == null;
+            child = child == null ? childOtherwiseNamed(json) : child;
             int first = json.peek();
-            if (child != null && first != 'n') {
-                positions[child.ordinal()] = json.position();
+            // A flag such as "mobile": true is no identifier.
+            boolean isStrayFlag = isVariant && child != AD_TRACKING_ENABLED && (first == 't' || first == 'f');
+            if (child != null && first != 'n' && !isStrayFlag) {
+                found.note(child, json.position(), isVariant);
             }
             if (child != null && first == '{') {
-                child.locateChildren(json, positions);
+                child.locateChildren(json, found, isVariant);
             } else {
                 json.skipValue();
             }
@@ -93,6 +109,15 @@ enum SegmentField {
     private @Nullable SegmentField childNamed(JsonScanner json) {
         for (SegmentField child : CHILDREN[ordinal()]) {
             if (json.textIs(child.key)) {
+                return child;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable SegmentField childOtherwiseNamed(JsonScanner json) {
+        for (SegmentField child : CHILDREN[ordinal()]) {
+            if (child.otherNames.match(json)) {
                 return child;
             }
         }

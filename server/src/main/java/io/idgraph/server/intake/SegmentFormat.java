@@ -11,6 +11,7 @@ import io.idgraph.graph.identifier.LowerCase;
 import io.idgraph.graph.identifier.VendorTypes;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ final class SegmentFormat implements EventFormat {
     }
 
     private final @Nullable SegmentEnvelope envelope;
+    private final @Nullable SegmentFields ofBatch;
     private final int inheritedBytes;
     private final SegmentCall pathCall;
     private final SegmentSdk sdkOfBatch;
@@ -73,10 +75,13 @@ final class SegmentFormat implements EventFormat {
     private final SegmentFields external = new SegmentFields();
     private final Set<Kind> ownKinds = EnumSet.noneOf(Kind.class);
     private @Nullable Set<Inherited> inherited;
+    private boolean isBatchRead;
+    private boolean isOtherTenantsBatch;
 
     SegmentFormat(@Nullable SegmentEnvelope envelope, SegmentCall pathCall) {
         this.inheritedBytes = envelope == null ? 0 : envelope.contextBytes();
         this.envelope = inheritedBytes == 0 ? null : envelope;
+        this.ofBatch = envelope == null ? null : envelope.fields();
         this.pathCall = pathCall;
         this.sdkOfBatch = envelope == null ? SegmentSdk.OTHER : envelope.sdk();
         this.batchSentAt = envelope == null ? Timestamps.ABSENT : envelope.sentAt();
@@ -138,25 +143,60 @@ final class SegmentFormat implements EventFormat {
                 events.refuse(RefusalReason.BATCH_AS_EVENT);
                 return;
             }
+            List<SubmissionBuilder.Value> unreadOfBatch = readBatch();
+            if (isOtherTenantsBatch || own.namesOtherThan(events.recipient(), json)) {
+                events.refuse(RefusalReason.OTHER_TENANT);
+                return;
+            }
             SegmentTime time = time();
             long ts = time.own();
-            mayDateFromFirstEdition = events.isBeforeUpgrade(ts);
+            boolean isUntimed =
+                    ts == Timestamps.ABSENT || ts == Timestamps.INVALID || time.isFromWrongClock(events.nowMillis());
+            mayDateFromFirstEdition = events.recipient().mayDateFromFirstEdition(ts);
+            if (!own.variants().isEmpty() && !events.recipient().mayDateFromThirdEdition(isUntimed ? 0 : ts)) {
+                // Properties may be a friend's, so no more of them are read.
+                own.adopt(field -> !field.isWithin(SegmentField.PROPERTIES));
+            }
             SegmentCall call = call();
             takeOwn(call);
             if (envelope != null) {
                 inherit(envelope.fields());
             }
             events.setConfirmed(call == SegmentCall.IDENTIFY && ownEmails == 1);
-            if (time.isBeyondAnyClock(events.nowMillis())) {
+            for (SubmissionBuilder.Value value : UnreadFields.of(own, call == SegmentCall.GROUP, json, events)) {
+                events.ignoreUnlessAdded(value);
+            }
+            for (SubmissionBuilder.Value value : unreadOfBatch) {
+                events.ignoreUnlessAdded(value);
+            }
+            if (events.valueCount() == 0 && isEnvelope()) {
+                events.refuse(RefusalReason.IN_ENVELOPE);
+            } else if (time.isBeyondAnyClock(events.nowMillis())) {
                 events.refuse(RefusalReason.FUTURE_TS);
-            } else if (ts == Timestamps.ABSENT || time.isFromWrongClock(events.nowMillis())) {
-                events.setIgnoredTs(time.atLaterDelivery());
+            } else if (isUntimed) {
+                long later = time.atLaterDelivery();
+                events.setIgnoredTs(later == Timestamps.INVALID ? Timestamps.ABSENT : later);
                 events.acceptUntimedLink();
             } else if (time.isUnsure(events.nowMillis()) || hasDateOfDigits()) {
                 events.acceptUnsureLink(ts);
             } else {
                 events.accept(Op.LINK, ts);
             }
+        }
+
+        /** Looks at the batch's own fields once, and gives the first event those that are not read. */
+        private List<SubmissionBuilder.Value> readBatch() {
+            if (ofBatch == null || isBatchRead) {
+                return List.of();
+            }
+            isBatchRead = true;
+            isOtherTenantsBatch = ofBatch.namesOtherThan(events.recipient(), json);
+            return UnreadFields.of(ofBatch, false, json, events);
+        }
+
+        private boolean isEnvelope() {
+            own.adopt(field -> field == SegmentField.ENVELOPE);
+            return own.has(SegmentField.ENVELOPE) && !own.has(SegmentField.MESSAGE_ID);
         }
 
         private void takeOwn(SegmentCall call) {
@@ -185,8 +225,8 @@ final class SegmentFormat implements EventFormat {
             Identifier inProperties = events.valueOf(EMAIL.name, json, true).identifier();
             return inheritedFrom(envelope.fields()).stream()
                     .filter(value -> value.field == SegmentField.CONTEXT_EMAIL && inherits(value))
-                    .map(value -> value.value.identifier())
-                    .anyMatch(email -> email != null && !Objects.equals(email, inProperties));
+                    .map(Inherited::value)
+                    .anyMatch(email -> email.isWellFormed() && !Objects.equals(email.identifier(), inProperties));
         }
 
         private Set<Inherited> inheritedFrom(SegmentFields context) {
@@ -315,8 +355,10 @@ final class SegmentFormat implements EventFormat {
             } else if (!isRead) {
                 events.ignoreUnlessAdded(type.name, json);
             } else {
-                boolean isAdded = events.addIdentifier(type.name, json);
-                namesSendersEmail |= isAdded && type.kind == Kind.EMAIL;
+                // One that links leave out counts too. Else a longer list of fillers would have a redelivery name the
+                // friend.
+                boolean isWellFormed = events.addIdentifier(type.name, json);
+                namesSendersEmail |= isWellFormed && type.kind == Kind.EMAIL;
             }
             if (type.kind == Kind.EMAIL) {
                 ownEmails += events.valueCount() - valuesBefore;

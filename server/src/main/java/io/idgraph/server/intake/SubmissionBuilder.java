@@ -12,7 +12,6 @@ import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.PackedText;
-import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.identifier.Utf8;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -39,7 +38,7 @@ final class SubmissionBuilder {
 
     private final Normaliser normaliser;
     private final long nowMillis;
-    private final long firstEditionUntil;
+    private final Recipient recipient;
     private final EventBatch.Builder batch;
     private final List<Remark> remarks = new ArrayList<>();
     private final List<Submission.Doubt> doubts = new ArrayList<>();
@@ -67,21 +66,21 @@ final class SubmissionBuilder {
      * @param identifier null if links leave it out
      * @param ifLeftOut how it is listed then
      */
-    record Value(@Nullable Identifier identifier, Remark.Ignored ifLeftOut) {}
+    record Value(@Nullable Identifier identifier, boolean isWellFormed, Remark.Ignored ifLeftOut) {}
 
-    SubmissionBuilder(Spelling spelling, long firstEditionUntil, long nowMillis, int bodyBytes) {
+    SubmissionBuilder(Recipient recipient, long nowMillis, int bodyBytes) {
         // Typical events pack to a third of their JSON.
         this.batch = new EventBatch.Builder(64 + bodyBytes / 8 * 3);
-        this.normaliser = Normaliser.of(spelling);
-        this.firstEditionUntil = firstEditionUntil;
+        this.normaliser = Normaliser.of(recipient.spelling());
+        this.recipient = recipient;
         this.nowMillis = nowMillis;
         identifiers = new IdentifierSet();
         ignored = new ArrayList<>();
         id = new ByteWriter();
     }
 
-    private SubmissionBuilder(SubmissionBuilder other, long firstEditionUntil) {
-        this.firstEditionUntil = firstEditionUntil;
+    private SubmissionBuilder(SubmissionBuilder other, Recipient recipient) {
+        this.recipient = recipient;
         batch = new EventBatch.Builder(SIBLING_BYTES);
         normaliser = other.normaliser;
         nowMillis = other.nowMillis;
@@ -91,20 +90,16 @@ final class SubmissionBuilder {
     }
 
     /** For another tenant of the same spelling and body. They share working space, so their events must not overlap. */
-    SubmissionBuilder sibling(long itsFirstEditionUntil) {
-        return new SubmissionBuilder(this, itsFirstEditionUntil);
+    SubmissionBuilder sibling(Recipient other) {
+        return new SubmissionBuilder(this, other);
     }
 
     long nowMillis() {
         return nowMillis;
     }
 
-    /**
-     * Whether an event of this time, or of none, may have been delivered to a release of the first edition. Those took
-     * times from fast clocks too.
-     */
-    boolean isBeforeUpgrade(long ts) {
-        return firstEditionUntil != 0 && (ts < firstEditionUntil || ts - firstEditionUntil <= Event.AHEAD_MILLIS_MAX);
+    Recipient recipient() {
+        return recipient;
     }
 
     static void requireRoomAfter(int events) {
@@ -178,25 +173,28 @@ final class SubmissionBuilder {
         }
     }
 
-    /** Adds the scanner's text to a link, as a value of this type. Returns false if it is left out. */
+    /** Adds the scanner's text to a link, as a value of this type. Says whether it is well formed, though it may be left out. */
     boolean addIdentifier(byte[] type, JsonScanner json) {
         if (isOverfull()) {
             return false;
         }
-        Flaw flaw = linkFlawOf(type, json);
+        Flaw formFlaw = flawOf(type, json);
+        Flaw flaw = formFlaw == null ? normaliser.linkFlaw() : formFlaw;
         if (flaw == null) {
             identifiers.add(normaliser.packed(), 0);
         } else {
             ignore(type, json, flaw);
         }
-        return flaw == null;
+        return formFlaw == null;
     }
 
     /** Normalises the scanner's text as a value of this type. */
     Value valueOf(byte[] type, JsonScanner json, boolean isText) {
-        Flaw flaw = isText ? linkFlawOf(type, json) : Flaw.NOT_A_STRING;
+        Flaw formFlaw = isText ? flawOf(type, json) : Flaw.NOT_A_STRING;
+        Flaw flaw = formFlaw == null ? normaliser.linkFlaw() : formFlaw;
         return new Value(
                 flaw == null ? Identifier.at(normaliser.packed(), 0) : null,
+                formFlaw == null,
                 leftOut(prefixOf(type), json, flaw == null ? Flaw.NOT_READ : flaw));
     }
 
@@ -216,7 +214,7 @@ final class SubmissionBuilder {
 
     /** Notes that the scanner's text was not read as a value of this type, unless the event has it anyway. */
     void ignoreUnlessAdded(byte[] type, JsonScanner json) {
-        Flaw flaw = normaliser.normalise(type, 0, type.length, json.text(), json.textStart(), json.textEnd());
+        Flaw flaw = flawOf(type, json);
         if (flaw != null || !identifiers.contains(normaliser.packed(), 0)) {
             ignoreUnread(type, json, flaw);
         }
@@ -309,9 +307,8 @@ final class SubmissionBuilder {
         }
     }
 
-    private @Nullable Flaw linkFlawOf(byte[] type, JsonScanner json) {
-        Flaw flaw = normaliser.normalise(type, 0, type.length, json.text(), json.textStart(), json.textEnd());
-        return flaw == null ? normaliser.linkFlaw() : flaw;
+    private @Nullable Flaw flawOf(byte[] type, JsonScanner json) {
+        return normaliser.normalise(type, 0, type.length, json.text(), json.textStart(), json.textEnd());
     }
 
     private void ignore(String prefix, JsonScanner json, Flaw flaw) {

@@ -34,7 +34,7 @@ final class TenantSorter<T> implements EventSorter {
         this.tenants = tenants;
         this.format = format;
         this.nowMillis = nowMillis;
-        SubmissionBuilder events = builderFor(Policy.DEFAULT.spelling(), 0);
+        SubmissionBuilder events = builderFor(new Recipient("", Policy.DEFAULT.spelling()));
         strays = add(events, new Stray(), () -> new MixedSubmission.Strays<>(events.build()));
         current = strays;
     }
@@ -95,7 +95,7 @@ final class TenantSorter<T> implements EventSorter {
             var kept = new Kept(format);
             return add(strays.events, kept, () -> new MixedSubmission.Unparsed<>(name, kept.array(), kept.count));
         }
-        SubmissionBuilder events = builderFor(tenants.spellingOf(tenant), tenants.firstEditionUntil(tenant));
+        SubmissionBuilder events = builderFor(tenants.recipientOf(name, tenant));
         var bounded = new Bounded(format);
         return add(
                 events,
@@ -106,10 +106,10 @@ final class TenantSorter<T> implements EventSorter {
                         : new MixedSubmission.Parsed<>(tenant, events.build()));
     }
 
-    private SubmissionBuilder builderFor(Spelling spelling, long firstEditionUntil) {
+    private SubmissionBuilder builderFor(Recipient recipient) {
         return firstOfSpelling
-                .computeIfAbsent(spelling, _ -> new SubmissionBuilder(spelling, 0, nowMillis, 0))
-                .sibling(firstEditionUntil);
+                .computeIfAbsent(recipient.spelling(), _ -> new SubmissionBuilder(recipient, nowMillis, 0))
+                .sibling(recipient);
     }
 
     private Pile<T> add(SubmissionBuilder events, EventFormat reader, Supplier<MixedSubmission.Part<T>> part) {

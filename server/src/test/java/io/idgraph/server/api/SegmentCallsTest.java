@@ -313,12 +313,12 @@ class SegmentCallsTest {
     @Test
     void anSdkHearsOfABatchThatErrorsHaveCostEveryEvent() {
         JsonNode error = cluster.client(key)
-                .post("/v1/batch", "{batch:[{userId:'null'}, {userId:'a', timestamp:'yesterday'}]}")
+                .post("/v1/batch", "{batch:[{userId:'null'}, {userId:'a', tenant:'other'}]}")
                 .fails(400, "malformed");
 
-        assertThat(error.get("message").asText()).contains("invalid_ts");
+        assertThat(error.get("message").asText()).contains("other_tenant");
         assertThat(error.get("refused").intValue()).isEqualTo(2);
-        awaitRefusals("no_identifiers", "placeholder", "invalid_ts");
+        awaitRefusals("no_identifiers", "placeholder", "other_tenant");
         cluster.client(key).post("/v1/batch", "{batch:[{userId:'null'}]}").ok();
     }
 
@@ -404,14 +404,14 @@ class SegmentCallsTest {
 
     @Test
     void anSdkHearsOfABatchThatAnErrorHasCostOneEvent() {
-        String batch = "{batch:[{userId:'b', timestamp:'yesterday'}, " + EVENT + "]}";
+        String batch = "{batch:[{userId:'b', tenant:'other'}, " + EVENT + "]}";
 
         JsonNode error = cluster.client(key).post("/v1/batch", batch).fails(400, "partly_refused");
 
-        assertThat(error.get("message").asText()).contains("invalid_ts");
+        assertThat(error.get("message").asText()).contains("other_tenant");
         assertThat(error.get("saved").intValue()).isOne();
         assertThat(sizeOfProfile()).isEqualTo(2);
-        awaitRefusals("invalid_ts");
+        awaitRefusals("other_tenant");
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
@@ -33,7 +34,14 @@ final class StandInNode implements AutoCloseable {
 
     /** By the name of a method of the cluster, what it returns, or an {@link Answer}. */
     final Map<String, Object> returns = new ConcurrentHashMap<>(Map.of(
-            "cachedTenant", TENANT, "tenant", completedFuture(TENANT), "fixedSpelling", "", "firstEditionUntil", 0L));
+            "cachedTenant",
+            TENANT,
+            "tenant",
+            completedFuture(TENANT),
+            "fixedSpelling",
+            "",
+            "upgradesOf",
+            Upgrades.NONE));
 
     final Healthy health = new Healthy();
     final SystemLoop loop = new SystemLoop();

@@ -128,12 +128,21 @@ class SegmentFormatTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"01/02/1970", "1970-02-30T10:00", "1970-01-02T10:00 CET", "1970-01-02T10:00[Europe/Paris]"})
-    void guessesNoOtherTime(String time) {
-        assertThat(batch("{\"batch\":[{\"userId\":\"u\",\"timestamp\":\"" + time + "\"}]}")
-                        .remarks())
-                .map(Remark::refusal)
-                .containsExactly(RefusalReason.INVALID_TS);
+    @ValueSource(
+            strings = {
+                "01/02/1970",
+                "1970-02-30T10:00",
+                "1970-01-02T10:00 CET",
+                "1970-01-02T10:00[Europe/Paris]",
+                "1970-1-02T10:00:00Z",
+                "Fri, 02 Jan 1970 10:00:00 GMT",
+                "Invalid Date"
+            })
+    void guessesNoOtherTimeAndLinksAsWithoutOne(String time) {
+        Submission parsed = batch("{\"batch\":[{\"userId\":\"u\",\"timestamp\":\"" + time + "\"}]}");
+
+        assertThat(only(parsed).ts()).isZero();
+        assertThat(parsed.doubts()).hasSize(1);
     }
 
     /** Stamps each event as RudderStack's server does, on a first delivery and on a later one. */
@@ -166,7 +175,7 @@ class SegmentFormatTest {
             "type":"identify","traits":{"email":"own@b.c"}   | email:own@b.c, device:batch
             "properties":{"email":"own@b.c"}                 | device:batch
             "type":"identify","traits":{"email":"none"}      | device:batch
-            "context":{"externalIds":[{"id":"h","type":"email_sha256","collection":"users"}]}  | email_sha256:h, device:batch
+            "context":{"externalIds":[{"id":"5f70bf18a086007016e948b04aed3b82103a36bea41755b6cddfaf10ace3c6ef","type":"email_sha256","collection":"users"}]}  | email_sha256:5f70bf18a086007016e948b04aed3b82103a36bea41755b6cddfaf10ace3c6ef, device:batch
             "context":{"device":{"advertisingId":"ad","adTrackingEnabled":true}} | email:batch@b.c, device:ad
             """)
     void inheritsNoTypeThatItHasItself(String fields, String expected) {
@@ -332,7 +341,9 @@ class SegmentFormatTest {
                 {"batch":[{"userId":"u","context":{"externalIds":[{"id":"d","type":"%s","collection":"users"}]}},
                           {"userId":"u","timestamp":"%s"}]}""".formatted(type, "\u00df".repeat(2_000_000)));
 
-        assertThat(only(parsed).identifiers()).hasToString("[login:u]");
+        assertThat(parsed.batch().events())
+                .map(event -> event.identifiers().toString())
+                .containsExactly("[login:u]", "[login:u]");
     }
 
     @Test

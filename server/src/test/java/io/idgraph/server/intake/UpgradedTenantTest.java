@@ -3,6 +3,7 @@ package io.idgraph.server.intake;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Spelling;
 import org.junit.jupiter.api.Test;
@@ -41,7 +42,11 @@ class UpgradedTenantTest {
             {"context":{"traits":{"email":"batch@b.c"}},
              "batch":[{%s"type":"alias","userId":"u","previousId":"p","context":{"traits":{"email":""},
                        "externalIds":[{"id":"d","type":"ios.id","collection":"users"}]}}]}""".formatted(time).getBytes(UTF_8);
-        return new EventParser(body, body.length, new Spelling(null, false), UPGRADED_AT, 86_410_000)
+        return new EventParser(
+                        body,
+                        body.length,
+                        new Recipient("t", new Spelling(null, false), new Upgrades(UPGRADED_AT, UPGRADED_AT)),
+                        86_410_000)
                 .segmentBatch(new SegmentEnvelope(body, body.length));
     }
 }

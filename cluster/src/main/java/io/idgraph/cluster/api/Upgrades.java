@@ -1,0 +1,19 @@
+package io.idgraph.cluster.api;
+
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.Policy;
+
+/**
+ * Until when earlier releases, which read less of an event, may have taken a tenant's events. Each time is 0 if they never
+ * did, and {@link Long#MAX_VALUE} while the tenant has not been upgraded.
+ */
+public record Upgrades(long firstEditionUntil, long thirdEditionUntil) {
+    public static final Upgrades NONE = new Upgrades(0, 0);
+    public static final Upgrades PENDING = new Upgrades(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    public static Upgrades of(Policy policy) {
+        return new Upgrades(
+                policy.edition() == Edition.FIRST ? Long.MAX_VALUE : policy.upgradedAt(),
+                policy.edition() == Edition.CURRENT ? policy.editionSince() : Long.MAX_VALUE);
+    }
+}

@@ -1,0 +1,46 @@
+# Inputs that look sound and mislead
+
+## Problem
+
+Thirteen reports against 0.4.0 had one shape: ordinary input gave a wrong result with exit code 0 or `success: true`, or was refused for a reason that was not the cause.
+The worst merged two brands' customers, and all the customers of one cashier. Each report was one instance of a kind.
+
+## Where each fix went
+
+The API [may not respell a value](real-values.md), so it only leaves more out, and `import` repairs.
+
+| Kind | Chosen | Rejected |
+|---|---|---|
+| Another tenant | The node's parser refuses it, which covers the API, the client, JSON Lines and Kafka at once. CSV checks its column, and Kafka its header | A check in each client. Columns such as `store_id` or `brand`, which are as often one tenant's |
+| The cashier as login | Two login columns stop the import, and so does a file in which most emails belong to logins with four or more | A better ranking: `user_id` is the person in Segment's tables and the cashier in Shopify's. Stopping at any one login with many emails: a large file always has a test account |
+| Rounded IDs | A count over the column's different long IDs | Refusing a row that ends in zeros: one true ID of 18 digits in a thousand does. Testing for an exact double: so are most Snowflake IDs |
+| A lost leading zero | Repaired for a valid mobile of nine digits or more, or a fixed line of the region's greatest length | Any valid number: a German local number is often valid in another town |
+| Odd dashes in a phone | Repaired by `import`, and listed as invalid by the API | Reading them in the API, where a redelivery would name a new phone |
+| `traits.Email` | Read in events dated over 30 days after the tenant's upgrade, and listed in the others | Reading it always, for the same reason. The 24 hours of the first edition: 0.4.0 saved times up to 30 days ahead |
+| An unreadable Segment time | Linked as without a time | A looser parser: beside `receivedAt` such an event was saved with time 0, and a real time on its redelivery could outrank a retraction |
+| Envelopes | Kafka Connect's is unwrapped, since it has exactly two fields. The node names any other | Unwrapping Debezium's `after`, whose deletes and updates have meanings of their own |
+
+Leaving more out can itself make a redelivery name more. `properties.email` was read unless the sender's address had been linked, so making `deleted@site.invalid` a filler
+would have linked the friend. A well-formed address now counts there even if links leave it out.
+
+## What was deleted
+
+The importer left a phone of two logins out of guests' rows, and sent a phone beside a mobile as a second event that waited for the first. The wait made a file's events
+depend on the tenant, and the search made them depend on the key and on whether the file was a pipe. Under the fourth edition a phone joins a login and an email only as an introduction, and
+repair parts them when a second login comes. So both went, with the reading of phones in unknown regions: seven classes. One thing is given up: a guest's row with a cookie, no email and
+a phone of two logins now puts that cookie with the first login, as on every other way in.
+
+The checks that are left share one pass, where each had its own.
+
+## Tests that went or changed
+
+| Test | What covers the harm now |
+|---|---|
+| `SharedPhonesTest`, `PhoneReadingTest`, `ImportTest.unlessTheFileGivesThatPhoneToTwoLogins` | The rules, and `ImportAgainTest.aPhoneOfTwoLoginsJoinsNoGuest` |
+| Six tests of office numbers in `ImportTest`, and one table in `CsvRowsTest` | `asksAboutAPhoneBesideAMobile`: nothing is sent until the user decides |
+| `ImportTest`'s two expected failures | They are twins. Two tests state the rules, and the remedy |
+| `CsvRowsTest.readsOnlyTheBestOfSeveralSystemsLogins…` | It stops, and reads the login that it is given |
+| `UnnoticedHubsTest.theHashOfAFillerIsLeftOutOfLinksAtAnyDomain` | A listed filler's hash is left out, and any other is blocked as a hub |
+| `SegmentFormatTest.guessesNoOtherTime`; two tests in `SegmentCallsTest` that needed any refusal | Such a time is 0, and those two name another tenant |
+| A German mobile without its 0 in `RealFilesTest` | It is repaired, and a new row keeps a fixed line out |
+| `KafkaSourceTest.theTopicNamesTheTenantWhateverTheEventSays` | Such a record is refused, and still reaches no other tenant |

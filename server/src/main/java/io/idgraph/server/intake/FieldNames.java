@@ -1,0 +1,56 @@
+package io.idgraph.server.intake;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.stream.Stream;
+
+/** Some names of JSON fields, which match in any letter case and with any underscores, dashes, spaces or dollar signs. */
+final class FieldNames {
+    /** Where other systems' envelopes hold the event. */
+    static final FieldNames ENVELOPES = new FieldNames("payload", "after", "data");
+
+    static final FieldNames EMAILS = new FieldNames("email", "emailaddress");
+    static final FieldNames PHONES =
+            new FieldNames("phone", "phonenumber", "telephone", "mobilephone", "mobilenumber", "cellphone", "mobile");
+
+    private final byte[][] names;
+
+    /** A bit for each first letter. Most of an event's fields are unknown, and this spares them the rest. */
+    private int firstLetters;
+
+    /** Takes names of lower-case letters. */
+    FieldNames(String... names) {
+        this.names = Stream.of(names).map(name -> name.getBytes(US_ASCII)).toArray(byte[][]::new);
+        for (byte[] name : this.names) {
+            firstLetters |= 1 << name[0];
+        }
+    }
+
+    /** Whether the scanner's text is one of them. */
+    boolean match(JsonScanner json) {
+        // A shift counts modulo 32, so a letter's two cases have one bit.
+        byte first = json.textLength() == 0 ? 0 : json.text()[json.textStart()];
+        if (first != '$' && first != '_' && (firstLetters & 1 << first) == 0) {
+            return false;
+        }
+        for (byte[] name : names) {
+            if (matches(name, json.text(), json.textStart(), json.textEnd())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean matches(byte[] name, byte[] text, int start, int end) {
+        int matched = 0;
+        for (int at = start; at < end; at++) {
+            byte c = text[at];
+            if (matched < name.length && (c | 0x20) == name[matched]) {
+                matched++;
+            } else if (c != '_' && c != '-' && c != ' ' && c != '$') {
+                return false;
+            }
+        }
+        return matched == name.length;
+    }
+}
