@@ -7,3 +7,4 @@
 - **Cost.** One more round trip to the broker for each poll that is put back. More cuts are noticed, and each has the whole partition read again, also under `latest`.
 - **Still open.** An offset that was committed without an epoch, as by a tool that resets a group, has none until the partition's next record is read. Nothing says which log it was of.
 - **Test.** `CutLogTest`. Its `afterAnOffsetWithNoEpochAndBeforeAnyRecord` is expected to fail.
+- **Settled in 0.5.0.** On assignment such an offset gets the present leader's epoch, and is committed with it. The epoch of the record before it would show the same cuts, but that record may be deleted or compacted away, and reading it needs a second way of fetching. A cut between the tool's commit and the first assignment leaves no trace in Kafka. `KafkaSourceTest` truncates a real broker's log.

@@ -8,11 +8,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.Writer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -54,7 +57,8 @@ final class Broker implements AutoCloseable {
             .map(part -> Base64.getUrlEncoder().withoutPadding().encodeToString(part.getBytes(UTF_8)))
             .collect(Collectors.joining("."));
 
-    private final KafkaRaftServer server;
+    private final Properties config = new Properties();
+    private KafkaRaftServer server;
     private final String address;
     private final String saslAddress;
 
@@ -64,7 +68,6 @@ final class Broker implements AutoCloseable {
         address = free.url(0).getAuthority();
         saslAddress = free.url(1).getAuthority();
         String controller = free.url(2).getAuthority();
-        Properties config = new Properties();
         config.setProperty("process.roles", "broker,controller");
         config.setProperty("node.id", "1");
         config.setProperty("controller.quorum.voters", "1@" + controller);
@@ -87,6 +90,9 @@ final class Broker implements AutoCloseable {
         config.setProperty("log.cleaner.dedupe.buffer.size", "2097152");
         config.setProperty("offsets.topic.replication.factor", "1");
         config.setProperty("offsets.topic.num.partitions", "1");
+        config.setProperty("transaction.state.log.replication.factor", "1");
+        config.setProperty("transaction.state.log.min.isr", "1");
+        config.setProperty("transaction.state.log.num.partitions", "1");
         config.setProperty("group.initial.rebalance.delay.ms", "0");
         Path file = directory.resolve("broker.properties");
         try (Writer out = Files.newBufferedWriter(file)) {
@@ -139,6 +145,47 @@ final class Broker implements AutoCloseable {
         }
     }
 
+    void delete(String topic) throws Exception {
+        try (Admin admin = Admin.create(config())) {
+            admin.deleteTopics(List.of(topic)).all().get();
+            while (admin.listTopics().names().get().contains(topic)) {
+                Thread.sleep(20);
+            }
+        }
+    }
+
+    long bytesOf(String topic) throws IOException {
+        return Files.size(segmentOf(topic));
+    }
+
+    /** Stops, loses all but the first bytes of the topic, as in a power loss, and starts again. */
+    void restartWithOnly(String topic, long bytes) throws IOException {
+        close();
+        try (FileChannel segment = FileChannel.open(segmentOf(topic), StandardOpenOption.WRITE)) {
+            segment.truncate(bytes);
+        }
+        for (String proofOfSync : List.of(".kafka_cleanshutdown", "recovery-point-offset-checkpoint")) {
+            Files.delete(Path.of(config.getProperty("log.dirs"), proofOfSync));
+        }
+        server = new KafkaRaftServer(KafkaConfig.fromProps(config), Time.SYSTEM);
+        server.startup();
+    }
+
+    private Path segmentOf(String topic) {
+        return Path.of(config.getProperty("log.dirs"), topic + "-0", "0".repeat(20) + ".log");
+    }
+
+    KafkaProducer<String, String> inTransaction(String id) {
+        var producer = new KafkaProducer<>(
+                Map.<String, Object>of(
+                        "bootstrap.servers", address, "transactional.id", id, "transaction.timeout.ms", 600_000),
+                new StringSerializer(),
+                new StringSerializer());
+        producer.initTransactions();
+        producer.beginTransaction();
+        return producer;
+    }
+
     /** As retention does. */
     void deleteBefore(String topic, long offset) throws Exception {
         try (Admin admin = Admin.create(config())) {
@@ -158,15 +205,15 @@ final class Broker implements AutoCloseable {
     }
 
     long committed(String tenant) throws Exception {
+        return offsets(tenant).stream().mapToLong(OffsetAndMetadata::offset).sum();
+    }
+
+    Collection<OffsetAndMetadata> offsets(String tenant) throws Exception {
         try (Admin admin = Admin.create(config())) {
-            return admin
-                    .listConsumerGroupOffsets("idgraph-" + tenant)
+            return admin.listConsumerGroupOffsets("idgraph-" + tenant)
                     .partitionsToOffsetAndMetadata()
                     .get()
-                    .values()
-                    .stream()
-                    .mapToLong(OffsetAndMetadata::offset)
-                    .sum();
+                    .values();
         }
     }
 

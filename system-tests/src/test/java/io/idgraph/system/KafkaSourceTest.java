@@ -25,12 +25,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -161,11 +158,15 @@ class KafkaSourceTest {
     }
 
     @Test
-    void theTopicNamesTheTenantWhateverTheEventSays() throws Exception {
+    void theTopicNamesTheTenantAndARecordThatNamesAnotherIsRefused() throws Exception {
         Tenant named = SharedCluster.newTenant("by-topic", Map.of());
         Tenant other = SharedCluster.newTenant("not-by-topic", Map.of());
         broker.create("in.by-topic", "in.refused");
+        var withHeader = new ProducerRecord<String, String>("in.by-topic", link("b"));
+        withHeader.headers().add("tenant", "not-by-topic".getBytes(UTF_8));
         broker.send(List.of(
+                withHeader,
+                new ProducerRecord<>("in.by-topic", "{\"schema\":null,\"payload\":" + link("c") + "}"),
                 new ProducerRecord<>("in.by-topic", "not json"),
                 new ProducerRecord<>("in.by-topic", link("a").replace("{", "{\"tenant\":\"not-by-topic\","))));
 
@@ -177,11 +178,14 @@ class KafkaSourceTest {
                         "--topic-pattern=in\\..*",
                         "--group=idgraph-topics",
                         "--dead-letter-topic=in.refused"));
-        await(() -> broker.committed("topics") == 2);
+        await(() -> broker.committed("topics") == 4);
 
         assertThat(List.of(named.info().identifiers(), other.info().identifiers()))
                 .containsExactly(1L, 0L);
-        assertThat(broker.consume("in.refused")).hasSize(1);
+        assertThat(named.resolve("login:c")).isPresent();
+        assertThat(broker.consume("in.refused"))
+                .map(letter -> header(letter, "idgraph.reason"))
+                .containsExactly("other_tenant", "malformed_json", "other_tenant");
     }
 
     @Test
@@ -325,6 +329,65 @@ class KafkaSourceTest {
         assertThat(log("anew")).contains("anew-0 was made anew");
     }
 
+    @Test
+    void aTopicThatIsRemadeWhileNoSourceRunsIsReadFromItsStartDespiteLatest() throws Exception {
+        Tenant tenant = SharedCluster.newTenant("remade", Map.of());
+        broker.produce("remade", List.of(link("old")));
+        startSource("remade", "native", broker.address(), "auto.offset.reset=latest");
+        await(() -> broker.committed("remade") == 1);
+        killSource();
+        broker.delete("remade");
+        while (!broker.offsets("remade").isEmpty()) {
+            Thread.sleep(20);
+        }
+        broker.create("remade");
+        broker.send(
+                List.of(new ProducerRecord<>("remade", link("first")), new ProducerRecord<>("remade", link("second"))));
+
+        startSource("remade", "native", broker.address(), "auto.offset.reset=latest");
+        await(() -> broker.committed("remade") == 2);
+
+        assertThat(tenant.resolveAll(List.of("login:old", "login:first", "login:second"), false))
+                .map(Optional::isPresent)
+                .containsExactly(false, true, true);
+    }
+
+    @Test
+    void recordsThatReplaceALostTailAreReadThoughAToolSetTheOffset() throws Exception {
+        Tenant tenant = SharedCluster.newTenant("cut", Map.of());
+        broker.produce("cut", List.of(link("kept")));
+        long kept = broker.bytesOf("cut");
+        broker.send(List.of(new ProducerRecord<>("cut", link("lost"))));
+        broker.commit("cut", new OffsetAndMetadata(2));
+        startSource("cut", "native", broker.address());
+        await(() -> broker.offsets("cut").stream()
+                .anyMatch(offset -> offset.metadata().contains("leader-epoch")));
+        killSource();
+        broker.restartWithOnly("cut", kept);
+        broker.send(List.of(new ProducerRecord<>("cut", link("instead")), new ProducerRecord<>("cut", link("after"))));
+
+        startSource("cut", "native", broker.address());
+        await(() -> broker.committed("cut") == 3);
+
+        assertThat(tenant.resolve("login:instead")).isPresent();
+    }
+
+    @Test
+    void saysThatAnOpenTransactionHoldsAPartitionBack() throws Exception {
+        SharedCluster.newTenant("open", Map.of());
+        broker.produce("open", List.of(link("before")));
+        try (var producer = broker.inTransaction("open")) {
+            producer.send(new ProducerRecord<>("open", link("within"))).get();
+
+            startSource("open", "native", broker.address());
+            await(() -> log("open").contains("An open transaction holds open-0 back at offset 1"));
+            assertThat(broker.committed("open")).isOne();
+
+            producer.commitTransaction();
+        }
+        await(() -> broker.committed("open") == 3);
+    }
+
     private static String link(String login) {
         return "{\"ts\":1,\"identifiers\":[\"login:" + login + "\"]}";
     }
@@ -416,24 +479,5 @@ class KafkaSourceTest {
         public void close() {
             server.stop(0);
         }
-    }
-
-    /** As every interceptor did before Kafka 4, it passes on the records but not their next offsets. */
-    public static final class OldInterceptor implements ConsumerInterceptor<byte[], byte[]> {
-        @Override
-        @SuppressWarnings("removal")
-        public ConsumerRecords<byte[], byte[]> onConsume(ConsumerRecords<byte[], byte[]> records) {
-            return new ConsumerRecords<>(
-                    records.partitions().stream().collect(Collectors.toMap(p -> p, records::records)));
-        }
-
-        @Override
-        public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
-
-        @Override
-        public void configure(Map<String, ?> settings) {}
-
-        @Override
-        public void close() {}
     }
 }

@@ -126,7 +126,7 @@ public final class KafkaCommand implements Callable<Integer> {
         int bufferBytes = KafkaSource.WRITER_BUFFER_BYTES;
         return tenantFrom == null
                 ? Destination.oneTenant(
-                        client.tenant(Objects.requireNonNull(tenant)).writer(format, bufferBytes))
+                        Objects.requireNonNull(tenant), client.tenant(tenant).writer(format, bufferBytes))
                 : Destination.namedBy(TenantSource.parse(tenantFrom), client.writer(format, bufferBytes));
     }
 

@@ -10,17 +10,29 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 public interface Destination {
     CompletableFuture<Result> add(ConsumerRecord<byte[], byte[]> record, byte[] event);
 
-    static Destination oneTenant(EventWriter writer) {
-        return (_, event) -> writer.addJson(event);
+    static Destination oneTenant(String tenant, EventWriter writer) {
+        return (record, event) -> isOthers(record, tenant) ? refusedAsOthers() : writer.addJson(event);
     }
 
     static Destination namedBy(TenantSource source, MultiTenantWriter writer) {
         return (record, event) -> {
             String tenant = source.tenantOf(record, event);
-            return tenant == null
-                    ? CompletableFuture.completedFuture(
-                            Result.refused("missing_tenant", "found no tenant in " + source))
-                    : writer.addJson(tenant, event);
+            if (tenant == null) {
+                return CompletableFuture.completedFuture(
+                        Result.refused("missing_tenant", "found no tenant in " + source));
+            }
+            return isOthers(record, tenant) ? refusedAsOthers() : writer.addJson(tenant, event);
         };
+    }
+
+    /** A node does the same for the event's own field. */
+    private static boolean isOthers(ConsumerRecord<byte[], byte[]> record, String tenant) {
+        String named = new TenantSource.InHeader("tenant").tenantOf(record, record.value());
+        return named != null && !named.isEmpty() && !named.equals(tenant);
+    }
+
+    private static CompletableFuture<Result> refusedAsOthers() {
+        return CompletableFuture.completedFuture(Result.refused(
+                "other_tenant", "the record's header \"tenant\" names another tenant than the one that it is for"));
     }
 }

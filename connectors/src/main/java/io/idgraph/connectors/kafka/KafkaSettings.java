@@ -31,6 +31,7 @@ public record KafkaSettings(
     /** Kafka's limits in bytes count compressed ones, so only this bounds what a poll unpacks. */
     static final int RECORDS_PER_POLL = 500;
 
+    private static final String SEEN_SUFFIX = "-seen-topics";
     private static final String OFFSET_RESET = ConsumerConfig.AUTO_OFFSET_RESET_CONFIG;
 
     public KafkaSettings {
@@ -42,12 +43,23 @@ public record KafkaSettings(
         }
     }
 
-    /** The pattern, but never for the dead-letter topic. */
+    /** Where the group remembers its topics' IDs, if it {@linkplain #skipsOldRecords needs to}. */
+    String seenTopicsTopic() {
+        return group.replaceAll("[^\\w.-]", "_") + SEEN_SUFFIX;
+    }
+
+    /** Whether a partition with no offset begins past its oldest record. */
+    boolean skipsOldRecords() {
+        return !startsAtOldest() && !stopsWithoutOffset();
+    }
+
+    /** The pattern, but never for the dead-letter topic, nor for any group's {@link #seenTopicsTopic}. */
     @Nullable
     Pattern subscription() {
         return topicPattern == null
                 ? null
-                : Pattern.compile("(?!" + Pattern.quote(deadLetterTopic) + "$)(?:" + topicPattern + ")");
+                : Pattern.compile(
+                        "(?!" + Pattern.quote(deadLetterTopic) + "$|.*" + SEEN_SUFFIX + "$)(?:" + topicPattern + ")");
     }
 
     int recordsPerPoll() {
@@ -106,6 +118,15 @@ public record KafkaSettings(
         // The promise that nothing is lost rests on these, so the user's settings cannot change them.
         config.put(ConsumerConfig.GROUP_ID_CONFIG, group);
         config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        return config;
+    }
+
+    Map<String, Object> readerOutsideGroup() {
+        Map<String, Object> config = consumer();
+        config.keySet()
+                .removeIf(name -> name.startsWith("group.") || name.equals(ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG));
+        config.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (_, id) -> id + SEEN_SUFFIX);
+        config.put(OFFSET_RESET, "earliest");
         return config;
     }
 

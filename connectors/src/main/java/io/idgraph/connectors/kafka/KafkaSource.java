@@ -3,15 +3,20 @@ package io.idgraph.connectors.kafka;
 import io.idgraph.connectors.Tally;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads events from Kafka into the cluster. An offset is committed only once every record before it is acknowledged by
@@ -21,9 +26,12 @@ public final class KafkaSource {
     /** With a smaller buffer in its writer, one tenant in trouble could stop the others. */
     public static final int WRITER_BUFFER_BYTES = Backlog.BYTES_MAX;
 
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
+
     private final KafkaSettings settings;
     private final Destination destination;
     private volatile boolean stopping;
+    private volatile Set<TopicPartition> assigned = Set.of();
 
     public KafkaSource(KafkaSettings settings, Destination destination) {
         this.settings = settings;
@@ -43,6 +51,9 @@ public final class KafkaSource {
                     consumer,
                     TopicIds.askedOf(admin),
                     PartitionEnds.askedOf(admin, settings.isolation()),
+                    settings.skipsOldRecords()
+                            ? new SeenTopics(new SeenTopicsTopic(settings, admin, producer))
+                            : SeenTopics.inMemory(),
                     settings,
                     InstantSource.system());
             Feed feed = new Feed(
@@ -55,10 +66,16 @@ public final class KafkaSource {
                     InstantSource.system());
             subscribe(consumer, feed);
             deadLetters.requireTopic();
-            while (!stopping) {
-                if (feed.step()) {
-                    progress.accept(feed.tally());
+            Thread watcher = Thread.ofVirtual().start(() -> watchTransactions(admin));
+            try {
+                while (!stopping) {
+                    if (feed.step()) {
+                        progress.accept(feed.tally());
+                    }
+                    assigned = Set.copyOf(consumer.assignment());
                 }
+            } finally {
+                watcher.interrupt();
             }
             return feed.tally();
         }
@@ -67,6 +84,24 @@ public final class KafkaSource {
     /** Makes {@link #run} return after the records in hand. May be called from any thread. */
     public void stop() {
         stopping = true;
+    }
+
+    /** On a thread of its own, so that a broker which is slow to answer holds no records up. */
+    private void watchTransactions(Admin admin) {
+        var transactions = new OpenTransactions(
+                PartitionEnds.askedOf(admin, IsolationLevel.READ_COMMITTED),
+                PartitionEnds.askedOf(admin, IsolationLevel.READ_UNCOMMITTED),
+                LOG::warn);
+        while (settings.isolation() == IsolationLevel.READ_COMMITTED) {
+            try {
+                Thread.sleep(OpenTransactions.CHECK_INTERVAL);
+                transactions.check(assigned);
+            } catch (KafkaException e) {
+                LOG.debug("Open transactions are not known", e);
+            } catch (InterruptedException sourceHasEnded) {
+                return;
+            }
+        }
     }
 
     /** Kafka itself would wait for ever for a topic whose name is misspelt. */

@@ -44,13 +44,12 @@ final class Positions {
     private final Consumer<?, ?> consumer;
     private final TopicIds topicIds;
     private final PartitionEnds ends;
+    private final SeenTopics seen;
     private final KafkaSettings settings;
     private final InstantSource clock;
     private final Set<TopicPartition> unchecked = new HashSet<>();
     /** For each partition that is being read, the metadata of its offsets. */
     private final Map<TopicPartition, String> labels = new HashMap<>();
-    /** For each topic, the label that it first had here. Kafka forgets a deleted topic together with its offsets. */
-    private final Map<String, String> firstLabels = new HashMap<>();
 
     private final Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
     /** How far each partition has been passed on. The consumer's own position may be a poll ahead. */
@@ -62,11 +61,13 @@ final class Positions {
             Consumer<?, ?> consumer,
             TopicIds topicIds,
             PartitionEnds ends,
+            SeenTopics seen,
             KafkaSettings settings,
             InstantSource clock) {
         this.consumer = consumer;
         this.topicIds = topicIds;
         this.ends = ends;
+        this.seen = seen;
         this.settings = settings;
         this.clock = clock;
     }
@@ -197,20 +198,34 @@ final class Positions {
             Map<TopicPartition, OffsetAndMetadata> committed =
                     consumer.committed(Set.copyOf(unchecked), KafkaSettings.CALL_TIMEOUT);
             Map<TopicPartition, String> present = labelsOf(unchecked);
+            Set<String> remade = remadeAmong(present);
             Set<TopicPartition> withoutOffset = new HashSet<>();
+            Map<TopicPartition, OffsetAndMetadata> withoutEpoch = new HashMap<>();
             present.forEach((partition, label) -> {
-                OffsetAndMetadata offset = committed.get(partition);
-                firstLabels.putIfAbsent(partition.topic(), label);
-                if (offset != null) {
-                    checked(partition, label);
-                    Membership.ifAssigned(() -> resume(partition, label, fromStored(offset)));
-                } else if (label.equals(firstLabels.get(partition.topic()))) {
-                    withoutOffset.add(partition);
-                } else {
+                OffsetAndMetadata stored = committed.get(partition);
+                OffsetAndMetadata offset = stored == null ? null : fromStored(stored);
+                if (offset == null ? remade.contains(partition.topic()) : isOfOtherTopic(offset, label)) {
                     checked(partition, label);
                     startAnew(partition);
+                } else if (offset == null) {
+                    withoutOffset.add(partition);
+                } else if (offset.leaderEpoch().isEmpty() && offset.offset() > 0) {
+                    withoutEpoch.put(partition, offset);
+                } else {
+                    checked(partition, label);
+                    // The consumer may have taken its own position from an offset that has since gone with its topic.
+                    Membership.ifAssigned(() -> seek(partition, offset));
                 }
             });
+            if (!withoutEpoch.isEmpty()) {
+                // As after a tool's reset. The present leader's epoch vouches for all that is before its end.
+                ends.of(withoutEpoch.keySet()).forEach((partition, end) -> {
+                    checked(partition, Objects.requireNonNull(present.get(partition)));
+                    long offset =
+                            Objects.requireNonNull(withoutEpoch.get(partition)).offset();
+                    startAt(partition, new OffsetAndMetadata(offset, end.leaderEpoch(), ""));
+                });
+            }
             if (!withoutOffset.isEmpty()) {
                 firstStarts(withoutOffset).forEach((partition, offset) -> {
                     checked(partition, Objects.requireNonNull(present.get(partition)));
@@ -227,13 +242,15 @@ final class Positions {
         unchecked.remove(partition);
     }
 
-    /** The consumer may have taken its own position from an offset that has since gone with its topic. */
-    private void resume(TopicPartition partition, String label, OffsetAndMetadata committed) {
-        if (committed.metadata().startsWith(ID_PREFIX) && !committed.metadata().equals(label)) {
-            startAnew(partition);
-        } else {
-            seek(partition, committed);
-        }
+    private static boolean isOfOtherTopic(OffsetAndMetadata committed, String label) {
+        return committed.metadata().startsWith(ID_PREFIX)
+                && !committed.metadata().equals(label);
+    }
+
+    private Set<String> remadeAmong(Map<TopicPartition, String> present) {
+        Map<String, String> byTopic = new HashMap<>();
+        present.forEach((partition, label) -> byTopic.put(partition.topic(), label));
+        return byTopic.isEmpty() ? Set.of() : seen.remadeAmong(byTopic);
     }
 
     /** What {@code auto.offset.reset} says of partitions for which the group has no offset. */

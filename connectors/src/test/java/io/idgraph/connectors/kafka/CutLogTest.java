@@ -6,7 +6,6 @@ import java.time.Instant;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A broker loses the tail of a partition, and producers write past the source's position before it fetches again. */
 class CutLogTest extends FeedFixture {
@@ -88,9 +87,18 @@ class CutLogTest extends FeedFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing says which log the offset was of", withExceptions = AssertionError.class)
     void afterAnOffsetWithNoEpochAndBeforeAnyRecord() {
         startAtAnOffsetWithNoEpoch();
+
+        cutAndRefill();
+
+        assertThat(saved).contains("new5", "new24");
+    }
+
+    @Test
+    void afterAnOffsetWithNoEpochAndARebalance() {
+        startAtAnOffsetWithNoEpoch();
+        kafka.rebalanceEagerly();
 
         cutAndRefill();
 

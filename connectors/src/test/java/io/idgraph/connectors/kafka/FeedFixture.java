@@ -22,6 +22,9 @@ abstract class FeedFixture {
     final FakeKafka kafka = new FakeKafka();
     final TopicPartition well = kafka.create("well");
     final TopicPartition down = kafka.create("down");
+    /** Outlives a source, as the topic that keeps it does. */
+    final SeenTopics seenTopics = SeenTopics.inMemory();
+
     final List<String> saved = new ArrayList<>();
     final List<CompletableFuture<Result>> waiting = new ArrayList<>();
     long waitingBytes;
@@ -40,7 +43,7 @@ abstract class FeedFixture {
         kafka.resetsToLatest = "latest".equals(settings.consumer().get("auto.offset.reset"));
         kafka.recordsPerPoll =
                 Integer.parseInt(settings.consumer().get("max.poll.records").toString());
-        var positions = new Positions(kafka, kafka, kafka::ends, settings, () -> now);
+        var positions = new Positions(kafka, kafka, kafka::ends, seenTopics, settings, () -> now);
         feed = new Feed(
                 kafka,
                 positions,

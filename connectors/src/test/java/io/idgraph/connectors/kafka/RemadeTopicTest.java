@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A topic is deleted, which takes the group's offsets with it, and made anew. */
 class RemadeTopicTest extends FeedFixture {
@@ -42,7 +41,6 @@ class RemadeTopicTest extends FeedFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing shows that there was an earlier topic", withExceptions = AssertionError.class)
     void alsoByASourceThatNeverSawTheOldOne() {
         start(LATEST);
         steps(2);
