@@ -19,6 +19,7 @@ import io.idgraph.cli.local.DownCommand;
 import io.idgraph.cli.local.UpCommand;
 import io.idgraph.cli.operations.AcceptLossCommand;
 import io.idgraph.cli.operations.BackupCommand;
+import io.idgraph.cli.operations.CensusCommand;
 import io.idgraph.cli.operations.CompareCommand;
 import io.idgraph.cli.operations.CredentialsCommand;
 import io.idgraph.cli.operations.DecommissionCommand;
@@ -90,6 +91,7 @@ import picocli.CommandLine.ScopeType;
             RestoreCommand.class,
             MarkRestoredCommand.class,
             AcceptLossCommand.class,
+            CensusCommand.class,
             TrainCommand.class,
             BenchCommand.class,
             CheckCommand.class,

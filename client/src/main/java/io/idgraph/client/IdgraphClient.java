@@ -88,6 +88,20 @@ public final class IdgraphClient {
         return new Restore(caller, url);
     }
 
+    public Census census() {
+        return caller.call(Request.get("v1", "cluster", "census"), Census.class);
+    }
+
+    /** Lets the tenants' keys work again after a restore. Revoke first those that were revoked since the backup. */
+    public void resumeKeys() {
+        call(Request.of("POST", "v1", "keys", "resume"));
+    }
+
+    /** Promises that a decommissioned node will never run again, so that revocations no longer wait for it. */
+    public void declareDead(String node) {
+        call(Request.of("POST", "v1", "nodes", node, "dead"));
+    }
+
     /** Makes any call of the API. Its path starts at the root, with {@code v1}. */
     public JsonNode call(Request request) {
         JsonNode answer = caller.call(request, JsonNode.class);

@@ -7,6 +7,8 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.backup.BackupContext;
 import io.idgraph.cluster.backup.Backups;
+import io.idgraph.cluster.census.CensusTaker;
+import io.idgraph.cluster.census.ShardCensus;
 import io.idgraph.cluster.comparison.Comparisons;
 import io.idgraph.cluster.epoch.Delivery;
 import io.idgraph.cluster.epoch.Drafting;
@@ -16,17 +18,13 @@ import io.idgraph.cluster.gateway.Gateway;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.home.HomeWrites;
 import io.idgraph.cluster.home.MixedWrites;
-import io.idgraph.cluster.home.NameContests;
-import io.idgraph.cluster.home.Predecessors;
-import io.idgraph.cluster.home.Rivals;
 import io.idgraph.cluster.home.Sequencers;
 import io.idgraph.cluster.logarchive.LogArchiver;
 import io.idgraph.cluster.read.ExportPins;
 import io.idgraph.cluster.read.HistoryReads;
 import io.idgraph.cluster.read.HomeReads;
 import io.idgraph.cluster.read.Publisher;
-import io.idgraph.cluster.recovery.AgreementChecks;
-import io.idgraph.cluster.recovery.FormerTenants;
+import io.idgraph.cluster.recovery.Freeing;
 import io.idgraph.cluster.recovery.LogReplay;
 import io.idgraph.cluster.recovery.RecordCopy;
 import io.idgraph.cluster.recovery.SetAsideTenants;
@@ -107,10 +105,10 @@ public final class Node {
         new Drafting(homes).serve(calls);
         new Delivery(homes).serve(calls);
         var sequencers = new Sequencers(homes);
-        Rivals.serve(calls, homes, shards);
+
         new HomeWrites(control.directory(), shards, sequencers).serve(calls);
         new MixedWrites(homes, shards, sequencers).serve(calls);
-        new SliceWrites(shards, capacity).serve(calls);
+        new SliceWrites(shards, capacity, control.directory().censuses(), loop).serve(calls);
         exports = new ExportPins(loop, calls, groups, questions, meter);
         new HomeReads(homes, shards, sequencers, exports).serve(calls);
 
@@ -125,7 +123,11 @@ public final class Node {
                 replicas,
                 shards);
         control.reportProblems(backups::problems);
-        new AgreementChecks(homes, shards).start(calls);
+
+        new ShardCensus(homes, shards, sequencers).start(calls);
+        var census = new CensusTaker(homes, archives);
+        census.start();
+        control.reportProblems(census::problems);
         new LogReplay(homes, shards).serve(calls);
         new Replayer(homes, shards).serve(calls);
         var logArchiver = new LogArchiver(homes, shards, archives);
@@ -134,17 +136,14 @@ public final class Node {
         new RecordCopy(homes, shards).serve(calls);
         new SliceCopy(homes, shards).serve(calls);
         var setAside = new SetAsideTenants(homes, shards);
-        new FormerTenants(homes, shards).start();
-        new Predecessors(shards, sequencers).serve(calls);
-        var contests = new NameContests(homes, shards);
-        contests.start();
-        control.reportProblems(contests::problems);
+        setAside.serve(calls);
+        new Freeing(homes, shards).start();
         var comparisons = new Comparisons(loop, calls, shards);
         comparisons.start();
         control.reportProblems(comparisons::problems);
         control.reportMemory(capacity::memory);
         control.reportProblems(setAside::problems);
-        control.reportProblems(sequencers::problems);
+
         var restores = new Restores(homes, archives, scratch, self.id());
         restores.start(calls, replicas);
         gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), restores, questions, shards);

@@ -8,18 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.TenantInfo;
-import io.idgraph.cluster.state.TenantRef;
-import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
-import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
-import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -204,10 +200,7 @@ class AcceptedLossTest extends LossFixture {
         cluster.world.runFor(5_000);
         TenantEntry tenant = cluster.put("t", 1);
         goBackToStarvedNode();
-        // As from a former home that was left before policies were kept there.
-        var request = new TenantRef(tenant.id(), tenant.seed()).writeTo(new ByteWriter().varint(tenant.home()));
-        new FaultyPeer(cluster.world)
-                .send(Method.CHECK_SUCCESSOR, request.varint(1).bool(false));
+
         cluster.awaitSetAside(true);
         var given = new PolicyChange(50, null, null, null, null, null);
 
@@ -375,24 +368,5 @@ class AcceptedLossTest extends LossFixture {
         assertThat(failure).isEqualTo(Failure.UNAVAILABLE);
         String spelling = cluster.call("n0", service -> service.spelling(tenant));
         assertThat(spelling).isEmpty();
-    }
-
-    @Test
-    void aTenantWithASliceOnAShardThatIsGoneIsSetAside() {
-        cluster.world.runFor(5_000);
-        var tenant = new TenantEntry(900, "stranded", 0, 1, 1, List.of(9));
-        List<byte[]> home = FaultyPeer.homeFrom(9);
-        var peer = new FaultyPeer(cluster.world);
-        var ref = new TenantRef(tenant.id(), tenant.seed());
-        peer.send(
-                Method.ADOPT_HOME, FaultyPeer.transfer(1, ref, new Chunk(1, 1, 0, Chunk.Ends.ARRAY, home.getFirst())));
-        peer.send(
-                Method.ADOPT_HOME,
-                FaultyPeer.transfer(1, ref, new Chunk(1, 1, 1, Chunk.Ends.TRANSFER, home.getLast())));
-
-        cluster.world.runFor(10_000);
-        assertThat(cluster.failureOf("n1", service -> service.describe(tenant))).isNull();
-        cluster.world.runFor(15_000);
-        assertThat(cluster.failureOf("n1", service -> service.describe(tenant))).isEqualTo(Failure.SET_ASIDE);
     }
 }

@@ -205,19 +205,18 @@ class CallFuzzTest {
         var policy = new HistoryRecord(
                 900, 1, 1, LogEntry.encode(Policy.DEFAULT, false).reader());
         add(Method.CHECK_SLICE, home.request().varint(1).varint(0));
+        add(Method.REPORT_FOR_CENSUS, new ByteWriter().varint(tenant.home()));
+        add(Method.OPEN_SHARD, new ByteWriter().varint(tenant.home()).varint(1));
         add(
-                Method.CHECK_SUCCESSOR,
-                spare.writeTo(new ByteWriter().varint(tenant.home()))
-                        .varint(1)
-                        .optional(Policy.DEFAULT, Policy::writeTo));
-        add(Method.CHECK_FORMER_HOME, home.request());
+                Method.OBEY_CENSUS,
+                Standing.without(9, 1, 0)
+                        .writeTo(new TenantRef(905, 7)
+                                .writeTo(new ByteWriter().varint(tenant.home()))
+                                .bool(true)
+                                .varint(0)
+                                .varint(0)));
         add(Method.ASK_STANDING, home.request());
         var winner = new Standing(tenant.home() + 1, 5, 1, 0, List.of(1), List.of(new FormerHome(tenant.home(), 3)));
-        add(
-                Method.CLAIM_HOME,
-                winner.writeTo(new TenantRef(902, 7)
-                        .writeTo(new ByteWriter().varint(tenant.home()))
-                        .varint(0)));
         add(Method.CONTROL_CHANGE, Ask.DECOMMISSION.request(0).string("nobody"));
         add(Method.KEEP_EXPORT, new ByteWriter().varint(1).i64(1));
         add(Method.STOP_HOME, new Address(tenant.home(), spare.id()).request().i64(spare.seed()));
@@ -243,15 +242,14 @@ class CallFuzzTest {
                         .varint(1));
         add(Method.ASK_COPYABLE, home.request());
         add(Method.COPY_RECORDS, new TenantRef(903, 7).writeTo(home.request().varint(tenant.home())));
-        add(Method.KEEP_HOME, home.request());
+
         add(Method.ASK_TAKEOVER, home.request().varint(spare.id()));
         add(
                 Method.FINISH_STAND_IN,
                 new TenantRef(901, 7)
                         .writeTo(new ByteWriter().varint(tenant.home()))
                         .varint(1));
-        add(Method.ASK_PREDECESSOR, home.request());
-        add(Method.STOP_PREDECESSOR, home.request());
+
         add(Method.SURVEY_SLICE, home.request());
         add(Method.COPY_SLICE, new TenantRef(904, 7).writeTo(home.request()).bool(true));
         add(Method.CLOSE_EXPORT, new ByteWriter().i64(1));

@@ -41,6 +41,7 @@ abstract class GrownClusterFixture extends LossFixture {
         for (int i = 0; i < backups.size(); i++) {
             cluster.nodeMachines().get(i).kill();
             cluster.nodeMachines().get(i).drive().restore(backups.get(i), false);
+            mark(cluster.nodeMachines().get(i).name(), true);
         }
         cluster.startStoppedWithoutWaiting();
     }

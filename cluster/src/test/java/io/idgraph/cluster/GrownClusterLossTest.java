@@ -1,18 +1,14 @@
 package io.idgraph.cluster;
 
-import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
-import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.replication.Stall;
-import io.idgraph.rpc.Failure;
 import io.idgraph.simulated.Drive;
-import io.idgraph.simulated.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,56 +34,13 @@ class GrownClusterLossTest extends GrownClusterFixture {
         assertThat(secondsLeapt).isBetween(1L, (cluster.world.millis() - startMillis) / 1000 + 10);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aLateHomeWhoseSlicesWereRestoredLeavesTheTenantToTheRestoredOne(boolean isWrittenFirst) {
-        String id = idOf(tenant, "cookie:kept");
-        List<Drive.Image> backups = backUp();
-        int successor = grow();
-        cluster.moveHome(tenant, successor, List.of(successor, tenant.home() % 4 + 1));
-        IntStream.range(0, 20).forEach(i -> write(tenant, "cookie:after" + i));
-        restoreWithoutNewcomers(backups);
-        if (isWrittenFirst) {
-            write(tenant, "cookie:since");
-        }
-
-        NEWCOMERS.forEach(cluster::start);
-        cluster.world.runFor(40_000);
-
-        assertThat(idOf(tenant, "cookie:kept")).isEqualTo(id);
-        assertThat(idOf("n4", tenant, "cookie:kept")).isEqualTo(id);
-        write(tenant, "cookie:last");
-        assertThat(view().problems().toString()).doesNotContain("tenant_set_aside");
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aLateHomeReplacesTheSlicesThatARestoredOneHasLeaptOn(int restores) {
-        List<Integer> slices = List.of(tenant.home(), tenant.home() % 4 + 1);
-        spreadOver(tenant.home(), slices);
-        List<Drive.Image> backups = backUp();
-        int successor = grow();
-        cluster.moveHome(tenant, successor, List.of(successor));
-        List<String> ids = writeMany("after");
-        restoreWithoutNewcomers(backups);
-        if (restores > 1) {
-            restoreWithoutNewcomers(backUp());
-        }
-        NEWCOMERS.forEach(cluster::start);
-        cluster.world.runFor(40_000);
-
-        spreadOver(successor, slices);
-
-        assertThat(idsOfMany("after")).isEqualTo(ids);
-        assertThat(writeMany("last")).doesNotContainNull();
-    }
-
     @Test
     void aRestoreWaitsForTheNodesThatItListsAndSoKeepsWhatHasMovedToThem() {
         restoreWhileAListedSuccessorIsDown();
-        assertThat(view().problems().toString()).contains("Start n3, n4, n5, or run", "--gone n3,n4,n5");
+        assertThat(cluster.node("n0").problems().toString()).contains("--gone n3,n4,n5");
         assertThat(view().controlLeader()).isNull();
 
+        NEWCOMERS.forEach(node -> mark(node, true));
         NEWCOMERS.forEach(cluster::start);
         cluster.world.runFor(40_000);
 
@@ -127,27 +80,6 @@ class GrownClusterLossTest extends GrownClusterFixture {
     }
 
     @Test
-    void aLateFormerHomeLeavesARestoredTenantAlone() {
-        int slice = tenant.home() % 4 + 1;
-        spreadOver(tenant.home(), List.of(tenant.home(), slice));
-        List<String> ids = writeMany("before");
-        List<Drive.Image> backups = backUp();
-        int former = grow();
-        cluster.moveHome(tenant, former, List.of(former));
-        cluster.moveHome(tenant, slice, List.of(slice));
-        cluster.world.runFor(5_000);
-        restoreWithoutNewcomers(backups);
-
-        NEWCOMERS.forEach(cluster::start);
-        cluster.world.runFor(40_000);
-
-        assertThat(view().problems().toString()).doesNotContain("tenant_set_aside");
-        assertThat(idsOfMany("before")).isEqualTo(ids);
-        cluster.moveHome(tenant, former, List.of(former));
-        assertThat(idsOfMany("before")).isEqualTo(ids);
-    }
-
-    @Test
     void aTenantOutlivesAShardThatItsHomeHasOnlyPassedThrough() {
         int lost = grow();
         cluster.moveHome(tenant, lost, List.of(tenant.home()));
@@ -159,28 +91,6 @@ class GrownClusterLossTest extends GrownClusterFixture {
         assertThat(view().problems().toString()).doesNotContain("tenant_set_aside");
         assertThat(idsOfMany("between")).isEqualTo(ids);
         write(tenant, "cookie:last");
-    }
-
-    @Test
-    void aHomeThatWaitsForAPossibleRivalSaysSo() {
-        int wanted = tenant.home() % 4 + 1;
-        cluster.starve(_ -> true, shard -> shard == wanted);
-        cluster.world.runFor(5_000);
-        cluster.wish(tenant, wanted, List.of(wanted));
-        cluster.world.runFor(1_000);
-        cluster.nodeMachines().forEach(Machine::losePower);
-        cluster.startStoppedWithoutWaiting();
-        cluster.world.runFor(30_000);
-
-        var batch = EventBatch.of(List.of(link(1, "cookie:a")));
-        assertThat(cluster.failureOf("n1", service -> service.write(tenant, "", batch)))
-                .isEqualTo(Failure.UNAVAILABLE);
-        assertThat(view().problems().toString()).contains("tenant_waiting", "shard " + wanted);
-
-        cluster.starve(_ -> true, _ -> false);
-        cluster.world.runFor(20_000);
-        write(tenant, "cookie:a");
-        assertThat(view().problems().toString()).doesNotContain("tenant_waiting");
     }
 
     @ParameterizedTest
@@ -198,28 +108,6 @@ class GrownClusterLossTest extends GrownClusterFixture {
         cluster.recover(tenant, false);
         assertThat(idOf(cluster.call("n1", service -> service.tenant("t")), "cookie:19"))
                 .isEqualTo(id);
-    }
-
-    @Test
-    void aShardThatARestoreLeavesWithOneCopyWaitsAndThenBringsBackItsTenants() {
-        List<Drive.Image> backups = backUp();
-        int later = grow();
-        TenantEntry born = tenantBornOn(later);
-        write(born, "cookie:a");
-        cluster.wish(new Change.ReplicasWanted(later, List.of("n0", "n1", "n3")));
-        cluster.world.runFor(30_000);
-        restoreWithoutNewcomers(backups);
-        NEWCOMERS.forEach(cluster::start);
-        cluster.world.runFor(30_000);
-
-        assertThat(idOf(tenant, "cookie:kept")).isNotNull();
-        assertThat(view().problems().toString()).contains("Shard " + later + " serves nothing");
-        acceptLoss(List.of());
-        cluster.world.runFor(30_000);
-
-        assertThat(view().problems().toString()).doesNotContain("stalled_shard");
-        assertThat(idOf(cluster.call("n1", service -> service.tenant(born.name())), "cookie:a"))
-                .isNotNull();
     }
 
     @Test
@@ -260,13 +148,6 @@ class GrownClusterLossTest extends GrownClusterFixture {
                 .filter(other -> other.home() == shard)
                 .findFirst()
                 .orElseThrow();
-    }
-
-    private void spreadOver(int home, List<Integer> slices) {
-        cluster.wish(tenant, home, slices);
-        cluster.world.runFor(10_000);
-        assertThat(cluster.call("n0", service -> service.describe(tenant)).shards())
-                .containsExactlyInAnyOrderElementsOf(slices);
     }
 
     /** Enough people for every slice to have some. Gives their profile IDs. */

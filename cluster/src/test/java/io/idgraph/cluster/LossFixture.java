@@ -5,17 +5,24 @@ import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.control.Control;
+import io.idgraph.control.api.CensusView;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.replication.Stall;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** A simulated cluster, and the ways in which its disks are lost or go back. */
 abstract class LossFixture {
+    static final String ARCHIVE = "/archive";
+
     final TestCluster cluster;
 
     LossFixture() {
@@ -67,19 +74,39 @@ abstract class LossFixture {
         cluster.startStopped();
     }
 
+    /** The control group goes with them, so the cluster is restored from the disks that are left. */
     void loseDisksAndAccept(List<String> nodes) {
-        for (String node : nodes) {
-            cluster.world.machine(node).kill();
-            cluster.world.machine(node).drive().wipe();
+        for (Machine machine : cluster.nodeMachines()) {
+            machine.kill();
+            if (nodes.contains(machine.name())) {
+                machine.drive().wipe();
+            } else {
+                mark(machine.name(), true);
+            }
         }
         cluster.startStoppedWithoutWaiting();
         cluster.world.runFor(10_000);
-        StallReport waiting = cluster.world.await(cluster.administration("n1").stalls(), CALL_MILLIS);
-        assertThat(waiting.stalls()).hasSize(5).noneMatch(Stall::isReopening);
+        String survivor = others(nodes.getFirst()).stream()
+                .filter(node -> !nodes.contains(node))
+                .findFirst()
+                .orElseThrow();
+        StallReport waiting =
+                cluster.world.await(cluster.administration(survivor).stalls(), CALL_MILLIS);
+        assertThat(waiting.stalls()).singleElement().extracting(Stall::absent).isEqualTo(nodes);
+        cluster.world.await(cluster.administration(survivor).acceptLoss(nodes), CALL_MILLIS);
+    }
 
-        StallReport accepted = cluster.world.await(cluster.administration("n1").acceptLoss(List.of()), CALL_MILLIS);
+    void mark(String node, boolean keepsKeys) {
+        Machine machine = cluster.world.machine(node);
+        machine.kill();
+        cluster.world.await(
+                Control.markRestored(machine.start().disk(), new RestoreMark("word", keepsKeys, 0)), CALL_MILLIS);
+        machine.kill();
+    }
 
-        assertThat(accepted.stalls()).hasSize(5).allMatch(Stall::isReopening);
+    void setArchive() {
+        cluster.world.await(
+                cluster.node("n0").backups().set(ARCHIVE, OptionalLong.empty(), TimeLimit.NONE), CALL_MILLIS);
     }
 
     List<Drive.Image> backUp() {
@@ -92,6 +119,7 @@ abstract class LossFixture {
         for (int i = 0; i < backups.size(); i++) {
             cluster.nodeMachines().get(i).kill();
             cluster.nodeMachines().get(i).drive().restore(backups.get(i), false);
+            mark(cluster.nodeMachines().get(i).name(), true);
         }
         cluster.startStopped();
     }
@@ -109,5 +137,20 @@ abstract class LossFixture {
                 .profiles()
                 .getFirst();
         return profile == null ? null : profile.id();
+    }
+
+    CensusView census() {
+        return cluster.world.await(cluster.administration("n1").census(), CALL_MILLIS);
+    }
+
+    /** And then for the shards to open. */
+    void awaitCensus() {
+        for (int seconds = 0; census().isOpen(); seconds++) {
+            assertThat(seconds)
+                    .as("seconds, with %s", cluster.node("n0").problems())
+                    .isLessThan(60);
+            cluster.world.runFor(1_000);
+        }
+        cluster.world.runFor(1_000);
     }
 }

@@ -115,7 +115,8 @@ public final class Control {
         meter = new LoadMeter(loop);
         clock = new ClusterClock(loop, self.zone());
         news = new PeerNews(loop, copy, link);
-        directory = new LocalDirectory(loop, clock, meter, copy, link, news);
+        directory = new LocalDirectory(
+                loop, clock, meter, copy, link, news, () -> coordinator != null && coordinator.isLeading());
         heartbeats = new Heartbeats(loop, settings, copy, link, news, problems, meter);
         var absences = new Absences(loop, copy, link);
         administration = new LocalAdministration(loop, copy, link, directory, heartbeats, absences, gathering);
@@ -157,7 +158,7 @@ public final class Control {
     public void start(Replicas replicas, GroupCalls groupCalls, ShardLoad.Source loads) {
         this.replicas = replicas;
         link.start(groupCalls);
-        replicas.consult(new CatalogGuide(identity, copy, news, heartbeats, clock));
+        replicas.consult(new CatalogGuide(loop, identity, copy, link, news, heartbeats, clock));
         gathering.start(replicas, news::start);
         reportProblems(() -> StallSurvey.problems(replicas, copy.catalog(), heartbeats::isKnownToBeLed));
         var lostShards = new LostShardWatch(link, copy, replicas, heartbeats);

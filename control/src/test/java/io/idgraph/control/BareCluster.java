@@ -3,9 +3,12 @@ package io.idgraph.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.CensusResult;
+import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
@@ -22,6 +25,7 @@ import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Drive;
@@ -75,7 +79,8 @@ final class BareCluster {
         }
         assertThat(world.runUntil(
                         () -> controls.values().stream()
-                                .allMatch(control -> control.health().isReady()),
+                                .allMatch(control -> control.health().isReady()
+                                        && control.directory().censuses().open() == null),
                         60_000))
                 .isTrue();
         awaitView("n0", 60_000, view -> count(view, ClusterView.State.UP) == size);
@@ -107,6 +112,7 @@ final class BareCluster {
                 wanted ->
                         loads.stream().filter(load -> wanted.test(load.shard())).toList());
         host.start();
+        platform.loop().every(200, () -> endCensus(control.directory().censuses(), platform.loop()));
         controls.put(node, control);
         hosts.put(node, host);
         loops.put(node, platform.loop());
@@ -218,6 +224,15 @@ final class BareCluster {
         return view.shards().stream()
                 .filter(shard -> shard.replicas().contains(node))
                 .count();
+    }
+
+    /** The shards hold nothing, so there is nothing to ask them. */
+    private static void endCensus(Censuses censuses, Loop loop) {
+        OpenCensus open = censuses.open();
+        if (open != null && censuses.isTakenHere()) {
+            Futures.detach(
+                    censuses.end(new CensusResult(open.number(), List.of(), List.of(), false), loop.millis() + 1_000));
+        }
     }
 
     private static final class EmptyMachine implements StateMachine {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.Lists;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.node.StallSurvey;
@@ -89,8 +90,24 @@ class LeftoversTest {
         assertThat(world.runUntil(() -> !leadersOf(1).isEmpty(), 10_000)).isFalse();
     }
 
+    /** The control group moves out of harm's way first. */
     private void loseTwoDisks() {
-        world.machines().forEach(Machine::kill);
+        cluster.up(6);
+        world.runFor(60_000);
+        List<Change> wishes = List.of(
+                new Change.ReplicasWanted(0, List.of("n3", "n4", "n5")),
+                new Change.ReplicasWanted(1, FOUNDERS),
+                new Change.ReplicasWanted(2, FOUNDERS));
+        world.await(
+                leadersOf(0)
+                        .getFirst()
+                        .propose(new ByteWriter()
+                                .u8(1)
+                                .list(wishes, Change::writeTo)
+                                .toBytes()),
+                BareCluster.CALL_MILLIS);
+        world.runFor(5_000);
+        FOUNDERS.forEach(node -> world.machine(node).kill());
         List.of("n1", "n2").forEach(node -> world.machine(node).drive().wipe());
         FOUNDERS.forEach(cluster::start);
         world.runFor(10_000);

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key is revoked while some nodes are out of reach. The control group is on n0 to n2. */
 class RevocationTest {
@@ -123,7 +122,7 @@ class RevocationTest {
         world.network().isolate(List.of("n3"));
         cluster.ask("n0", admin -> admin.decommission("n3"));
         cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
-        assertThat(revoke()).isEmpty();
+        assertThat(revoke()).containsExactly("n3");
 
         world.network().heal();
         // The news comes later than other messages.
@@ -134,7 +133,6 @@ class RevocationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "they hear each other, so neither counts as cut off", withExceptions = AssertionError.class)
     void norTwoThatWereCutOffTogether() {
         start(1, 5);
         world.network().isolate(List.of("n3", "n4"));
@@ -150,7 +148,6 @@ class RevocationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "silence may be an outage of the control group", withExceptions = AssertionError.class)
     void norOneThatWakesAndHearsNobody() {
         start(1, 4);
         world.machine("n3").pause();
@@ -165,6 +162,25 @@ class RevocationTest {
         assertThat(takesTheKey && !named.contains("n3"))
                 .as("taken, and not named")
                 .isFalse();
+    }
+
+    @Test
+    void aRetiredNodeIsNamedUntilItConfirmsOrIsDeclaredDead() {
+        start(1, 5);
+        world.network().isolate(List.of("n3", "n4"));
+        assertThat(cluster.failureOf("n0", admin -> admin.declareDead("n3"))).isEqualTo(Failure.CONFLICT);
+        List.of("n3", "n4").forEach(node -> cluster.ask("n0", admin -> admin.decommission(node)));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        assertThat(revoke()).containsExactly("n3", "n4");
+
+        world.machine("n3").kill();
+        cluster.ask("n1", admin -> admin.declareDead("n3"));
+        assertThat(revoke()).containsExactly("n4");
+
+        world.network().heal();
+        world.runFor(5_000);
+        world.machine("n4").kill();
+        assertThat(revoke()).isEmpty();
     }
 
     @ParameterizedTest

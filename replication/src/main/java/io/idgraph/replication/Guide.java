@@ -1,6 +1,8 @@
 package io.idgraph.replication;
 
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What a node knows beyond its replicas' own logs, which may be years out of date. Called often, on the loop. */
@@ -22,14 +24,22 @@ public interface Guide {
         return true;
     }
 
+    /** How the restore that began this cluster has the group go on, unless the group is known to be past that. */
+    default @Nullable Restart restartOf(int group) {
+        return null;
+    }
+
     /** Whether an operator may reopen the group in place. The one that decides losses cannot decide its own. */
     default boolean mayAcceptLossOf(int group) {
         return true;
     }
 
-    /** How the restore that began this cluster has the group go on, unless the group is known to be past that. */
-    default @Nullable Restart restartOf(int group) {
-        return null;
+    /**
+     * Asks that the group go on from this node's log in a new generation, which bars all earlier logs. Gives false if its
+     * generation is no longer {@code before}. It may fail, and be asked again.
+     */
+    default CompletableFuture<Boolean> decideLoss(int group, long before, long generation, List<String> voters) {
+        return CompletableFuture.completedFuture(true);
     }
 
     /** The time that most nodes agree on, if that is known. */

@@ -36,7 +36,7 @@ public interface StateMachine {
      * Later entries may have been acknowledged and then lost, and the group goes on from here without them. The machine
      * should never again give out what they may have. It runs on one replica, perhaps twice, and a snapshot follows.
      *
-     * @param seconds since the start of 2025, and at most 2^30. It is also the group's new generation
+     * @param seconds since the start of 2025, and at most 2^30
      */
     default void resumeAfterLoss(int seconds) {}
 

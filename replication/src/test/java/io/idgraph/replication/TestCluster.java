@@ -11,6 +11,7 @@ import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,10 @@ final class TestCluster {
     static final List<String> ABC = List.of("a", "b", "c");
 
     final World world;
+
+    /** By group, the generations that a control group would have on record. */
+    private final Map<Integer, Long> granted = new HashMap<>();
+
     final List<String> nodes = new ArrayList<>();
 
     /** These found no group for now, as when a node has not heard from the control group. */
@@ -99,7 +104,21 @@ final class TestCluster {
             @Override
             public Hint hintFor(int group) {
                 onHint.accept(node);
-                return hints.getOrDefault(node, Hint.NONE);
+                Hint hint = hints.getOrDefault(node, Hint.NONE);
+                return new Hint(
+                        Math.max(hint.generation(), granted.getOrDefault(group, 0L)),
+                        hint.version(),
+                        hint.voters(),
+                        hint.others());
+            }
+
+            @Override
+            public CompletableFuture<Boolean> decideLoss(int group, long before, long generation, List<String> voters) {
+                boolean isFirst = before >= granted.getOrDefault(group, 0L);
+                if (isFirst) {
+                    granted.put(group, generation);
+                }
+                return CompletableFuture.completedFuture(isFirst);
             }
 
             @Override

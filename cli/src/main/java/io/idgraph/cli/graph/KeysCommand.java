@@ -19,7 +19,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "keys",
         description = "Create, list and revoke a tenant's keys, or those for every tenant.",
-        subcommands = {KeysCommand.Create.class, KeysCommand.ListAll.class, KeysCommand.Revoke.class})
+        subcommands = {
+            KeysCommand.Create.class,
+            KeysCommand.ListAll.class,
+            KeysCommand.Revoke.class,
+            KeysCommand.Resume.class
+        })
 public final class KeysCommand {
     abstract static class OnKeys implements Callable<Integer> {
         @Option(
@@ -62,8 +67,9 @@ public final class KeysCommand {
             if (unconfirmed.isEmpty()) {
                 return Exit.OK;
             }
-            terminal.remark("The key is revoked, but " + String.join(", ", unconfirmed)
-                    + " did not confirm it, and may accept the key until reached by a node that knows.");
+            terminal.remark(
+                    "The key is revoked, but " + String.join(", ", unconfirmed)
+                            + " did not confirm it, and may accept the key until reached by a node that knows. For one that is gone for good, run idgraph decommission NODE --dead.");
             return Exit.FAILED;
         }
     }
@@ -102,6 +108,22 @@ public final class KeysCommand {
         @Override
         Request request() {
             return Request.of("DELETE", "keys", keyId);
+        }
+    }
+
+    @Command(name = "resume", description = "Let all keys work again after a restore. Revoke the unwanted ones first.")
+    static final class Resume implements Callable<Integer> {
+        @Mixin
+        private Terminal terminal = new Terminal();
+
+        @Mixin
+        private Connection connection = new Connection();
+
+        @Override
+        public Integer call() throws IOException {
+            connection.client().resumeKeys();
+            terminal.say("Keys work again.");
+            return Exit.OK;
         }
     }
 }

@@ -28,7 +28,8 @@ public final class AcceptLossCommand implements Callable<Integer> {
             names = "--gone",
             paramLabel = "NODE",
             split = ",",
-            description = "Nodes that will never return. A shard that waits for any other is left alone.")
+            description =
+                    "Nodes that will never return. Stop them first. A shard that waits for any other is left alone.")
     private List<String> gone = List.of();
 
     @Option(names = "--yes", description = "Accept the loss.")
@@ -44,6 +45,7 @@ public final class AcceptLossCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         IdgraphClient client = connection.client();
         Request list = Request.get("v1", "cluster", "stalls");
+        int censusBefore = yes ? lastCensus(client) : 0;
         JsonNode report = client.call(
                 yes ? Request.of("POST", "v1", "cluster", "accept-loss").withJson(Map.of("gone", gone)) : list);
         report.path("stalls").forEach(this::describe);
@@ -58,12 +60,7 @@ public final class AcceptLossCommand implements Callable<Integer> {
             terminal.remark("Nothing was changed. Bring back what you can, then run this again with --yes.");
             return Exit.FAILED;
         }
-        if (report.path("stalls")
-                .valueStream()
-                .anyMatch(stall -> stall.path("id").asInt() == 0 && isReopening(stall))) {
-            terminal.remark(
-                    "Keys that were revoked lately work again, unless some node still knows. Revoke them again.");
-        }
+
         List<JsonNode> remaining = report.path("stalls")
                 .valueStream()
                 .filter(stall -> !isReopening(stall))
@@ -74,9 +71,17 @@ public final class AcceptLossCommand implements Callable<Integer> {
         }
         if (!remaining.stream().allMatch(AcceptLossCommand::needsOnlyAWord)) {
             terminal.remark("Some still wait. Two of a shard's nodes must be running, if only with empty directories,"
-                    + " and any other must be named with --gone.");
+                    + " and any other must be named with --gone. The control group must serve.");
         }
-        return remaining.isEmpty() ? Exit.OK : Exit.FAILED;
+        // A census waits for every shard.
+        return remaining.isEmpty() && CensusCommand.report(client, censusBefore, terminal) ? Exit.OK : Exit.FAILED;
+    }
+
+    /** Nodes that wait for a restore have no control group to ask. */
+    private static int lastCensus(IdgraphClient client) {
+        return client.stalls().stalls().stream().anyMatch(stall -> stall.id() == 0)
+                ? 0
+                : client.census().lastEnded();
     }
 
     private void describe(JsonNode stall) {
@@ -92,6 +97,8 @@ public final class AcceptLossCommand implements Callable<Integer> {
                         names(stall.path("absent"))));
         if (needsOnlyAWord(stall)) {
             terminal.say("  Nothing need be lost: " + stall.path("explanation").asText());
+        } else if (id == 0) {
+            terminal.say("  " + stall.path("explanation").asText());
         }
     }
 

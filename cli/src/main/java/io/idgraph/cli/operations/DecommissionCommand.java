@@ -16,11 +16,18 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "decommission", description = "Move everything off a node, so that it can be switched off for good.")
 public final class DecommissionCommand implements Callable<Integer> {
+    private static final int CONFIRMATION_SECONDS = 10;
+
     @Parameters(paramLabel = "NODE", description = "The node's ID.")
     private String node = "";
 
     @Option(names = "--no-wait", description = "Return once the move has begun.")
     private boolean noWait;
+
+    @Option(
+            names = "--dead",
+            description = "Promise that it will never run again, so that it need not confirm leaving.")
+    private boolean dead;
 
     @Mixin
     private Connection connection = new Connection();
@@ -30,6 +37,9 @@ public final class DecommissionCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (dead && noWait) {
+            throw new IllegalArgumentException("--dead waits until the node has left, so it cannot go with --no-wait");
+        }
         IdgraphClient client = connection.client();
         client.call(Request.of("POST", "v1", "nodes", node, "decommission"));
         terminal.say(node + " is draining.");
@@ -37,9 +47,26 @@ public final class DecommissionCommand implements Callable<Integer> {
             while (!hasLeft(client.call(Request.get("v1", "cluster")))) {
                 Thread.sleep(Duration.ofSeconds(1));
             }
+            settleLeaving(client);
             terminal.say(node + " holds nothing now, and can be stopped.");
         }
         return Exit.OK;
+    }
+
+    private void settleLeaving(IdgraphClient client) throws InterruptedException {
+        if (dead) {
+            client.declareDead(node);
+            return;
+        }
+        for (int left = CONFIRMATION_SECONDS; left > 0; left--) {
+            JsonNode unconfirmed = client.call(Request.get("v1", "cluster")).path("unconfirmed_nodes");
+            if (unconfirmed.valueStream().map(JsonNode::asText).noneMatch(node::equals)) {
+                return;
+            }
+            Thread.sleep(Duration.ofSeconds(1));
+        }
+        terminal.remark(node + " has not confirmed leaving. If it runs behind a cut, it may take keys that you revoke."
+                + " Once it is off for good, run this again with --dead.");
     }
 
     /** Without a control leader the list is the asked node's own, and one that has not joined knows nobody. */

@@ -83,7 +83,7 @@ public final class Gateway {
         events = new EventSender(
                 loop, beat, router, descriptions, groups, requestIds, new RequestIds(loop, calls.localNode()));
 
-        policies = new PolicyWriter(loop, directory, router, groups, requestIds, descriptions);
+        policies = new PolicyWriter(loop, directory, router, requestIds, descriptions);
         readers = new Readers(loop, calls, directory, router, questions, shards);
         history = new HistoryReader(router, groups);
         changeWatch = new ChangeWatch(loop, router);

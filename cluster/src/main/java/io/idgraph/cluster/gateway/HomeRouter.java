@@ -1,7 +1,6 @@
 package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.IdentityService;
-import io.idgraph.cluster.recovery.FoundHome;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
@@ -13,9 +12,7 @@ import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -112,26 +109,6 @@ final class HomeRouter {
             }
         }
 
-        /**
-         * A shard that has gone back lacks the tenants that have moved or been recovered onto it since. A client that is told
-         * so gives up its write, or makes an empty tenant in their place.
-         */
-        private CompletableFuture<Void> requireNoOtherHome(Address asked) {
-            List<Integer> tenants = new ArrayList<>();
-            TenantEntry entry = directory.cachedTenant(asked.tenant());
-            if (entry != null) {
-                tenants.addAll(directory.successions().formerTenantsOf(entry));
-            }
-            if (!directory.possibleFormerHomes(asked.tenant()).isEmpty()) {
-                tenants.add(asked.tenant());
-            }
-            return FoundHome.search(groups, directory, tenants, deadline).thenAccept(found -> {
-                if (!found.isEmpty() || entry == null || !lastKnown(entry).equals(asked)) {
-                    throw new ServiceException(Failure.UNAVAILABLE, "the directory has yet to find the tenant's home");
-                }
-            });
-        }
-
         private CompletableFuture<ByteReader> follow(Address from, int hops, ServiceException error) {
             boolean moved = error.failure() == Failure.HOME_MOVED;
             boolean stillOnItsWay = hops > 0 && error.failure() == Failure.UNKNOWN_TENANT;
@@ -141,9 +118,7 @@ final class HomeRouter {
                 if (error.failure() == Failure.UNAVAILABLE) {
                     forgetUnlessMoving(from.tenant());
                 }
-                return error.failure() == Failure.UNKNOWN_TENANT
-                        ? requireNoOtherHome(from).thenCompose(_ -> CompletableFuture.failedFuture(error))
-                        : CompletableFuture.failedFuture(error);
+                return CompletableFuture.failedFuture(error);
             }
             remember(from, inDoubt);
             long pauseMillis = inDoubt ? OVERLOAD_PAUSE_MILLIS : PAUSE_MILLIS;

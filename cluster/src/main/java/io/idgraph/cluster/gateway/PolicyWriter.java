@@ -3,7 +3,6 @@ package io.idgraph.cluster.gateway;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestIds;
-import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
@@ -12,7 +11,6 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
-import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
@@ -23,13 +21,8 @@ import java.util.concurrent.CompletableFuture;
  * Creates tenants and changes their policies. A change names the position that the gateway last saw, and the home
  * refuses it if another has come since. Only a gateway that is still waiting then sends it again.
  */
-record PolicyWriter(
-        Loop loop,
-        Directory directory,
-        HomeRouter router,
-        GroupCalls groups,
-        RequestIds requestIds,
-        Descriptions describer) {
+record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestIds requestIds, Descriptions describer) {
+
     private static final long SPREAD_WAIT_MILLIS = 3_000;
     private static final long SPREAD_POLL_MILLIS = 25;
 
@@ -106,16 +99,8 @@ record PolicyWriter(
                 .latest(tenant, deadline)
                 .thenApply(TenantInfo::position)
                 .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.UNKNOWN_TENANT
-                        ? checkFormerHomes(tenant, deadline).thenApply(_ -> 0L)
+                        ? CompletableFuture.completedFuture(0L)
                         : CompletableFuture.failedFuture(thrown));
-    }
-
-    /** A home that moved and was then lost must be set aside, or the change would make an empty one in its place. */
-    private CompletableFuture<?> checkFormerHomes(TenantEntry tenant, long deadline) {
-        return Futures.all(directory.possibleFormerHomes(tenant.id()).stream()
-                .map(shard -> groups.toLeader(
-                        shard, Method.CHECK_FORMER_HOME, new Address(shard, tenant.id()).request(), deadline))
-                .toList());
     }
 
     /** A small tenant spreads in moments, and its answer should show that. A large one carries on afterwards. */

@@ -6,7 +6,6 @@ import io.idgraph.cluster.epoch.EpochSender;
 import io.idgraph.cluster.epoch.Epochs;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.epoch.LoneEpochs;
-import io.idgraph.cluster.recovery.Leftovers;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
@@ -25,14 +24,11 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.InternalErrors;
-import io.idgraph.platform.Problem;
-import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -63,7 +59,7 @@ public final class Sequencer {
     private final EpochSender sender;
     private final Epochs epochs;
     private final Handover handover;
-    private final Rivals rivals;
+
     private final MoveConsent consent;
     private final Repairer repairer;
     private final GiantThreshold giantThreshold;
@@ -97,7 +93,7 @@ public final class Sequencer {
         giantThreshold = new GiantThreshold(context, tenant.ref(), this::commitExclusively);
         hotspotRefiller = new HotspotRefiller(tenant.ref(), this);
         handover = new Handover(context, shard, tenant);
-        rivals = new Rivals(context, shard, tenant.ref());
+
         consent = new MoveConsent(context, tenant.ref().id(), () -> {
             relocationDue = true;
             advance();
@@ -180,19 +176,6 @@ public final class Sequencer {
         return result;
     }
 
-    /** Fails if the home has taken an entry since a loss, or one may be on its way. */
-    CompletableFuture<Void> setAsideIfUnwritten(String cause) {
-        if (inStep
-                || !caughtUp
-                || writesUnderWay()
-                || !tenant.ownership().require().hasPendingLeap()) {
-            return ServiceException.failed(Failure.UNAVAILABLE, "the tenant is not at rest");
-        }
-        CompletableFuture<Void> stopped = shard.setAside(tenant.ref(), cause);
-        step(() -> stopped);
-        return stopped;
-    }
-
     public <R> CompletableFuture<R> inquire(HomeReplica home, Function<ReadPlanner, ScatterGather<R>> opener) {
         var point = ReadPoint.awaiting(home.publish(home.view()));
         var asker = home.isWhole()
@@ -238,7 +221,7 @@ public final class Sequencer {
                 forgetEpochsIfIdle(home);
             }
             TenantEntry wish = wish();
-            rivals.look(wish);
+
             relocationDue = wish != null && hasNextRelocation(home, wish);
         }
         advance();
@@ -295,15 +278,7 @@ public final class Sequencer {
             }
             return;
         }
-        if (home.hasPendingLeap()
-                && context.directory().successions().holds(tenant.ref().id())) {
-            return; // Its first entry would end the tenant that had replaced it.
-        }
-        TenantEntry wish = wishToSettleFirst(home);
-        if (wish != null) {
-            step(() -> rivals.settle(wish));
-            return;
-        }
+
         if (home.rules().edition() != Edition.CURRENT) {
             step(this::upgrade);
             return;
@@ -323,19 +298,6 @@ public final class Sequencer {
             writesTurn = true;
             step(() -> doChores(home));
         }
-    }
-
-    /** Its first entry after a loss would outrank a successor that has lost nothing. */
-    private @Nullable TenantEntry wishToSettleFirst(HomeReplica home) {
-        TenantEntry wish = home.hasPendingLeap() ? wish() : null;
-        return rivals.mayExist(wish) ? wish : null;
-    }
-
-    /** Says why the tenant takes no writes, if that is a shard which may have a rival. */
-    Optional<Problem> problem() {
-        HomeReplica home = tenant.ownership().active();
-        return Optional.ofNullable(home == null ? null : wishToSettleFirst(home))
-                .flatMap(rivals::problem);
     }
 
     /** Logs where the current rules begin. Nothing else is ordered for a tenant of an earlier release until then. */
@@ -413,10 +375,7 @@ public final class Sequencer {
         }
         RangeMove move = nextMove(home, wish);
         if (move != null) {
-            return Leftovers.pass(context, shard, tenant.ref(), home, move.to())
-                    .thenCompose(isOutdated ->
-                            isOutdated ? sender.deliver(home) : loneEpochs().move(home, home.view(), move))
-                    .thenRun(this::restIfWritesWait);
+            return loneEpochs().move(home, home.view(), move).thenRun(this::restIfWritesWait);
         }
         if (needsLookupTable(home, wish)) {
             return loneEpochs().fillLookupTable(home).thenRun(this::restIfWritesWait);
@@ -435,15 +394,11 @@ public final class Sequencer {
         if (move == null) {
             return needsLookupTable(home, wish) || mayHandOver(wish);
         }
-        // A first range replaces what the shard has, which may be a rival's.
-        return (home.hasRangeOn(move.to()) || !rivals.mayExist(wish)) && consent.allows(move);
+        return consent.allows(move);
     }
 
-    /** A rival would take the arriving home for one that it has had already. */
     private boolean mayHandOver(TenantEntry wish) {
-        return wish.wantedHome() != shard.id()
-                && !rivals.mayExist(wish)
-                && consent.allowsHandover(shard.id(), wish.wantedHome());
+        return wish.wantedHome() != shard.id() && consent.allowsHandover(shard.id(), wish.wantedHome());
     }
 
     /** A tenant that only passes through two shards on its way to another needs none. */

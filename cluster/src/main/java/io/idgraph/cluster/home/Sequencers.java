@@ -5,8 +5,8 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
-import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -59,7 +59,20 @@ public final class Sequencers {
         }
     }
 
+    /** Stops the homes that must wait for the open census. Their next sequencers send all that is kept, which may heal a slice. */
+    public void holdForCensus(Shard shard) {
+        Term term = termOf(shard);
+        for (TenantReplica tenant : List.copyOf(shard.tenants())) {
+            if (isHeld(shard, tenant)) {
+                Optional.ofNullable(term.sequencers.remove(tenant.ref().id())).ifPresent(Sequencer::close);
+            }
+        }
+    }
+
     public Sequencer of(Shard shard, TenantReplica tenant) {
+        if (isHeld(shard, tenant)) {
+            throw ServiceException.tryOtherNode();
+        }
         return termOf(shard)
                 .sequencers
                 .computeIfAbsent(tenant.ref().id(), _ -> new Sequencer(context, shard, tenant, budget));
@@ -68,13 +81,6 @@ public final class Sequencers {
     /** By tenant. One that is new here may have none yet. */
     IntFunction<@Nullable Sequencer> of(Shard shard) {
         return termOf(shard).sequencers::get;
-    }
-
-    public List<Problem> problems() {
-        return terms.values().stream()
-                .flatMap(term -> term.sequencers.values().stream())
-                .flatMap(sequencer -> sequencer.problem().stream())
-                .toList();
     }
 
     WriteQueue.NodeBudget budget() {
@@ -107,14 +113,24 @@ public final class Sequencers {
                 continue;
             }
             TenantReplica tenant = term.shard.tenant(id);
-            if (tenant == null || !hasHomeHere(tenant)) {
-                // It has been set aside, or its home has gone.
+            if (tenant == null || !hasHomeHere(tenant) || isHeld(term.shard, tenant)) {
+                // It has been set aside, its home has gone, or it waits.
                 Optional.ofNullable(term.sequencers.remove(id)).ifPresent(Sequencer::close);
             } else if (needsSequencer(term, tenant)) {
                 of(term.shard, tenant).tick();
                 askForPartitions(tenant);
             }
         }
+    }
+
+    private boolean isHeld(Shard shard, TenantReplica tenant) {
+        OpenCensus census = context.directory().censuses().open();
+        if (census == null || shard.isClosed()) {
+            return shard.isClosed();
+        }
+        HomeReplica home = tenant.ownership().active();
+        return census.covers(shard.id())
+                || (home != null && home.epochsAccepted().keySet().stream().anyMatch(census::covers));
     }
 
     private static boolean hasHomeHere(TenantReplica tenant) {
@@ -132,8 +148,7 @@ public final class Sequencers {
     }
 
     /**
-     * The gateway of a PUT does this too, but it may die once the policy is saved. A restored directory may list the tenant
-     * as a stand-in again, and asking by that name would make another in its place.
+     * The gateway of a PUT does this too, but it may die once the policy is saved. Asking by a stand-in's name would make another in its place.
      */
     private void askForPartitions(TenantReplica tenant) {
         HomeReplica home = tenant.ownership().active();

@@ -4,8 +4,10 @@ import io.idgraph.cluster.epoch.ChunkSender;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.Standing;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
@@ -49,7 +51,13 @@ record HomeTrail(LeaderContext context, Shard shard) {
                     }
                     return successor;
                 })
-                .thenCompose(asked -> Standings.ask(context, asked, tenant.ref().id()))
+                .thenCompose(asked -> context.groups()
+                        .toLeader(
+                                asked,
+                                Method.ASK_STANDING,
+                                new Address(asked, tenant.ref().id()).request(),
+                                context.deadline())
+                        .thenApply(Standing::read))
                 .thenAccept(standing -> {
                     if (standing.isInOffice() && standing.lastMove() >= stranded.moves()) {
                         throw new ServiceException(Failure.HOME_MOVED, Integer.toString(successor));

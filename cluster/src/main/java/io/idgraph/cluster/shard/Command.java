@@ -23,6 +23,8 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
 
     /** In place of a command, says that an {@code ArchiveMarks.Update} follows. Since version 5. */
     static final int ARCHIVED = 0xFC;
+    /** In place of a command, says that the {@link Shard#closure} which follows has ended. Since version 5. */
+    static final int OPEN_SHARD = 0xFD;
 
     /** In place of a kind, says that requests come first. Version 1 has none. */
     private static final int REQUESTS = 0xFF;
@@ -143,6 +145,11 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         /** A {@code ReplayedEpoch}, and the same as for {@link #EPOCH}. */
         REPLAY_EPOCH,
         /** A round of a comparison, and a range of keys. It changes nothing: see {@link Digests}. */
-        DIGEST
+        DIGEST,
+        /**
+         * The last move and the epoch that a census found here, and the {@code Standing} of the later home. It replaces
+         * {@link #GIVE_WAY}, which only release 0.4.0 logged.
+         */
+        YIELD
     }
 }

@@ -168,6 +168,7 @@ final class CommandRunner {
                         .ifPresent(home -> home.idGap().leaderChanged());
             case SKIP_EPOCHS -> ownership.require().skipEpochs(EpochHeader.read(body), body.varint(), slice);
             case GIVE_WAY -> giveWay(body.varint(), Standing.read(body));
+            case YIELD -> yieldTo(body.varint(), body.varint(), Standing.read(body));
             case FORGET_EPOCHS -> ownership.require().recent().forgetThrough(body.varint());
             case REPLAY -> replay(body.varint(), HistoryRecord.read(body), budget);
             case SET_ASIDE, DROP, BEGIN_STAND_IN, FINISH_STAND_IN ->
@@ -189,9 +190,20 @@ final class CommandRunner {
         if (own.lastMove() != lastMoveSeen || !winner.outranks(own)) {
             throw new ServiceException(Failure.OVERTAKEN, "the home has moved on since it was found to be a rival");
         }
+        clearFor(winner, false);
+    }
+
+    private void yieldTo(long lastMoveSeen, long epochSeen, Standing winner) {
+        if (ownership.lastMove() != lastMoveSeen || slice.epoch() != epochSeen) {
+            throw new ServiceException(Failure.OVERTAKEN, "the tenant has changed here since the census asked");
+        }
+        clearFor(winner, ownership.position() == 0 && lastMoveSeen >= winner.lastMoveFrom(shard));
+    }
+
+    private void clearFor(Standing winner, boolean hasItsLog) {
         long position = ownership.position();
         ownership.giveWay(shard, winner, slice);
-        if (!winner.formerHomes().contains(new FormerHome(shard, position))) {
+        if (!hasItsLog && !winner.formerHomes().contains(new FormerHome(shard, position))) {
             // What is kept here is not the winner's, or lacks its end.
             histories.dropThrough(
                     tenant,

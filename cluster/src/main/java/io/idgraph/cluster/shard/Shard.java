@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: hands each committed command to its tenant, and checkpoints them all together. */
 public final class Shard implements StateMachine {
+    /** The {@link #closure} of a shard that serves. */
+    public static final long OPEN = 0;
+
     private static final int FORMAT_VERSION = 5;
     private static final Section[] SECTIONS = Section.values();
 
@@ -53,6 +56,7 @@ public final class Shard implements StateMachine {
     private @Nullable Proposer proposer;
     private @Nullable Leap leap;
     private boolean leaptBeforeReopening;
+    private long closure = OPEN;
     private long workAtSnapshot;
     private long activity = 1;
     private long bytes;
@@ -100,6 +104,23 @@ public final class Shard implements StateMachine {
             bytes = tenants.values().stream().mapToLong(TenantReplica::bytes).sum();
         }
         return bytes;
+    }
+
+    /** From a loss until its census has ended, it takes only the census's commands, and answers nothing else. */
+    public boolean isClosed() {
+        return closure != OPEN;
+    }
+
+    /** Tells the loss for which it is closed from any other. */
+    public long closure() {
+        return closure;
+    }
+
+    /** Does nothing if the shard has gone back again since. */
+    public CompletableFuture<Void> open(long closureJudged) {
+        GroupCalls.requireLeader(group);
+        return Objects.requireNonNull(proposer)
+                .propose(1 + Long.BYTES, out -> out.u8(Command.OPEN_SHARD).i64(closureJudged));
     }
 
     public Histories histories() {
@@ -221,17 +242,9 @@ public final class Shard implements StateMachine {
         requireNotSetAside(tenantId);
         TenantReplica tenant = tenants.get(tenantId);
         if (tenant == null) {
-            requireNoPredecessorOf(tenantId);
             throw HomeOwnership.unknownTenant();
         }
         return tenant;
-    }
-
-    /** A shard that has gone back may lack a tenant, and have the one that it was recovered from. */
-    public void requireNoPredecessorOf(int tenantId) {
-        if (leap != null && listener.mayBeHereUnderOtherId(this, tenantId)) {
-            throw new ServiceException(Failure.UNAVAILABLE, "the directory has yet to find the tenant's home");
-        }
     }
 
     /** Whether a command that failed may have left a tenant half changed. If so, the replica is loaded again. */
@@ -262,6 +275,9 @@ public final class Shard implements StateMachine {
                 var batch = MixedBatch.read(in);
                 context.beat().countWrites(batch.parts().size());
                 results.add(mixedBatches.accept(batch, freshAt));
+            } else if (in.skipIf(Command.OPEN_SHARD)) {
+                closure = in.i64() == closure ? OPEN : closure;
+                results.add(CompletableFuture.completedFuture(null));
             } else if (in.skipIf(Command.ARCHIVED)) {
                 histories.archived().apply(ArchiveMarks.Update.read(in));
                 results.add(CompletableFuture.completedFuture(null));
@@ -305,6 +321,9 @@ public final class Shard implements StateMachine {
         }
         // Before the log, which would else drop what is held for the archive as it is loaded.
         parts.add(Snapshots.of(histories.archived().all().writeTo(Section.ARCHIVED.label())));
+        if (isClosed()) {
+            parts.add(Snapshots.of(Section.CLOSURE.label().i64(closure)));
+        }
         parts.add(Snapshots.labelled(Section.LOG.label(), histories.log().snapshot()));
         parts.add(
                 Snapshots.labelled(Section.CHANGES.label(), histories.changes().snapshot()));
@@ -328,6 +347,7 @@ public final class Shard implements StateMachine {
         if (!leaptBeforeReopening) {
             leapPast(seconds);
         }
+        closure = Objects.requireNonNull(leap).seconds();
     }
 
     @Override
@@ -358,6 +378,7 @@ public final class Shard implements StateMachine {
             case LOG -> histories.log().restore(in);
             case CHANGES -> histories.changes().restore(in);
             case MIXED_RECEIPTS -> mixedBatches.restore(in);
+            case CLOSURE -> closure = in.i64();
             case LEAP -> restoreLeap(Leap.read(in));
             case FRAGMENT -> restoreFragment(in.bool(), in.raw(in.remaining()));
         }
@@ -457,8 +478,6 @@ public final class Shard implements StateMachine {
         void leadershipChanged(Shard shard, boolean leading);
 
         void closed(Shard shard);
-
-        boolean mayBeHereUnderOtherId(Shard shard, int tenant);
     }
 
     /** The ordinal is stored. */
@@ -470,7 +489,8 @@ public final class Shard implements StateMachine {
         FRAGMENT,
         LEAP,
         MIXED_RECEIPTS,
-        ARCHIVED;
+        ARCHIVED,
+        CLOSURE;
 
         ByteWriter label() {
             return new ByteWriter().u8(FORMAT_VERSION).constant(this);

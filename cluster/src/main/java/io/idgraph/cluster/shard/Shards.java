@@ -11,10 +11,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,6 @@ public final class Shards {
     private IntPredicate mayAnswer = _ -> false;
     private BiConsumer<Shard, Boolean> onLeadership = (_, _) -> {};
     private Runnable onClosed = () -> {};
-    private BiPredicate<Shard, Integer> hasPredecessor = (_, _) -> false;
 
     public Shards(ShardContext context) {
         this.context = context;
@@ -40,11 +39,6 @@ public final class Shards {
     /** The listener runs just before the replica frees its memory. */
     public void onReplicaClosed(Runnable listener) {
         onClosed = listener;
-    }
-
-    /** A tenant that a shard lacks is not called unknown if it passes this test. */
-    public void findPredecessorsWith(BiPredicate<Shard, Integer> test) {
-        hasPredecessor = test;
     }
 
     public Shard create(int id) {
@@ -66,11 +60,6 @@ public final class Shards {
                     onClosed.run();
                 }
             }
-
-            @Override
-            public boolean mayBeHereUnderOtherId(Shard shard, int tenant) {
-                return hasPredecessor.test(shard, tenant);
-            }
         });
     }
 
@@ -79,7 +68,8 @@ public final class Shards {
     }
 
     public @Nullable Shard replicaIfAny(int id) {
-        return mayAnswer.test(id) ? running.get(id) : null;
+        Shard shard = mayAnswer.test(id) ? running.get(id) : null;
+        return shard == null || shard.isClosed() ? null : shard;
     }
 
     /** For handlers: the replica here, or else the failure that sends the caller to another node. */
@@ -96,6 +86,13 @@ public final class Shards {
         Shard shard = replica(id);
         GroupCalls.requireLeader(shard.group());
         return shard;
+    }
+
+    /** The same for the census, which alone may call a shard that is closed. */
+    public Shard leaderEvenIfClosed(int id) {
+        Shard shard = mayAnswer.test(id) ? running.get(id) : null;
+        GroupCalls.requireLeader(shard == null ? null : shard.group());
+        return Objects.requireNonNull(shard);
     }
 
     public long bytes() {

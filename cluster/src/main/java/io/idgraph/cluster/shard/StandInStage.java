@@ -19,7 +19,7 @@ public enum StandInStage {
             case BEGIN_STAND_IN -> this == NONE ? UNFINISHED : this;
             case FINISH_STAND_IN -> this == IN_USE ? this : FINISHED;
             case EVENTS, POLICY, EPOCH, HAND_OVER -> this == FINISHED ? IN_USE : this;
-            case GIVE_WAY -> this == UNFINISHED ? NONE : this;
+            case GIVE_WAY, YIELD -> this == UNFINISHED ? NONE : this;
             default -> this;
         };
     }

@@ -85,6 +85,11 @@ public final class HomeReplica {
         return rules.position() - unearnedPositions;
     }
 
+    /** Its position, or the one before the entries that a loss has left in doubt and given other positions. */
+    public long certainPosition() {
+        return unearnedPositions == 0 ? rules.position() : lost.lastKept();
+    }
+
     public long bytes() {
         return rules.bytes() + recent.bytes();
     }
@@ -262,8 +267,20 @@ public final class HomeReplica {
         chain.expect(links);
     }
 
-    /** By shard, the epochs that its slice can be at, oldest first: the last one delivered, and those still owed. */
+    /** Those of {@link #epochsAccepted} that leave no slice's epoch open. */
     public SortedMap<Integer, List<Long>> epochsPossible() {
+        SortedMap<Integer, List<Long>> epochs = epochsAccepted();
+        epochs.values().removeIf(possible -> possible.getFirst() == WriteSet.UNSTATED);
+        return epochs;
+    }
+
+    /** Whether the write sets still kept lead a slice from this epoch to the present. A first range replaces anything older. */
+    public static boolean accepts(List<Long> accepted, long epoch) {
+        return accepted.contains(epoch) || (accepted.getFirst() == WriteSet.UNSTATED && epoch < accepted.get(1));
+    }
+
+    /** By shard, the epochs that its slice can be at, oldest first: the last one delivered, and those still owed. */
+    public SortedMap<Integer, List<Long>> epochsAccepted() {
         SortedMap<Integer, List<Long>> epochs = new TreeMap<>();
         for (Outbox outbox : recent.outboxes()) {
             outbox.writeSets()
@@ -274,7 +291,6 @@ public final class HomeReplica {
                             .add(outbox.epoch()));
         }
         view.placement().shards().forEach(slice -> epochs.putIfAbsent(slice, List.of(view.epochOf(slice))));
-        epochs.values().removeIf(possible -> possible.getFirst() == WriteSet.UNSTATED);
         return epochs;
     }
 

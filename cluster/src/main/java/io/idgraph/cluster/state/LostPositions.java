@@ -16,6 +16,11 @@ final class LostPositions {
         ranges.add(new Range(lastKept, leapEnd));
     }
 
+    /** The position before the last leap. */
+    long lastKept() {
+        return ranges.isEmpty() ? 0 : ranges.getLast().lastKept();
+    }
+
     boolean contains(long position) {
         return ranges.stream().anyMatch(range -> range.lastKept() < position && position < range.leapEnd());
     }

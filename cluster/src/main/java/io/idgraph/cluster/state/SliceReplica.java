@@ -12,10 +12,11 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
-import java.util.List;
 
 /** A tenant's records on one shard, and how far they have got. */
 public final class SliceReplica {
+    private static final String DISAGREEMENT = "the tenant's shards disagree, since one has lost data";
+
     private final Slice records;
     private final ChunkReceiver writeSets = new ChunkReceiver();
     private final Fragments.Joiner arriving = new Fragments.Joiner();
@@ -53,11 +54,6 @@ public final class SliceReplica {
 
     public boolean has(long epoch) {
         return epoch <= epoch() && !wasLeaptOver(epoch);
-    }
-
-    /** Whether it is at one of these epochs of its home's, or has gone on from the last of them. */
-    public boolean isAtOrPast(List<Long> epochs) {
-        return epochs.contains(epoch()) || has(epochs.getLast());
     }
 
     /** The tenant's position when these records last changed. */
@@ -191,8 +187,13 @@ public final class SliceReplica {
         return leapFromEpoch < epoch && epoch < leapToEpoch;
     }
 
+    /** Whether a write set failed because it does not follow the slice's epoch. */
+    public static boolean isDisagreement(ServiceException failure) {
+        return DISAGREEMENT.equals(failure.getMessage());
+    }
+
     private static ServiceException otherHistory() {
-        return new ServiceException(Failure.UNAVAILABLE, "the tenant's shards disagree, since one has lost data");
+        return new ServiceException(Failure.UNAVAILABLE, DISAGREEMENT);
     }
 
     public void writeLeap(ByteWriter out) {

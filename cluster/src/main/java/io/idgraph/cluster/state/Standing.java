@@ -19,7 +19,7 @@ public record Standing(
     private static final long NO_HOME = -1;
 
     /** Acknowledged entries decide, and those that follow a loss have the highest positions. */
-    public static final Comparator<Standing> BY_RANK = Comparator.comparingLong(Standing::position)
+    private static final Comparator<Standing> BY_RANK = Comparator.comparingLong(Standing::position)
             .thenComparingLong(Standing::lastMove)
             .thenComparingInt(Standing::shard);
 
@@ -59,9 +59,9 @@ public record Standing(
         return position != NO_HOME && !isInOffice();
     }
 
-    /** Whether it cannot be an earlier stage of the given home, which was in office at a later moment. */
-    public boolean isRivalOf(Standing home) {
-        return isInOffice() || lastMove > home.lastMove;
+    /** The number of the last move that took this home away from a shard, or 0. */
+    public int lastMoveFrom(int formerShard) {
+        return formerHomes.stream().map(FormerHome::shard).toList().lastIndexOf(formerShard) + 1;
     }
 
     public boolean outranks(Standing other) {

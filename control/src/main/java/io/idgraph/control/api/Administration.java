@@ -27,7 +27,7 @@ public interface Administration {
     /** Nodes and replicas as in this node's copy, with leaders and states as of its last heartbeat. Call it on the loop. */
     ClusterView cachedCluster();
 
-    /** Fails with {@code NOT_FOUND} once the control group has confirmed that there is no such key. */
+    /** Fails with {@code NOT_FOUND} once the control group has confirmed that there is no such key, and with {@code UNAVAILABLE} while keys are suspended. */
     CompletableFuture<KeyEntry> key(KeyHash hash);
 
     /**
@@ -53,6 +53,17 @@ public interface Administration {
      * nodes would be left.
      */
     CompletableFuture<Void> decommission(String node);
+
+    /** The retired nodes that have not confirmed it, as in this node's copy. Call it on the loop. */
+    List<String> cachedUnconfirmedLeavers();
+
+    /** Takes an operator's word that a retired node will never run again. Fails with {@code NOT_FOUND} or {@code CONFLICT}. */
+    CompletableFuture<Void> declareDead(String node);
+
+    CompletableFuture<CensusView> census();
+
+    /** Lets the tenants' keys work again after a restore. */
+    CompletableFuture<Void> resumeKeys();
 
     /** Never fails. */
     CompletableFuture<StallReport> stalls();

@@ -21,12 +21,6 @@ public interface Directory {
     /** Rises soon after the group is reopened, and now and then besides. */
     long generationOf(int group);
 
-    /** Whether the control group confirms that it has no such shard. One that has a leader is soon listed again. */
-    CompletableFuture<Boolean> isShardLost(int shard, long deadline);
-
-    /** Whether the control group has ever lost the shard, though it may be listed again. It is then newer than a restore. */
-    CompletableFuture<Boolean> wasShardLost(int shard, long deadline);
-
     /** Completes once this node has every change that the control group had made before the call. */
     CompletableFuture<Void> refresh(long deadline);
 
@@ -42,9 +36,6 @@ public interface Directory {
     /** Asks the control group only on a miss, and fails with {@code UNKNOWN_TENANT} only if that confirms it. */
     CompletableFuture<TenantEntry> tenant(String name, long deadline);
 
-    /** The shards that may have held the tenant's home: none unless it has moved, and then all. */
-    List<Integer> possibleFormerHomes(int tenant);
-
     @Nullable
     TenantEntry standInFor(TenantEntry tenant);
 
@@ -54,14 +45,14 @@ public interface Directory {
     /** The stand-in takes the tenant's name, and so its keys. Completes once every reachable node knows. */
     CompletableFuture<Void> replace(TenantEntry tenant, TenantEntry standIn, List<Integer> wantedShards, long deadline);
 
-    /** Whether a later tenant has taken this one's place, so that its records may be freed once that one holds them. */
+    /** Whether a later tenant has taken this one's place, so that its records may be freed. */
     boolean isReplaced(int id, long seed);
 
     StandIns standIns();
 
     BackupCatalog backups();
 
-    Successions successions();
+    Censuses censuses();
 
     /** Notes, for placement, that this node was asked to read from the tenant. */
     void countLookup(int tenant);

@@ -17,7 +17,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -32,7 +34,7 @@ public final class Catalog {
     public static final int TENANTS_MAX = 50_000;
     private static final int FORMAT = 4;
     private static final int CHANGES_KEPT = 16_384;
-    private static final int JUST_RESUMED = 1;
+
     private static final int HAS_EARLIER_GENERATIONS = 2;
     private static final int HAS_FORMER_TENANTS = 4;
 
@@ -48,6 +50,7 @@ public final class Catalog {
     private final Map<String, TenantRecord> standInsByName = new TreeMap<>();
     private final ApiKeys keys = new ApiKeys();
     private final Cells cells = new Cells();
+    private final LossRecords losses = new LossRecords();
 
     /** The tenants and stand-ins that others have replaced. */
     private final EndedTenants replaced = new EndedTenants();
@@ -55,6 +58,7 @@ public final class Catalog {
     private final EndedTenants former = new EndedTenants();
 
     private final Map<String, Long> retiredAt = new TreeMap<>();
+    private final NavigableSet<String> unconfirmedLeavers = new TreeSet<>();
     private final SkippedVersions skipped = new SkippedVersions();
     private final Deque<Step> recent = new ArrayDeque<>();
     private BackupSetting backup = BackupSetting.NONE;
@@ -62,7 +66,6 @@ public final class Catalog {
     private long version;
     private long mark;
     private int lossSeconds;
-    private boolean justResumed;
     private int nextTenantId = 1;
     private int nextShardId = 1;
 
@@ -90,7 +93,7 @@ public final class Catalog {
         }
         if (catalog.storedFormat > 2) {
             int flags = in.u8();
-            catalog.justResumed = (flags & JUST_RESUMED) != 0;
+
             if ((flags & HAS_EARLIER_GENERATIONS) != 0) {
                 in.list(ByteReader::varint);
             }
@@ -105,6 +108,10 @@ public final class Catalog {
         } else {
             catalog.nextTenantId = catalog.idAfter(catalog.tenants);
             catalog.nextShardId = catalog.idAfter(catalog.groups);
+        }
+        if (catalog.storedFormat > 3) {
+            catalog.losses.restore(in);
+            catalog.unconfirmedLeavers.addAll(Lists.readNodes(in));
         }
         catalog.backup = catalog.storedFormat > 3 ? BackupSetting.read(in) : BackupSetting.NONE;
         return catalog;
@@ -125,12 +132,15 @@ public final class Catalog {
         keys.writeTo(out);
         cells.writeTo(out);
         skipped.writeTo(out.i64(mark));
-        out.u8((justResumed ? JUST_RESUMED : 0) | HAS_FORMER_TENANTS);
+        out.u8(HAS_FORMER_TENANTS);
         out.varint(lossSeconds).varint(nextTenantId).varint(nextShardId);
         replaced.writeTo(out);
         out.list(
                 retiredAt.entrySet(), (node, item) -> item.string(node.getKey()).varint(node.getValue()));
-        return former.writeTo(out).add(backup::writeTo);
+        return former.writeTo(out)
+                .add(losses::writeTo)
+                .strings(unconfirmedLeavers)
+                .add(backup::writeTo);
     }
 
     /** The format that it was read from. */
@@ -162,11 +172,6 @@ public final class Catalog {
     /** When the control group last lost changes, in seconds since 2025, or 0. */
     public int lossSeconds() {
         return lossSeconds;
-    }
-
-    /** Whether nothing has changed since a loss, so that copies may still have what it took. */
-    public boolean isJustResumed() {
-        return justResumed;
     }
 
     /** The changes after a version, or null if they are no longer all kept, or it is from another history. */
@@ -276,9 +281,22 @@ public final class Catalog {
         return replaced.contains(id, seed);
     }
 
-    /** Those that once had a name which another has now. Unlike a stand-in, each may hold the only copy of its data. */
-    public EndedTenants formerTenants() {
+    EndedTenants replaced() {
+        return replaced;
+    }
+
+    /** Only for {@link OldSuccessions}. */
+    EndedTenants formerTenants() {
         return former;
+    }
+
+    public LossRecords losses() {
+        return losses;
+    }
+
+    /** The retired nodes that may not know it, and so may still take keys that are revoked since. */
+    public List<String> unconfirmedLeavers() {
+        return unconfirmedLeavers.stream().filter(this::isRetired).toList();
     }
 
     public Cells cells() {
@@ -303,10 +321,14 @@ public final class Catalog {
                     advance(id, Standing.ACTIVE, Standing.DRAINING);
                 }
             }
-            case Change.NodeRetired(var id) -> {
+            case Change.NodeRetired(var id, boolean mustConfirm) -> {
                 advance(id, Standing.DRAINING, Standing.RETIRED);
                 retiredAt.put(id, version);
+                if (mustConfirm) {
+                    unconfirmedLeavers.add(id);
+                }
             }
+            case Change.NodeLeft(var id) -> unconfirmedLeavers.remove(id);
             case Change.ShardCreated(var shard) -> {
                 if (groups.putIfAbsent(shard.id(), shard) == null
                         && !shard.wanted().isEmpty()) {
@@ -337,14 +359,18 @@ public final class Catalog {
             case Change.StandInMade(var standIn, int replaces) -> new StandInChanges(this).make(standIn, replaces);
             case Change.StandInOpened opened -> new StandInChanges(this).open(opened);
             case Change.StandInGivenUp(int standIn) -> new StandInChanges(this).giveUp(standIn);
-            case Change.TenantRecalled recalled -> recall(recalled);
-            case Change.TenantGivenUp(int tenant, long seed) -> {
-                if (!isUsed(tenant)) {
-                    replaced.add(tenant, seed);
-                    former.add(tenant, seed);
-                }
+            case Change.TenantRecalled recalled -> new OldSuccessions(this).recall(recalled);
+            case Change.TenantGivenUp(int tenant, long seed) -> new OldSuccessions(this).giveUp(tenant, seed);
+            case Change.TenantReinstated(var tenant, int inPlaceOf) ->
+                new OldSuccessions(this).reinstate(tenant, inPlaceOf);
+            case Change.LossAccepted loss -> new LossChanges(this).accept(loss);
+            case Change.ClusterRestored restore -> {
+                losses.restored(restore, backup.writes());
+                backup = backup.readOnly();
             }
-            case Change.TenantReinstated(var tenant, int inPlaceOf) -> reinstate(tenant, inPlaceOf);
+            case Change.CensusAsked(int shard) -> losses.askForCensus(shard);
+            case Change.CensusEnded(var result) -> new LossChanges(this).endCensus(result);
+            case Change.KeysResumed _ -> losses.resumeKeys();
             case Change.Leapt leapt -> {
                 if (leapt.lossSeconds() > 0) {
                     lossSeconds = Math.toIntExact(Counters.secondsPast(lossSeconds, leapt.lossSeconds()));
@@ -357,7 +383,7 @@ public final class Catalog {
             case Change.KeyCreated(var key) -> keys.add(key);
             case Change.KeyRevoked(var hash) -> keys.revoke(hash);
         }
-        justResumed = change instanceof Change.Leapt leapt && leapt.lossSeconds() > 0;
+
         recent.addLast(new Step(version, change));
         skipped.add(version, change.versionAfter(version));
         version = change.versionAfter(version);
@@ -427,56 +453,20 @@ public final class Catalog {
         }
     }
 
-    private void recall(Change.TenantRecalled recalled) {
-        if (hasPlaceFor(recalled)) {
-            TenantRecord standIn = recalled.isSuccession() ? standInFor(recalled.inPlaceOf()) : null;
-            if (standIn != null) {
-                standInsByName.remove(standIn.entry().name());
-                if (standIn.entry().id() != recalled.tenant().entry().id()) {
-                    end(standIn.entry().id()); // It has the predecessor's data, and would pass for the successor's.
-                }
-            }
-            TenantEntry entry = recalled.tenant().entry();
-            if (recalled.isSuccession()) {
-                former.add(recalled.inPlaceOf(), entry.seed());
-            }
-            former.remove(entry.id());
-            tenants.remove(recalled.inPlaceOf());
-            put(recalled.tenant().wishingOnlyFor(groups.keySet()));
-        }
-    }
-
-    private void reinstate(TenantRecord tenant, int inPlaceOf) {
-        TenantEntry entry = tenant.entry();
-        TenantRecord namesake = tenant(entry.name());
-        if (namesake != null && namesake.entry().id() == inPlaceOf && former.contains(entry.id(), entry.seed())) {
-            TenantRecord standIn = standInsByName.remove(entry.name() + TenantEntry.STAND_IN_SUFFIX);
-            if (standIn != null) {
-                end(standIn.entry().id());
-            }
-            end(inPlaceOf);
-            former.add(inPlaceOf, entry.seed());
-            former.remove(entry.id());
-            replaced.remove(entry.id());
-            put(tenant.wishingOnlyFor(groups.keySet()));
-        }
-    }
-
-    boolean hasPlaceFor(Change.TenantRecalled recalled) {
-        TenantEntry tenant = recalled.tenant().entry();
-        TenantRecord namesake = tenant(tenant.name());
-        TenantRecord standIn = standInFor(recalled.inPlaceOf());
-        boolean wasStandIn = standIn != null && standIn.entry().id() == tenant.id();
-        return recalled.inPlaceOf() == (namesake == null ? 0 : namesake.entry().id())
-                && (tenant.id() == recalled.inPlaceOf() || wasStandIn || !isUsed(tenant.id()));
-    }
-
+    /** Its records may then be freed. */
     void end(int tenantId) {
-        TenantRecord ended = tenants.remove(tenantId);
+        TenantRecord ended = unlist(tenantId);
         if (ended != null) {
             replaced.add(tenantId, ended.entry().seed());
             standInsByName.remove(ended.entry().name());
+            losses.forget(tenantId);
         }
+    }
+
+    /** Other threads find it by its name until another has that. */
+    @Nullable
+    TenantRecord unlist(int tenantId) {
+        return tenants.remove(tenantId);
     }
 
     void put(TenantRecord tenant) {
@@ -486,5 +476,10 @@ public final class Catalog {
         }
         (tenant.entry().isStandIn() ? standInsByName : tenantsByName)
                 .put(tenant.entry().name(), tenant);
+    }
+
+    void put(ShardEntry shard) {
+        groups.put(shard.id(), shard);
+        skipUsedShardIds();
     }
 }

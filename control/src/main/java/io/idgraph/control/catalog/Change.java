@@ -1,6 +1,7 @@
 package io.idgraph.control.catalog;
 
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.NodeInfo;
@@ -22,7 +23,15 @@ public sealed interface Change {
 
     record NodeDraining(String node) implements Change {}
 
-    record NodeRetired(String node) implements Change {}
+    /** @param mustConfirm false as logged up to release 0.4.0, which did not wait for {@link NodeLeft} */
+    record NodeRetired(String node, boolean mustConfirm) implements Change {
+        public NodeRetired(String node) {
+            this(node, true);
+        }
+    }
+
+    /** A retired node has shown that it knows, or an operator has declared it dead. */
+    record NodeLeft(String node) implements Change {}
 
     record ShardCreated(ShardEntry shard) implements Change {}
 
@@ -62,24 +71,40 @@ public sealed interface Change {
 
     record KeyRevoked(KeyHash hash) implements Change {}
 
-    /** A tenant that the control group had lost, as a node's copy still had it. Its name must belong to {@code inPlaceOf}, or be free if that is 0. */
-    record TenantRecalled(TenantRecord tenant, int inPlaceOf) implements Change {
-        /** Whether the catalog has the tenant, and has lost only a move of its home. */
-        public boolean isMove() {
-            return inPlaceOf == tenant.entry().id();
+    /** Made only by release 0.4.0, like the next two: see {@link OldSuccessions}. */
+    record TenantRecalled(TenantRecord tenant, int inPlaceOf) implements Change {}
+
+    record TenantGivenUp(int tenant, long seed) implements Change {}
+
+    record TenantReinstated(TenantRecord tenant, int inPlaceOf) implements Change {}
+
+    /**
+     * A shard goes on from its heir's log, in a new generation. No log of an earlier one counts again. It opens a census,
+     * and does nothing unless the catalog still has the generation before.
+     */
+    record LossAccepted(int shard, long generationBefore, long generation, String heir, List<String> voters)
+            implements Change {
+        static LossAccepted read(ByteReader in) {
+            return new LossAccepted(in.smallVarint(), in.varint(), in.varint(), in.string(), Lists.readNodes(in));
         }
 
-        /** Whether the catalog has the tenant that this one had replaced. */
-        public boolean isSuccession() {
-            return inPlaceOf != 0 && !isMove();
+        void writeFields(ByteWriter out) {
+            out.varint(shard)
+                    .varint(generationBefore)
+                    .varint(generation)
+                    .string(heir)
+                    .strings(voters);
         }
     }
 
-    /** A tenant that the control group had lost ends without being recalled, since a restored namesake goes on. */
-    record TenantGivenUp(int tenant, long seed) implements Change {}
+    /** The control group has gone back, with these shards. All tenants and keys wait for a census. */
+    record ClusterRestored(boolean keepsKeys, List<Integer> shards) implements Change {}
 
-    /** A former tenant takes its name back from one that its shards have lost. */
-    record TenantReinstated(TenantRecord tenant, int inPlaceOf) implements Change {}
+    record CensusAsked(int shard) implements Change {}
+
+    record CensusEnded(CensusResult result) implements Change {}
+
+    record KeysResumed() implements Change {}
 
     /** Moves the version forward, and the counters of IDs elsewhere. A number that is 0 changes nothing. */
     record Leapt(long version, int nextTenantId, int nextShardId, int lossSeconds) implements Change {}
@@ -98,7 +123,7 @@ public sealed interface Change {
         return switch (tag) {
             case 0 -> new NodeJoined(NodeInfo.read(in), in.i64());
             case 1 -> new NodeDraining(in.string());
-            case 2 -> new NodeRetired(in.string());
+            case 2 -> new NodeRetired(in.string(), false);
             case 3 -> new ShardCreated(ShardEntry.readWithoutGeneration(in));
             case 4 -> new ReplicasSeen(in.smallVarint(), Lists.readNodes(in));
             case 5 -> new ReplicasWanted(in.smallVarint(), Lists.readNodes(in));
@@ -123,6 +148,13 @@ public sealed interface Change {
             case 42 -> new StandInGivenUp(in.smallVarint());
             case 60 -> new BackupSet(BackupSetting.read(in));
             case 70 -> new Marked(in.i64());
+            case 50 -> new ClusterRestored(in.bool(), Lists.readShards(in));
+            case 51 -> LossAccepted.read(in);
+            case 52 -> new CensusAsked(in.smallVarint());
+            case 53 -> new CensusEnded(CensusResult.read(in));
+            case 54 -> new KeysResumed();
+            case 55 -> new NodeRetired(in.string());
+            case 56 -> new NodeLeft(in.string());
             default -> throw new MalformedException("unknown catalog change " + tag);
         };
     }
@@ -137,7 +169,15 @@ public sealed interface Change {
                 out.u8(28).add(info::writeTo).i64(incarnation);
             case Marked(long mark) -> out.u8(70).i64(mark);
             case NodeDraining(var node) -> out.u8(1).string(node);
-            case NodeRetired(var node) -> out.u8(2).string(node);
+            case NodeRetired(var node, boolean mustConfirm) ->
+                out.u8(mustConfirm ? 55 : 2).string(node);
+            case NodeLeft(var node) -> out.u8(56).string(node);
+            case ClusterRestored(boolean keepsKeys, var shards) ->
+                Lists.writeShards(shards, out.u8(50).bool(keepsKeys));
+            case LossAccepted loss -> loss.writeFields(out.u8(51));
+            case CensusAsked(int shard) -> out.u8(52).varint(shard);
+            case CensusEnded(var result) -> result.writeTo(out.u8(53));
+            case KeysResumed _ -> out.u8(54);
             case ShardCreated(var shard) -> shard.writeTo(out.u8(22));
             case ReplicasSeen(int shard, var nodes, long generation, long seenAt) ->
                 out.u8(23).varint(shard).strings(nodes).varint(generation).varint(seenAt);

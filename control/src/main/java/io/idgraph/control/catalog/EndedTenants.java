@@ -2,7 +2,6 @@ package io.idgraph.control.catalog;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -12,10 +11,6 @@ public final class EndedTenants {
 
     public boolean contains(int id, long seed) {
         return Long.valueOf(seed).equals(seeds.get(id));
-    }
-
-    public List<Integer> withSeed(long seed) {
-        return seeds.keySet().stream().filter(id -> contains(id, seed)).toList();
     }
 
     boolean contains(int id) {

@@ -77,10 +77,6 @@ public record ShardEntry(
         out.varint(generation).varint(seenAt);
     }
 
-    boolean isOlderThan(Change.ReplicasSeen seen) {
-        return generation < seen.generation() || (generation == seen.generation() && seenAt < seen.seenAt());
-    }
-
     ShardEntry with(Change.ReplicasSeen seen) {
         return new ShardEntry(id, founders, true, seen.nodes(), wanted, seen.generation(), seen.seenAt());
     }

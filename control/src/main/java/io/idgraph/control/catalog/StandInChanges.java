@@ -66,6 +66,7 @@ record StandInChanges(Catalog catalog) {
             catalog.formerTenants().add(replaced, standIn.seed());
         }
         catalog.put(new TenantRecord(standIn.opened(), partitions, 0));
+        catalog.losses().restartCensus();
     }
 
     private int holder(String name) {

@@ -5,7 +5,7 @@ import io.idgraph.control.api.TenantLineage;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
-import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * A tenant's entry, with what only placement needs.
@@ -35,16 +35,11 @@ public record TenantRecord(TenantEntry entry, int partitions, int homeMoves) {
         out.varint(partitions).varint(homeMoves);
     }
 
-    /** Placed where its home says that it is. */
-    public TenantRecord foundAt(int home, int moves, List<Integer> slices) {
-        return new TenantRecord(placed(home, home, slices), partitions, moves);
-    }
-
     /** Without wishes for shards that the catalog has lost. */
-    TenantRecord wishingOnlyFor(Set<Integer> shards) {
-        int home = shards.contains(entry.wantedHome()) ? entry.wantedHome() : entry.home();
+    TenantRecord wishingOnlyFor(IntPredicate isListed) {
+        int home = isListed.test(entry.wantedHome()) ? entry.wantedHome() : entry.home();
         List<Integer> slices =
-                entry.wantedShards().stream().filter(shards::contains).toList();
+                entry.wantedShards().stream().filter(isListed::test).toList();
         return withWish(home, slices.isEmpty() ? List.of(home) : slices);
     }
 

@@ -79,5 +79,8 @@ public record RestorePlan(
             catalog.apply(new Change.ReplicasSeen(id, members, generation, catalog.version()));
             catalog.apply(new Change.ReplicasWanted(id, members));
         });
+        catalog.apply(new Change.ClusterRestored(
+                keepsKeys,
+                List.copyOf(groups.tailMap(ShardEntry.CONTROL_GROUP + 1).keySet())));
     }
 }

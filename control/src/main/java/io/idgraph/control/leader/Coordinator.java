@@ -39,8 +39,9 @@ public final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
     private static final long HURRY_MILLIS = 20;
 
-    /** How long requests wait, after a loss, for the nodes to tell what it took. */
-    private static final long RECALL_MILLIS = 2_500;
+    private static final Problem KEYS_SUSPENDED = new Problem(
+            "keys_suspended",
+            "the tenants' keys get 503, since the cluster was restored and may have forgotten revocations. Revoke those keys again, then run: idgraph keys resume");
 
     private final Loop loop;
     private final ControlSettings settings;
@@ -61,7 +62,7 @@ public final class Coordinator {
     private long nextBalance;
     private List<Problem> problems = List.of();
     private final WaitingRequests requests = new WaitingRequests();
-    private CompletableFuture<Void> recalled = CompletableFuture.completedFuture(null);
+
     private @Nullable CompletableFuture<Void> overtaking;
     private boolean accountedFor;
     private Roster roster = Roster.NONE;
@@ -85,7 +86,12 @@ public final class Coordinator {
     }
 
     public List<Problem> problems() {
-        return isLeading() ? problems : List.of();
+        if (!isLeading()) {
+            return List.of();
+        }
+        return catalog.losses().areKeysSuspended()
+                ? Stream.concat(problems.stream(), Stream.of(KEYS_SUSPENDED)).toList()
+                : problems;
     }
 
     void stop() {
@@ -104,12 +110,7 @@ public final class Coordinator {
 
     /** Completes once the catalog has everything that earlier leaders committed. Free after the first time. */
     CompletableFuture<Void> whenCaughtUp() {
-        return caughtUp ? CompletableFuture.completedFuture(null) : barrier().thenRun(this::noteCaughtUp);
-    }
-
-    /** Completes once the nodes have had a fair chance to bring back what a loss has just taken from the catalog. */
-    CompletableFuture<Void> whenRecalled() {
-        return whenCaughtUp().thenCompose(_ -> recalled);
+        return caughtUp ? CompletableFuture.completedFuture(null) : barrier().thenRun(() -> caughtUp = true);
     }
 
     /**
@@ -125,7 +126,7 @@ public final class Coordinator {
         }
         return barrier().thenCompose(_ -> {
             if (copyVersion > catalog.version() && (overtaking == null || overtaking.isDone())) {
-                LOG.warn("A node knows of changes that the control group has lost, and will bring back what it can");
+                LOG.warn("A node knows of changes that the control group has lost");
                 int seconds = Counters.secondsOfLoss(loop.wallMillis(), loop.random());
                 overtaking = commit(List.of(Leaps.pastLoss(copyVersion, seconds, loop.random())));
             }
@@ -157,6 +158,13 @@ public final class Coordinator {
         if (reports.isNews(report)) {
             accountedFor = false;
             hurry();
+        }
+        String node = report.info().id();
+        if (isInStep
+                && copyVersion > catalog.retiredAt(node)
+                && catalog.unconfirmedLeavers().contains(node)
+                && !committing) {
+            record(List.of(new Change.NodeLeft(node)));
         }
         if (homes != null && homes.isEmpty() && !report.leads().isEmpty()) {
             homes = null;
@@ -192,10 +200,6 @@ public final class Coordinator {
         return reports.lacksLoadsOf(report);
     }
 
-    boolean awaitsLostTenant(String name) {
-        return catalog.lossSeconds() > 0 && catalog.tenant(name) == null && reports.awaits(name, loop.millis());
-    }
-
     /** Whether any shard is known to have a leader. */
     boolean canChooseHome() {
         return !homes().isEmpty();
@@ -222,13 +226,6 @@ public final class Coordinator {
         return homes;
     }
 
-    private void noteCaughtUp() {
-        if (!caughtUp && catalog.isJustResumed()) {
-            recalled = Futures.sleep(loop, RECALL_MILLIS);
-        }
-        caughtUp = true;
-    }
-
     private void scheduleRound(long delayMillis) {
         timer.cancel();
         timer = loop.schedule(delayMillis, this::round);
@@ -245,9 +242,7 @@ public final class Coordinator {
         } else {
             List<Change> news = reports.unrecorded(loop.millis());
             accountedFor = news.isEmpty() && reports.hasHeardAll(loop.millis());
-            if (accountedFor) {
-                recalled.complete(null);
-            }
+
             record(news.isEmpty() ? plan() : news);
         }
     }

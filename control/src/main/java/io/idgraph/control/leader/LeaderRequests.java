@@ -48,7 +48,8 @@ public final class LeaderRequests {
                 .requests()
                 .unlessBusy(
                         account,
-                        () -> (ask == Ask.VIEW ? coordinator.whenCaughtUp() : coordinator.whenRecalled())
+                        () -> coordinator
+                                .whenCaughtUp()
                                 .thenCompose(_ -> coordinator.barrier())
                                 .thenCompose(_ -> {
                                     // Such a copy would take no update. The node's next heartbeat mends that.
@@ -102,10 +103,9 @@ public final class LeaderRequests {
         return Futures.sleep(loop, POLL_MILLIS).thenCompose(_ -> awaitHomes(names, deadline));
     }
 
-    /** Leaves out the names that wait for a lost tenant or a restore. Failing would hold up the others. */
+    /** Leaves out the names that wait for a restore. Failing would hold up the others. */
     private CompletableFuture<Void> commitTenants(List<String> wanted, int partitions) {
         List<String> names = wanted.stream()
-                .filter(name -> !coordinator.awaitsLostTenant(name))
                 .filter(name -> catalog.tenant(name) != null || catalog.standIn(name) == null)
                 .toList();
         if (names.isEmpty()) {

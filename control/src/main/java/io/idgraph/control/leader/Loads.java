@@ -4,6 +4,7 @@ import io.idgraph.control.api.Footprint;
 import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.ShardLoad.TenantLoad;
+import io.idgraph.control.api.Verdict;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.TenantRecord;
@@ -100,7 +101,11 @@ final class Loads {
     private boolean isNews(int tenant) {
         TenantRecord known = catalog.tenant(tenant);
         HomeSample home = Objects.requireNonNull(homes.get(tenant));
+        // A home that has gone back may lie beside the true one, and the census has named that.
+        Verdict verdict = catalog.losses().verdictOn(tenant);
         return known != null
+                && !catalog.losses().censusCovers(home.shard())
+                && (verdict == null || verdict.isSound())
                 && isHomeOf(home.shard(), tenant)
                 && (known.entry().home() != home.shard()
                         || known.homeMoves() < home.load().homeMoves());

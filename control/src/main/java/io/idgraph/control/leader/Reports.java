@@ -2,13 +2,10 @@ package io.idgraph.control.leader;
 
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ControlSettings;
-import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
-import io.idgraph.control.catalog.LostChanges;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
-import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Report;
 import io.idgraph.control.placement.Efforts;
 import io.idgraph.control.placement.Health;
@@ -31,9 +28,6 @@ final class Reports {
     private static final int BEATS_MISSED_WHEN_LATE = 4;
     private static final int BEATS_MISSED_WHEN_DOWN = 20;
 
-    /** A shard may report its new leader before that has applied its log, or has learnt what the catalog lost. */
-    private static final long AWAITED_GRACE_MILLIS = 5_000;
-
     private final ControlSettings settings;
     private final Catalog catalog;
     private final Loads loads;
@@ -44,8 +38,6 @@ final class Reports {
 
     /** By group, as its latest leader has them. */
     private final Map<Integer, List<String>> members = new HashMap<>();
-
-    private final Map<String, Long> lastAwaited = new HashMap<>();
 
     private long listeningSince;
     private long lastAwake;
@@ -60,10 +52,8 @@ final class Reports {
 
     /** @param isInStep whether the node's copy of the catalog is from this history, so that it has nothing untold */
     void take(Report report, boolean isInStep, long now) {
-        Heard before = heard.putLast(report.info().id(), new Heard(report.withLoad(null), isInStep, now));
-        if (before != null) {
-            before.report().awaitedNames().forEach(name -> lastAwaited.put(name, now));
-        }
+        heard.putLast(report.info().id(), new Heard(report.withLoad(null), isInStep, now));
+
         leadsOf(report).forEach(lead -> members.put(lead.group(), lead.members()));
         if (report.load() != null) {
             loads.take(report.info().id(), report.load(), now);
@@ -97,19 +87,7 @@ final class Reports {
 
     boolean isNews(Report report) {
         return joining(report).isPresent()
-                || recalled(report).findAny().isPresent()
                 || leadsOf(report).anyMatch(lead -> moved(lead).isPresent());
-    }
-
-    /** Whether a node knows of a lost tenant with this name that may yet come back. */
-    boolean awaits(String name, long now) {
-        lastAwaited.values().removeIf(millis -> now - millis > AWAITED_GRACE_MILLIS);
-        return lastAwaited.containsKey(name)
-                || recent(now).stream()
-                        .anyMatch(report -> report.awaitedNames().contains(name)
-                                || recalled(report)
-                                        .anyMatch(change -> change instanceof Change.TenantRecalled lost
-                                                && lost.tenant().entry().name().equals(name)));
     }
 
     /** Whether every node has said all that it knows, or has been silent for too long. */
@@ -131,15 +109,7 @@ final class Reports {
         }
         leads.values().forEach(lead -> moved(lead).ifPresent(changes::add));
         changes.addAll(loads.movedHomes(shard -> !leads.containsKey(shard) && hasHeardAll(now)));
-        if (!changes.isEmpty()) {
-            return changes;
-        }
-        // One node's at a time, so that each is checked against a catalog that has the others'.
-        return recent(now).stream()
-                .map(report -> recalled(report).toList())
-                .filter(missing -> !missing.isEmpty())
-                .findFirst()
-                .orElse(List.of());
+        return changes;
     }
 
     Observations observe(long now) {
@@ -240,29 +210,6 @@ final class Reports {
         }
         boolean same = known != null && known.info().equals(report.info()) && known.incarnation() == incarnation;
         return same ? Optional.empty() : Optional.of(new Change.NodeJoined(report.info(), incarnation));
-    }
-
-    private Stream<Change> recalled(Report report) {
-        return report.recalled().stream()
-                .filter(change -> LostChanges.isMissingFrom(catalog, change))
-                .flatMap(change -> switch (change) {
-                    // Or it would be sent back to where the restored catalog wanted it.
-                    case Change.ReplicasSeen seen ->
-                        Stream.of(seen, new Change.ReplicasWanted(seen.shard(), seen.nodes()));
-                    case Change.TenantRecalled recalled -> recalled(recalled);
-                    default -> Stream.of(change);
-                });
-    }
-
-    /** A home that is in office stays, and the loads decide. Its count of moves tells the node to stop asking. */
-    private Stream<Change> recalled(Change.TenantRecalled recalled) {
-        TenantEntry tenant = recalled.tenant().entry();
-        TenantRecord known = catalog.tenant(tenant.id());
-        if (known != null && loads.isHomeOf(known.entry().home(), tenant.id())) {
-            return Stream.of(new Change.HomeSeen(
-                    tenant.id(), known.entry().home(), recalled.tenant().homeMoves()));
-        }
-        return catalog.group(tenant.home()) == null ? Stream.of() : Stream.of(recalled);
     }
 
     private Stream<Integer> ledShards(Report report) {

@@ -1,7 +1,6 @@
 package io.idgraph.control.message;
 
 import io.idgraph.control.api.NodeInfo;
-import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.Lists;
 import io.idgraph.platform.Problem;
 import io.idgraph.wire.ByteReader;
@@ -19,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param startedAfterRetirement whether this process has only ever found its ID retired
  * @param healthy whether it can write, has every replica that it should, and is neither starting nor stopping
  * @param controlGeneration the control group's, as the node's copy of the catalog has it
- * @param recalled changes that the node knows of and the catalog has lost
- * @param awaitedNames those of lost tenants that cannot be recalled yet, since their homes have no leader
+ *
  * @param load sent only now and then
  */
 public record Report(
@@ -32,8 +30,7 @@ public record Report(
         List<Lead> leads,
         List<Problem> problems,
         long controlGeneration,
-        List<Change> recalled,
-        List<String> awaitedNames,
+
         @Nullable NodeLoad load) {
 
     /**
@@ -55,8 +52,6 @@ public record Report(
                         lead.smallVarint(), lead.varint(), Lists.readNodes(lead), Lists.readNodes(lead), lead.bool())),
                 in.list(Problem::read),
                 in.varint(),
-                in.list(Change::read),
-                in.list(ByteReader::string),
                 in.optional(NodeLoad::read));
     }
 
@@ -72,8 +67,7 @@ public record Report(
                         .strings(lead.voters())
                         .strings(lead.members())
                         .bool(lead.settled()));
-        out.list(problems, Problem::writeTo).varint(controlGeneration).list(recalled, Change::writeTo);
-        out.strings(awaitedNames).optional(load, NodeLoad::writeTo);
+        out.list(problems, Problem::writeTo).varint(controlGeneration).optional(load, NodeLoad::writeTo);
     }
 
     public Report withLoad(@Nullable NodeLoad measured) {
@@ -86,8 +80,6 @@ public record Report(
                 leads,
                 problems,
                 controlGeneration,
-                recalled,
-                awaitedNames,
                 measured);
     }
 }

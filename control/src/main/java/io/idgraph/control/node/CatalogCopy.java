@@ -1,11 +1,8 @@
 package io.idgraph.control.node;
 
-import io.idgraph.control.api.KeyEntry;
-import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
-import io.idgraph.control.catalog.LostChanges;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
@@ -16,21 +13,13 @@ import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * This node's copy of the catalog. It only moves forward, is kept on disk, and tells the network where nodes are. If it
- * is replaced by one that lacks some of its changes, it keeps those until the control group has them again.
- */
+/** This node's copy of the catalog. It only moves forward, is kept on disk, and tells the network where nodes are. */
 public final class CatalogCopy {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
     private static final long SAVE_REST_MILLIS = 200;
@@ -43,10 +32,7 @@ public final class CatalogCopy {
     private volatile Catalog catalog;
     private List<ShardEntry> ownGroups = List.of();
     private long ownGroupsVersion;
-    private List<Change> lost = List.of();
-    private final Map<Integer, Change.ReplicasSeen> lostWhereabouts = new HashMap<>();
-    private final HeldNames heldNames = new HeldNames();
-    private volatile Set<KeyHash> lostRevocations = Set.of();
+
     private volatile boolean outsider;
     private boolean isNewcomer;
     private boolean foundRetired;
@@ -64,7 +50,7 @@ public final class CatalogCopy {
         NodeEntry own = catalog.node(network.localNode());
         isNewcomer = saved.isNewcomer();
         activeAtStart = own == null || isNewcomer ? Long.MAX_VALUE : own.isActive() ? catalog.version() : 0;
-        keep(saved.lost().stream());
+
         outsider = lacksSelf();
         saves = new PacedJob(platform.loop(), this::saveRestMillis, this::writeFile);
         learnAllAddresses();
@@ -73,13 +59,6 @@ public final class CatalogCopy {
     /** May be called from any thread. */
     public Catalog catalog() {
         return catalog;
-    }
-
-    /** May be called from any thread. */
-    @Nullable
-    KeyEntry key(KeyHash hash) {
-        KeyEntry key = catalog.keys().find(hash);
-        return lostRevocations.contains(hash) ? null : key;
     }
 
     /** Whether this node has left the cluster or has yet to join, so that news may pass it by. May be called from any thread. */
@@ -108,28 +87,6 @@ public final class CatalogCopy {
             isNewcomer = false;
             edits++;
             Futures.detach(save());
-        }
-    }
-
-    /** What this node knows and the catalog lacks. */
-    List<Change> lost() {
-        return lost;
-    }
-
-    HeldNames heldNames() {
-        return heldNames;
-    }
-
-    /** Where the shard was seen later than the catalog says, if it was. */
-    Change.@Nullable ReplicasSeen lostWhereabouts(int shard) {
-        return lostWhereabouts.get(shard);
-    }
-
-    /** Makes a committed revocation hold here, whichever history the copy follows. */
-    void revoke(KeyHash hash) {
-        if (key(hash) != null) {
-            keep(Stream.concat(lost.stream(), Stream.of(new Change.KeyRevoked(hash))));
-            edits++;
         }
     }
 
@@ -180,16 +137,14 @@ public final class CatalogCopy {
             }
             case Update.Whole(Catalog whole) -> {
                 if (whole.version() > catalog.version()) {
-                    List<Change> missing = LostChanges.between(catalog, whole);
-                    // No thread may see the new catalog without the revocations and successions that it lacks.
-                    keep(Stream.concat(lost.stream(), missing.stream()));
+
                     catalog = whole;
                     learnAllAddresses();
                 }
             }
         }
         if (catalog.version() != before) {
-            keep(lost.stream().filter(change -> LostChanges.isMissingFrom(catalog, change)));
+
             outsider = lacksSelf();
             edits++;
         }
@@ -212,21 +167,6 @@ public final class CatalogCopy {
                 Math.min(SAVE_REST_MILLIS_MAX, catalog.tenants().size() / 20));
     }
 
-    private void keep(Stream<Change> changes) {
-        lost = changes.distinct().toList();
-        Set<KeyHash> revocations = new HashSet<>();
-        lostWhereabouts.clear();
-        for (Change change : lost) {
-            if (change instanceof Change.KeyRevoked(var hash)) {
-                revocations.add(hash);
-            } else if (change instanceof Change.ReplicasSeen seen) {
-                lostWhereabouts.put(seen.shard(), seen);
-            }
-        }
-        lostRevocations = revocations;
-        heldNames.follow(lost);
-    }
-
     private void apply(Change change) {
         catalog.apply(change);
         if (change instanceof Change.NodeJoined joined) {
@@ -241,7 +181,7 @@ public final class CatalogCopy {
         if (written == savedEdits) {
             return CompletableFuture.completedFuture(null);
         }
-        return file.save(new CatalogFile.Content(catalog, lost, isNewcomer)).handle((_, thrown) -> {
+        return file.save(new CatalogFile.Content(catalog, isNewcomer)).handle((_, thrown) -> {
             if (thrown == null) {
                 savedEdits = written;
             } else if (!saveFailed) {

@@ -8,12 +8,11 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's saved copy of the catalog: the catalog, which starts with its format version, and what that lacks. */
+/** A node's saved copy of the catalog: the catalog, which starts with its format version, and one flag. */
 public final class CatalogFile {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogFile.class);
 
@@ -22,12 +21,12 @@ public final class CatalogFile {
     /**
      * What the file holds.
      *
-     * @param lost the {@link LostChanges} that the control group has yet to take back
+     *
      * @param isNewcomer whether the disk has yet to join, so that what the catalog says of its node is of another disk
      */
-    record Content(Catalog catalog, List<Change> lost, boolean isNewcomer) {
+    record Content(Catalog catalog, boolean isNewcomer) {
         static Content empty() {
-            return new Content(new Catalog(), List.of(), true);
+            return new Content(new Catalog(), true);
         }
     }
 
@@ -55,7 +54,6 @@ public final class CatalogFile {
     CompletableFuture<Void> save(Content saved) {
         byte[] body = saved.catalog()
                 .writeTo(new ByteWriter())
-                .list(saved.lost(), Change::writeTo)
                 .bool(saved.isNewcomer())
                 .toBytes();
         return file.save(body);
@@ -63,6 +61,9 @@ public final class CatalogFile {
 
     private static Content decode(ByteReader in) {
         Catalog catalog = Catalog.read(in);
-        return new Content(catalog, in.hasMore() ? in.list(Change::read) : List.of(), in.hasMore() && in.bool());
+        if (catalog.storedFormat() < 4 && in.hasMore()) {
+            in.list(Change::read); // What release 0.4.0 hoped to bring back after a restore.
+        }
+        return new Content(catalog, in.hasMore() && in.bool());
     }
 }

@@ -4,25 +4,40 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.identity.Identity;
 import io.idgraph.control.identity.RestorePlan;
+import io.idgraph.platform.Loop;
 import io.idgraph.replication.Guide;
 import io.idgraph.replication.Hint;
 import io.idgraph.replication.Restart;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Tells this node's replicas where the catalog has their groups, and how a restore has them go on. */
 public final class CatalogGuide implements Guide {
 
+    private static final long DECISION_MILLIS = 2_000;
+
+    private final Loop loop;
     private final Identity identity;
     private final CatalogCopy copy;
+    private final ControlLink link;
     private final PeerNews news;
     private final Heartbeats heartbeats;
     private final ClusterClock clock;
 
-    public CatalogGuide(Identity identity, CatalogCopy copy, PeerNews news, Heartbeats heartbeats, ClusterClock clock) {
+    public CatalogGuide(
+            Loop loop,
+            Identity identity,
+            CatalogCopy copy,
+            ControlLink link,
+            PeerNews news,
+            Heartbeats heartbeats,
+            ClusterClock clock) {
+        this.loop = loop;
         this.identity = identity;
         this.copy = copy;
+        this.link = link;
         this.news = news;
         this.heartbeats = heartbeats;
         this.clock = clock;
@@ -38,10 +53,15 @@ public final class CatalogGuide implements Guide {
         if (entry == null) {
             return Hint.NONE;
         }
-        Change.ReplicasSeen later = copy.lostWhereabouts(group);
-        return later == null
-                ? new Hint(entry.generation(), entry.seenAt(), entry.replicas(), entry.wanted())
-                : new Hint(later.generation(), later.seenAt(), later.nodes(), entry.nodes());
+        return new Hint(entry.generation(), entry.seenAt(), entry.replicas(), entry.wanted());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> decideLoss(int group, long before, long generation, List<String> voters) {
+
+        var loss = new Change.LossAccepted(group, before, generation, link.localNode(), voters);
+        return link.commit(loop.millis() + DECISION_MILLIS, loss)
+                .thenApply(_ -> copy.catalog().losses().hasAccepted(loss));
     }
 
     @Override

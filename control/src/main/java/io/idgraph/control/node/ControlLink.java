@@ -61,9 +61,9 @@ public final class ControlLink {
 
     /** Answers a peer's {@link Ask#DROP_KEY}. It fails unless that is saved, since a restart would bring the key back. */
     public CompletableFuture<?> dropKey(String peer, long version, KeyHash hash) {
-        copy.revoke(hash);
+
         return catchUpWith(peer, version).thenAccept(isSaved -> {
-            if (!isSaved) {
+            if (!isSaved || copy.catalog().keys().find(hash) != null) {
                 throw new ServiceException(Failure.UNAVAILABLE, "the revocation could not be saved");
             }
         });
@@ -81,7 +81,7 @@ public final class ControlLink {
                 .thenApply(this::takeUpdate);
     }
 
-    /** For the changes by which one tenant takes another's place. */
+    /** For changes that need no decision of the leader's. */
     CompletableFuture<Void> commit(long deadline, Change... changes) {
         return askLeader(Ask.RECOVER_TENANT, out -> out.list(List.of(changes), Change::writeTo), deadline)
                 .thenAccept(_ -> {});

@@ -1,6 +1,7 @@
 package io.idgraph.control.node;
 
 import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.CensusView;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ClusterView.NodeProblem;
 import io.idgraph.control.api.KeyEntry;
@@ -8,11 +9,14 @@ import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.Verdict;
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.LossRecords;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.message.ClusterViews;
-import io.idgraph.control.placement.Health;
 import io.idgraph.control.placement.Observations;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Problem;
@@ -23,9 +27,9 @@ import io.idgraph.rpc.TimeLimit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -95,7 +99,9 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public @Nullable KeyEntry cachedKey(KeyHash hash) {
-        return firstContact.isDone() && !absences.mayHaveMissedNews() && !copy.isOutsider() ? copy.key(hash) : null;
+        Catalog catalog = copy.catalog();
+        boolean isCurrent = firstContact.isDone() && !absences.mayHaveMissedNews() && !copy.isOutsider();
+        return isCurrent && whyKeysWait(catalog) == null ? catalog.keys().find(hash) : null;
     }
 
     @Override
@@ -163,21 +169,12 @@ public final class LocalAdministration implements Administration {
                         .thenCompose(_ -> spreadRevocation(hash)));
     }
 
-    /** A node that has just been retired may not know it yet, and so still trusts its copy. */
+    /** A node that was retired behind a cut does not know it, and so still trusts its copy. */
     private CompletableFuture<List<String>> spreadRevocation(KeyHash hash) {
-        Map<String, Health> health =
-                heartbeats.roster().observations(copy.catalog()).health();
-        List<String> nodes = copy.catalog().nodes().stream()
-                .filter(node -> !node.isRetired()
-                        || health.get(node.id()) == Health.UP
-                        || health.get(node.id()) == Health.RECOVERING)
-                .map(NodeEntry::id)
+        List<String> nodes = Stream.concat(link.members().stream(), cachedUnconfirmedLeavers().stream())
                 .toList();
         long deadline = Math.min(loop.millis() + ControlLink.SPREAD_MILLIS, deadline() - ANSWER_MILLIS);
-        return link.spread(nodes, Ask.DROP_KEY, hash::writeTo, deadline)
-                .thenApply(missed -> missed.stream()
-                        .filter(Set.copyOf(link.members())::contains)
-                        .toList());
+        return link.spread(nodes, Ask.DROP_KEY, hash::writeTo, deadline);
     }
 
     @Override
@@ -221,6 +218,41 @@ public final class LocalAdministration implements Administration {
                         throw tooFewNodes(node);
                     }
                 });
+    }
+
+    @Override
+    public List<String> cachedUnconfirmedLeavers() {
+        return copy.catalog().unconfirmedLeavers();
+    }
+
+    @Override
+    public CompletableFuture<Void> declareDead(String node) {
+        long deadline = deadline();
+        return link.refresh(deadline).thenCompose(_ -> {
+            if (isActive(node) || !copy.catalog().isRetired(node)) {
+                throw new ServiceException(Failure.CONFLICT, node + " has not left the cluster; decommission it first");
+            }
+            return link.commit(deadline, new Change.NodeLeft(node));
+        });
+    }
+
+    @Override
+    public CompletableFuture<CensusView> census() {
+        return link.refresh(deadline()).thenApply(_ -> {
+            LossRecords losses = copy.catalog().losses();
+            SortedMap<String, Verdict> verdicts = new TreeMap<>();
+            for (TenantEntry tenant : cachedTenants()) {
+                Optional.ofNullable(losses.verdictOn(tenant.id()))
+                        .ifPresent(verdict -> verdicts.put(tenant.name(), verdict));
+            }
+            return new CensusView(
+                    losses.openCensus() != null, losses.lastCensusEnded(), losses.areKeysSuspended(), verdicts);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> resumeKeys() {
+        return link.commit(deadline(), new Change.KeysResumed());
     }
 
     @Override
@@ -286,11 +318,25 @@ public final class LocalAdministration implements Administration {
     }
 
     private KeyEntry require(KeyHash hash) {
-        KeyEntry key = copy.key(hash);
+        String obstacle = whyKeysWait(copy.catalog());
+        if (obstacle != null) {
+            throw new ServiceException(Failure.UNAVAILABLE, obstacle);
+        }
+        KeyEntry key = copy.catalog().keys().find(hash);
         if (key == null) {
             throw noSuchKey();
         }
         return key;
+    }
+
+    /** A key that was made after the backup is unknown, but gets the same answer, so that its sender keeps its events. */
+    private static @Nullable String whyKeysWait(Catalog catalog) {
+        if (catalog.losses().holdsAllTenants()) {
+            return "the cluster was restored, and its census has not ended";
+        }
+        return catalog.losses().areKeysSuspended()
+                ? "keys are suspended since the cluster was restored, until an operator resumes them"
+                : null;
     }
 
     private long deadline() {

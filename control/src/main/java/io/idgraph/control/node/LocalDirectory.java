@@ -1,10 +1,11 @@
 package io.idgraph.control.node;
 
 import io.idgraph.control.api.BackupCatalog;
+import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.StandIns;
-import io.idgraph.control.api.Successions;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
@@ -32,10 +33,16 @@ public final class LocalDirectory implements Directory {
     private final LoadMeter meter;
     private final TenantCreations creations;
     private final StandIns standIns;
-    private final Successions successions;
+    private final Censuses censuses;
 
     public LocalDirectory(
-            Loop loop, ClusterClock clock, LoadMeter meter, CatalogCopy copy, ControlLink link, PeerNews news) {
+            Loop loop,
+            ClusterClock clock,
+            LoadMeter meter,
+            CatalogCopy copy,
+            ControlLink link,
+            PeerNews news,
+            BooleanSupplier leadsControlGroup) {
         this.loop = loop;
         this.copy = copy;
         this.link = link;
@@ -44,7 +51,7 @@ public final class LocalDirectory implements Directory {
         this.meter = meter;
         creations = new TenantCreations(loop, link, copy);
         standIns = new LocalStandIns(loop, copy, link);
-        successions = new LocalSuccessions(copy, link);
+        censuses = new LocalCensuses(copy, link, leadsControlGroup);
     }
 
     @Override
@@ -68,12 +75,6 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
-    public List<Integer> possibleFormerHomes(int tenant) {
-        TenantRecord known = copy.catalog().tenant(tenant);
-        return known == null || known.homeMoves() == 0 ? List.of() : shards();
-    }
-
-    @Override
     public List<Integer> shards() {
         return copy.catalog().openShards().stream().map(ShardEntry::id).toList();
     }
@@ -86,22 +87,6 @@ public final class LocalDirectory implements Directory {
     @Override
     public long generationOf(int group) {
         return copy.catalog().generationOf(group);
-    }
-
-    @Override
-    public CompletableFuture<Boolean> isShardLost(int shard, long deadline) {
-        BooleanSupplier isKnown = () -> copy.catalog().group(shard) != null;
-        return isKnown.getAsBoolean()
-                ? CompletableFuture.completedFuture(false)
-                : link.refreshUnless(isKnown, deadline).thenApply(_ -> !isKnown.getAsBoolean());
-    }
-
-    @Override
-    public CompletableFuture<Boolean> wasShardLost(int shard, long deadline) {
-        return link.refresh(deadline).thenApply(_ -> {
-            ShardEntry listed = copy.catalog().group(shard);
-            return listed == null || listed.founders().isEmpty();
-        });
     }
 
     @Override
@@ -122,27 +107,26 @@ public final class LocalDirectory implements Directory {
         return entryOf(copy.catalog().tenant(id));
     }
 
-    /** None at a start, since the tenant's shards may have been reopened elsewhere, and none while the name is held. */
+    /** None at a start, since the tenant's shards may have been reopened elsewhere, and none before the census of a restore. */
     @Nullable
     TenantEntry cachedTenant(String name) {
-        TenantEntry listed = askedAround.isDone() ? entryOf(copy.catalog().tenant(name)) : null;
-        return listed == null || successions.holds(listed.id()) ? null : listed;
+        Catalog catalog = copy.catalog();
+        return askedAround.isDone() && !catalog.losses().holdsAllTenants() ? entryOf(catalog.tenant(name)) : null;
     }
 
     /** What a call by this name must wait for before it looks again, if anything. */
-    private @Nullable CompletableFuture<Void> waitBeforeResolving(String name, long deadline) {
+    private @Nullable CompletableFuture<Void> waitBeforeResolving(long deadline) {
         if (!askedAround.isDone()) {
             return link.await(askedAround, deadline);
         }
-        TenantEntry listed = entryOf(copy.catalog().tenant(name));
-        if (listed == null || !successions.holds(listed.id())) {
+        if (!copy.catalog().losses().holdsAllTenants()) {
             return null;
         }
         return loop.millis() + HELD_POLL_MILLIS < deadline
                 ? Futures.sleep(loop, HELD_POLL_MILLIS)
                 : ServiceException.failed(
                         Failure.UNAVAILABLE,
-                        "the directory has lost the tenant's recovery, and waits for its shards; see idgraph status");
+                        "the cluster was restored, and its census has not ended; see idgraph status");
     }
 
     @Override
@@ -151,10 +135,14 @@ public final class LocalDirectory implements Directory {
         if (cached != null) {
             return CompletableFuture.completedFuture(cached);
         }
-        CompletableFuture<Void> wait = waitBeforeResolving(name, deadline);
+        CompletableFuture<Void> wait = waitBeforeResolving(deadline);
         if (wait == null) {
             wait = link.refreshUnless(() -> cachedTenant(name) != null, deadline)
-                    .thenRun(() -> require(name));
+                    .thenRun(() -> {
+                        if (!copy.catalog().losses().holdsAllTenants()) {
+                            require(name);
+                        }
+                    });
         }
         return wait.thenCompose(_ -> tenant(name, deadline));
     }
@@ -174,7 +162,7 @@ public final class LocalDirectory implements Directory {
 
     @Override
     public CompletableFuture<TenantEntry> ensureTenant(String name, int partitions, long deadline) {
-        CompletableFuture<Void> wait = waitBeforeResolving(name, deadline);
+        CompletableFuture<Void> wait = waitBeforeResolving(deadline);
         if (wait != null) {
             return wait.thenCompose(_ -> ensureTenant(name, partitions, deadline));
         }
@@ -199,9 +187,7 @@ public final class LocalDirectory implements Directory {
         }
         if (cachedTenant(name) == null) {
             throw new ServiceException(
-                    Failure.UNAVAILABLE,
-                    "a tenant named " + name
-                            + " was lost from the directory, and may come back once its shard has a leader");
+                    Failure.UNAVAILABLE, "the directory cannot take the tenant " + name + " now; see idgraph status");
         }
         return require(name);
     }
@@ -257,8 +243,8 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
-    public Successions successions() {
-        return successions;
+    public Censuses censuses() {
+        return censuses;
     }
 
     private static ServiceException recoveredElsewhere() {

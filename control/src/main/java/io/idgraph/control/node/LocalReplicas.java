@@ -2,9 +2,7 @@ package io.idgraph.control.node;
 
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
-import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Catalog;
-import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.message.Report;
 import io.idgraph.control.placement.LeaderTransfer;
@@ -12,17 +10,13 @@ import io.idgraph.platform.Problem;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Member;
 import io.idgraph.replication.Replicas;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** Reports on this node's replicas, and makes them follow the catalog. */
 public final class LocalReplicas {
-    private static final int RECALLED_PER_REPORT_MAX = 4_096;
 
     /** Longer than the control leader takes to notice that a shard's leader has died. */
     private static final long BEHIND_MILLIS = 5_000;
@@ -82,8 +76,6 @@ public final class LocalReplicas {
                         .toList(),
                 problems,
                 copy.catalog().generationOf(ShardEntry.CONTROL_GROUP),
-                recalled(),
-                awaitedNames(isLed),
                 null);
     }
 
@@ -122,50 +114,6 @@ public final class LocalReplicas {
                 group.transferLeadership(handover.to());
             }
         }
-    }
-
-    /**
-     * A tenant is recalled only by a current replica of its home: if that went back too, it would meet its own lost slices.
-     * The leader will not do alone, since its node may have been restored.
-     */
-    private List<Change> recalled() {
-        List<Change> changes = new ArrayList<>();
-        Map<Integer, Change.TenantRecalled> tenants = new HashMap<>();
-        for (Change change : copy.lost()) {
-            if (!(change instanceof Change.TenantRecalled recalled) || recalled.isMove()) {
-                changes.add(change);
-            } else if (!recalled.isSuccession()) {
-                tenants.put(recalled.tenant().entry().id(), recalled);
-            }
-        }
-        for (ShardLoad shard : tenants.isEmpty() ? List.<ShardLoad>of() : loads.of(id -> isWithin(id, BEHIND_MILLIS))) {
-            for (ShardLoad.TenantLoad part : shard.tenants()) {
-                Change.TenantRecalled lost = tenants.get(part.tenant());
-                if (lost != null && part.homeMoves() >= 0) {
-                    changes.add(new Change.TenantRecalled(
-                            lost.tenant().foundAt(shard.shard(), part.homeMoves(), part.slices()), 0));
-                }
-            }
-        }
-        return changes.stream().limit(RECALLED_PER_REPORT_MAX).toList();
-    }
-
-    private List<String> awaitedNames(IntPredicate isLed) {
-        Map<Integer, Boolean> led = new HashMap<>();
-        return copy.lost().stream()
-                .flatMap(change -> change instanceof Change.TenantRecalled recalled && recalled.inPlaceOf() == 0
-                        ? Stream.of(recalled.tenant().entry())
-                        : Stream.empty())
-                .filter(tenant -> {
-                    ShardEntry home = copy.catalog().group(tenant.home());
-                    // A shard that the catalog lacks too is waited for only by the nodes that have it.
-                    return home == null
-                            ? replicas.group(tenant.home()) != null
-                            : home.open() && !led.computeIfAbsent(home.id(), isLed::test);
-                })
-                .map(TenantEntry::name)
-                .limit(RECALLED_PER_REPORT_MAX)
-                .toList();
     }
 
     /** A replica that hears no leader cannot tell an election from a broken link, but the control leader can. */

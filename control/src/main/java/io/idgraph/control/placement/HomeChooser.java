@@ -26,7 +26,7 @@ public final class HomeChooser {
         average = new Weight(total.bytes() / count, total.work() / count, 1);
         for (Cell cell : layout.cells.values()) {
             List<PlannedShard> shards = cell.openShards().stream()
-                    .filter(shard -> shard.leader != null)
+                    .filter(shard -> shard.leader != null && !catalog.losses().censusCovers(shard.id()))
                     .toList();
             if (!shards.isEmpty()) {
                 var bin = new Bin(new Weight(shards.size(), shards.size(), shards.size()));

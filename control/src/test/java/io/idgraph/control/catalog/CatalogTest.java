@@ -142,22 +142,20 @@ class CatalogTest {
     }
 
     @Test
-    void aLostReplacementIsRecalledAndNeverUndone() {
+    void aRecallOfAnEarlierReleaseReplays() {
         EVERY_KIND.forEach(catalog::apply);
         Catalog restored = Catalog.read(catalog.writeTo(new ByteWriter()).reader());
         catalog.apply(new Change.StandInAsked(1, 0));
         catalog.apply(new Change.TenantReplaced(1, 2));
-        assertThat(LostChanges.between(restored, catalog)).isEmpty();
 
-        LostChanges.between(catalog, restored)
-                .forEach(change -> restored.apply(
-                        Change.read(new ByteWriter().add(change::writeTo).reader())));
+        restored.apply(Change.read(new ByteWriter()
+                .add(new Change.TenantRecalled(catalog.tenant(2), 1)::writeTo)
+                .reader()));
 
         assertThat(restored.tenants()).extracting(tenant -> tenant.entry().id()).containsExactly(2);
         assertThat(restored.isReplaced(1, -1))
                 .as("whether its records may be freed")
                 .isFalse();
-        assertThat(LostChanges.between(catalog, restored)).isEmpty();
     }
 
     @Test
@@ -168,7 +166,7 @@ class CatalogTest {
         catalog.apply(new Change.StandInAsked(1, 2));
         catalog.apply(new Change.TenantReplaced(1, 3));
 
-        LostChanges.between(catalog, restored).forEach(restored::apply);
+        restored.apply(new Change.TenantRecalled(catalog.tenant(3), 1));
 
         assertThat(restored.tenants()).extracting(tenant -> tenant.entry().id()).containsExactly(3);
         assertThat(restored.standInFor(3)).isNull();
@@ -191,7 +189,7 @@ class CatalogTest {
 
         assertThat(copy.tenants()).extracting(tenant -> tenant.entry().id()).containsExactly(1);
         assertThat(copy.isReplaced(1, -1)).isFalse();
-        assertThat(copy.formerTenants().withSeed(-1)).containsExactly(2);
+        assertThat(copy.formerTenants().contains(2, -1)).isTrue();
     }
 
     @Test

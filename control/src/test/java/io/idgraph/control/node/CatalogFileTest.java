@@ -8,7 +8,6 @@ import io.idgraph.platform.Disk;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +15,7 @@ class CatalogFileTest {
     private final World world = new World(1);
     private final Machine machine = world.addMachine("a");
     private final Catalog catalog = new Catalog();
-    private final CatalogFile.Content content = new CatalogFile.Content(catalog, List.of(), false);
+    private final CatalogFile.Content content = new CatalogFile.Content(catalog, false);
 
     @Test
     void aPowerLossWhileSavingLeavesTheOldCopyOrTheNew() {

@@ -15,9 +15,9 @@ public record EntryId(int term, long index) implements Comparable<EntryId> {
         return index / INDEXES_PER_GENERATION;
     }
 
-    /** Where a group that is reopened at this time goes on from. */
-    public static EntryId ofReopening(int seconds) {
-        return new EntryId(seconds, seconds * INDEXES_PER_GENERATION);
+    /** Where a group that is reopened in this generation goes on from. */
+    public static EntryId ofReopening(int generation) {
+        return new EntryId(generation, generation * INDEXES_PER_GENERATION);
     }
 
     public boolean isReopening() {

@@ -201,16 +201,16 @@ public final class Admission {
         waitedHeartbeats = 0;
     }
 
+    /** Drops the log, as of a replica that has left. */
+    void giveUpLog() {
+        drop(null);
+    }
+
     /** The group's history now starts here, so those who pledged to it have nothing left to learn. */
     void reopened(Pledges given) {
         pledges = given;
         store.vote(store.log().last().term(), context.self());
         admit();
-    }
-
-    /** Drops the log, as of a replica that has left. The group will ask for it again. */
-    void giveUpLog() {
-        drop(null);
     }
 
     private boolean isProven() {

@@ -1,32 +1,44 @@
 package io.idgraph.replication.recovery;
 
-import io.idgraph.replication.Counters;
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.checkpoint.Checkpoints;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.node.NodeContext;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a group's history afresh from this replica's log, when later entries may be lost. It applies the whole log,
  * and checkpoints the result at a term and index far beyond any in use. To every other replica, even one that returns
  * with the lost entries, that is just a checkpoint which it lacks. Nothing is on this disk until the checkpoint is,
- * and that waits for the survivors' {@link Pledges}.
+ * and that waits for the survivors' {@link Pledges}, and then for the control group's decision.
  */
 final class Reopening {
-    /** Going ahead of a right clock would outrank later reopenings, so one that is only this far behind is waited for. */
-    private static final int CLOCK_WAIT_SECONDS_MAX = 60;
+    /** More terms and generations than the lost history can have been through unseen. */
+    private static final int GENERATIONS_SKIPPED = 1 << 16;
+
+    private static final int DECISIONS_ASKED_MAX = 10;
 
     private final NodeContext context;
     private final GroupStore store;
     private final AppliedState applier;
     private final Checkpoints checkpoints;
     private final int seconds;
-    private final long notBeforeMillis;
+    private final long generationBefore;
     private final CommitPoint position;
     private final Pledges pledges;
+    private Decision decision = Decision.NONE;
+    private int decisionsAsked;
+
+    private enum Decision {
+        NONE,
+        AWAITED,
+        GRANTED,
+        REFUSED
+    }
 
     Reopening(
             NodeContext context, GroupStore store, AppliedState applier, Checkpoints checkpoints, Survivors survivors) {
@@ -35,16 +47,12 @@ final class Reopening {
         this.applier = applier;
         this.checkpoints = checkpoints;
         Roster present = survivors.present();
-        long generation =
-                Math.max(present.bestLog().generation(), present.hint().generation());
-        // One generation is left out, so that the old history is far behind wherever in its own it ends.
-        long earlier = Math.max(present.highestTerm(), generation + 1);
-        int now = context.secondsOfLoss();
-        long waitSeconds = earlier - now < CLOCK_WAIT_SECONDS_MAX ? Math.max(0, earlier + 1 - now) : 0;
-        notBeforeMillis = context.now() + waitSeconds * 1000;
-        seconds = Math.toIntExact(Counters.secondsPast(earlier, now + waitSeconds));
-        position = new CommitPoint(EntryId.ofReopening(seconds), survivors.reopenedMembers());
-        pledges = new Pledges(context, store.id(), seconds, present);
+        generationBefore = present.hint().generation();
+        long known = Math.max(present.highestTerm(), Math.max(present.bestLog().generation(), generationBefore));
+        int generation = Math.toIntExact(known + GENERATIONS_SKIPPED);
+        seconds = context.secondsOfLoss();
+        position = new CommitPoint(EntryId.ofReopening(generation), survivors.reopenedMembers());
+        pledges = new Pledges(context, store.id(), generation, present);
         checkpoints.cancelWriting();
         checkpoints.cancelFetching();
         applier.applyUncommitted(survivors.certainIndex(store), seconds);
@@ -69,18 +77,45 @@ final class Reopening {
     /** Writes the checkpoint when it may, and again if that fails. */
     void carryOn() {
         StateMachine machine = readyMachine();
-        if (machine != null && pledges.suffice() && !checkpoints.isWriting()) {
+        if (machine == null || !pledges.suffice()) {
+            return;
+        }
+        if (decision == Decision.NONE) {
+            askForDecision();
+        }
+        if (decision == Decision.GRANTED && !checkpoints.isWriting()) {
             machine.resumeAfterLoss(seconds);
             checkpoints.writeAs(machine, position);
         }
     }
 
+    boolean isRefused() {
+        return decision == Decision.REFUSED;
+    }
+
+    /** The next heartbeat acts on the answer, since this reopening may have been abandoned by then. */
+    private void askForDecision() {
+        decision = Decision.AWAITED;
+        decisionsAsked++;
+        CompletableFuture<Boolean> granted = context.guide()
+                .decideLoss(
+                        store.id(),
+                        generationBefore,
+                        position.entry().generation(),
+                        position.members().voters());
+        InternalErrors.whenDone(granted, (isGranted, thrown) -> {
+            if (thrown == null) {
+                decision = isGranted ? Decision.GRANTED : Decision.REFUSED;
+            } else {
+                decision = decisionsAsked < DECISIONS_ASKED_MAX ? Decision.NONE : Decision.REFUSED;
+            }
+        });
+    }
+
     private @Nullable StateMachine readyMachine() {
         StateMachine machine = applier.machine();
-        boolean isReady = machine != null
-                && applier.appliedIndex() == store.log().lastIndex()
-                && !machine.hasBacklog()
-                && context.now() >= notBeforeMillis;
+        boolean isReady =
+                machine != null && applier.appliedIndex() == store.log().lastIndex() && !machine.hasBacklog();
         return isReady ? machine : null;
     }
 }

@@ -23,7 +23,6 @@ public final class Rescue {
     private final GroupStore store;
     private final RecoveryOwner owner;
     private final Admission admission;
-    private final EarlierLeader earlierLeader;
 
     private @Nullable Reopening reopening;
     private @Nullable Stall accepted;
@@ -37,7 +36,6 @@ public final class Rescue {
         this.store = store;
         this.owner = owner;
         this.admission = admission;
-        this.earlierLeader = new EarlierLeader(context);
     }
 
     /** Null unless the group is stalled and its best log is here, so that it is reported once. */
@@ -70,12 +68,8 @@ public final class Rescue {
     }
 
     /** Whether the message is for no other part of the replica. */
-    public boolean intercepts(String from, Message message) {
-        if (message instanceof Message.Probe probe
-                && (reopening != null || (isAtReopening() && probe.commitIndex() < store.commitIndex()))) {
-            earlierLeader.heard(probe.commitIndex());
-            return true;
-        }
+    public boolean intercepts(Message message) {
+
         return reopening != null && !(message instanceof Message.Pledge);
     }
 
@@ -84,11 +78,6 @@ public final class Rescue {
             reopening.pledges().take(node, pledge);
             reopening.carryOn();
         }
-    }
-
-    /** Whether the group may be serving without this replica's reopening, which must then not win an election. */
-    public boolean mayBeTooLate() {
-        return isAtReopening() && earlierLeader.isSpeaking();
     }
 
     public boolean isReopening() {
@@ -102,17 +91,18 @@ public final class Rescue {
             waitingOrder = reopening == null && context.now() < order.untilMillis() ? order : null;
         }
         if (reopening == null) {
-            giveUpIfTooLate();
-        } else if (reopening.isDone()) {
+            return;
+        }
+        if (reopening.isDone()) {
             Pledges pledges = reopening.pledges();
             end();
-            if (!giveUpIfTooLate()) {
-                admission.reopened(pledges);
-            }
+            admission.reopened(pledges);
         } else if (owner.applied().isStranded()) {
             abandon("its copy is damaged");
         } else if (reopening.pledges().haveFailed()) {
             abandon("the other survivors have gone on without it, or no longer answer");
+        } else if (reopening.isRefused()) {
+            abandon("the control group does not answer, or has decided otherwise");
         } else {
             owner.applied().wake();
             announce();
@@ -123,24 +113,8 @@ public final class Rescue {
     private void abandon(String reason) {
         LOG.warn("Group {} cannot be reopened from this node: {}", store.id(), reason);
         end();
-        earlierLeader.forget();
+
         admission.start();
-    }
-
-    /** Nothing has been logged since the reopening, so no acknowledged write depends on it. */
-    private boolean giveUpIfTooLate() {
-        boolean isTooLate =
-                isAtReopening() && earlierLeader.hasServedBefore(store.log().last());
-        if (isTooLate) {
-            LOG.warn("Group {} serves without this node's reopening, which is given up", store.id());
-            earlierLeader.forget();
-            admission.giveUpLog();
-        }
-        return isTooLate;
-    }
-
-    private boolean isAtReopening() {
-        return store.log().last().isReopening();
     }
 
     private Survivors survivors() {
@@ -164,7 +138,7 @@ public final class Rescue {
                 store.log().lastIndex());
         owner.stopRaft();
         admission.reset();
-        earlierLeader.forget();
+
         reopening = new Reopening(context, store, owner.applied(), owner.checkpoints(), survivors);
         members = survivors.present().members();
         announce();

@@ -181,7 +181,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
 
     void receive(String from, Message message) {
         if (restarting.isUnderWay()
-                || rescue.intercepts(from, message)
+                || rescue.intercepts(message)
                 || isFromEarlierHistory(message)
                 || hasDamagedEntry(from, message)) {
             return;
@@ -244,7 +244,6 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         return !checkpoints.isFetching()
                 && !applier.isStranded()
                 && !isSuperseded()
-                && !rescue.mayBeTooLate()
                 && !context.availability().isRetiring();
     }
 

@@ -26,6 +26,7 @@ record KeyCalls(Administration administration, BackupService backups, Authentica
     List<Route> routes() {
         List<Route> routes = new ArrayList<>(routesAt(Route.TENANT + "/keys", Access.TENANT_ADMIN));
         routes.addAll(routesAt("/v1/keys", Access.CLUSTER_ADMIN));
+        routes.add(Route.post("/v1/keys/resume", Access.CLUSTER_ADMIN, this::resume));
         routes.add(Route.get("/v1/key", Access.ANY_KEY, this::own));
         return routes;
     }
@@ -77,6 +78,11 @@ record KeyCalls(Administration administration, BackupService backups, Authentica
                             JsonParts.texts(json, "unconfirmed_nodes", unconfirmed);
                             json.writeObjectField("archived", archived.orElse(null));
                         }))));
+    }
+
+    private CompletableFuture<Response> resume(Call call) {
+        return call.inTime(limit -> administration.within(limit).resumeKeys())
+                .thenApply(_ -> Response.json(json -> json.writeBooleanField("keys_suspended", false)));
     }
 
     private CompletableFuture<Response> own(Call call) {

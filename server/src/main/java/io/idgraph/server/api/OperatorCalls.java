@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.server.http.HttpError;
@@ -11,6 +13,7 @@ import io.idgraph.server.http.Response;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls about the cluster and this node. */
@@ -25,8 +28,10 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                 Route.post("/v1/cluster/accept-loss", Access.CLUSTER_ADMIN, this::acceptLoss),
                 Route.post("/v1/cluster/vouch", Access.CLUSTER_ADMIN, this::vouch),
                 Route.post("/v1/cluster/compare", Access.CLUSTER_ADMIN, this::compare),
+                Route.get("/v1/cluster/census", Access.CLUSTER_ADMIN, this::census),
                 Route.get("/v1/tenants", Access.READ_EVERY_TENANT, this::tenants),
                 Route.post("/v1/nodes/{id}/decommission", Access.CLUSTER_ADMIN, this::decommission),
+                Route.post("/v1/nodes/{id}/dead", Access.CLUSTER_ADMIN, this::declareDead),
                 Route.get("/metrics", backend.openMetrics() ? Access.OPEN : Access.METRICS, this::scrape)
                         .as(Route.Kind.PROBE),
                 Route.get("/healthz", Access.OPEN, OperatorCalls::health).as(Route.Kind.PROBE),
@@ -34,8 +39,13 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
     }
 
     private CompletableFuture<Response> cluster(Call call) {
-        return call.onLoop(backend.administration()::cluster)
-                .thenApply(view -> Response.json(json -> {
+        Administration administration = backend.administration();
+        return call.onLoop(() -> administration
+                        .cluster()
+                        .thenApply(view -> Map.entry(view, administration.cachedUnconfirmedLeavers())))
+                .thenApply(both -> Response.json(json -> {
+                    ClusterView view = both.getKey();
+                    JsonParts.texts(json, "unconfirmed_nodes", both.getValue());
                     JsonParts.objects(json, "nodes", view.nodes(), node -> {
                         json.writeStringField("id", node.id());
                         json.writeStringField("url", node.url());
@@ -125,6 +135,36 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                 .thenApply(_ -> Response.json(json -> {
                     json.writeStringField("id", node);
                     json.writeStringField("state", "draining");
+                }));
+    }
+
+    private CompletableFuture<Response> declareDead(Call call) {
+        String node = call.parameters().getFirst();
+        return call.inTime(limit -> backend.administration().within(limit).declareDead(node))
+                .thenApply(_ -> Response.json(json -> {
+                    json.writeStringField("id", node);
+                    json.writeStringField("state", "dead");
+                }));
+    }
+
+    private CompletableFuture<Response> census(Call call) {
+        return call.inTime(limit -> backend.administration().within(limit).census())
+                .thenApply(census -> Response.json(json -> {
+                    json.writeBooleanField("open", census.isOpen());
+                    json.writeNumberField("last_ended", census.lastEnded());
+                    json.writeBooleanField("keys_suspended", census.areKeysSuspended());
+                    JsonParts.objects(
+                            json, "tenants", List.copyOf(census.verdicts().entrySet()), tenant -> {
+                                json.writeStringField("name", tenant.getKey());
+                                json.writeNumberField(
+                                        "census", tenant.getValue().census());
+                                json.writeNumberField(
+                                        "position", tenant.getValue().position());
+                                json.writeNumberField(
+                                        "furthest", tenant.getValue().furthest());
+                                json.writeStringField(
+                                        "set_aside", tenant.getValue().cause());
+                            });
                 }));
     }
 

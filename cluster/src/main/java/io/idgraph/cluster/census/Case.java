@@ -1,0 +1,282 @@
+package io.idgraph.cluster.census;
+
+import io.idgraph.cluster.census.Part.HomeState;
+import io.idgraph.cluster.state.EpochHeader;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.Standing;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.control.api.CensusResult.Finding;
+import io.idgraph.control.api.OpenCensus;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.Verdict;
+import io.idgraph.graph.policy.Policy;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the shards have of one tenant, and whether that is one prefix of its log. A shard that has gone back has been
+ * closed ever since, so whatever it has is an earlier stage of the tenant, and never another history.
+ */
+final class Case {
+    private static final Comparator<Part> LATEST_LAST = Comparator.<Part>comparingLong(
+                    part -> part.standing().lastMove())
+            .thenComparing(part -> part.standing().isInOffice());
+
+    private final TenantRef tenant;
+    private final @Nullable TenantEntry listed;
+    private final SortedMap<Integer, Part> parts;
+    private final OpenCensus census;
+    private final Set<Integer> reported;
+
+    /** The parts are by shard. The tenant is null if the directory lacks it. */
+    Case(
+            TenantRef tenant,
+            @Nullable TenantEntry listed,
+            SortedMap<Integer, Part> parts,
+            OpenCensus census,
+            Set<Integer> reported) {
+        this.tenant = tenant;
+        this.listed = listed;
+        this.parts = parts;
+        this.census = census;
+        this.reported = reported;
+    }
+
+    TenantRef tenant() {
+        return tenant;
+    }
+
+    @Nullable
+    TenantEntry listed() {
+        return listed;
+    }
+
+    /** Whether it has, or may have had, anything on a shard that the census covers. */
+    boolean isConcerned() {
+        return shards().anyMatch(census::covers);
+    }
+
+    boolean hasRecords() {
+        return parts.values().stream().anyMatch(Part::hasRecords);
+    }
+
+    boolean hasFinishedHome() {
+        return latestHome().filter(part -> !stateOf(part).isUnfinished()).isPresent();
+    }
+
+    boolean hasUnfinishedHome() {
+        return latestHome().isPresent() && !hasFinishedHome();
+    }
+
+    /** Only then can the archive have more than it has. */
+    boolean mayHaveLostEntries() {
+        return latestHome().map(home -> census.covers(home.shard())).orElse(true);
+    }
+
+    /** @param archived the last position that the archive has, or 0 */
+    Ruling rule(long archived) {
+        Part latest = latestHome().orElse(null);
+        long furthest = parts.values().stream()
+                .mapToLong(part ->
+                        part.home() == null ? part.position() : stateOf(part).certainPosition())
+                .reduce(archived, Math::max);
+        String flaw = latest == null ? lostHome() : flawOf(latest, archived);
+        if (latest != null && flaw == null) {
+            return Ruling.sound(
+                    finding(latest, new Verdict(census.number(), stateOf(latest).position(), furthest, null)),
+                    staleParts(latest),
+                    winner(latest));
+        }
+        // A recovery starts from the home that the directory names, so that should be one whose records agree.
+        Part best = homes().filter(
+                        home -> disagreement(home).isEmpty() && !stateOf(home).isUnfinished())
+                .max(LATEST_LAST)
+                .orElse(latest);
+        var verdict =
+                new Verdict(census.number(), best == null ? 0 : stateOf(best).position(), furthest, flaw);
+        Finding finding = best == null ? withoutHome(verdict) : finding(best, verdict);
+        List<Part> everywhere = Stream.concat(shards(), Stream.of(finding.home()))
+                .distinct()
+                .filter(reported::contains)
+                .map(this::partOn)
+                .toList();
+        return Ruling.unsound(finding, everywhere, lastPolicy());
+    }
+
+    private @Nullable String flawOf(Part home, long archived) {
+        HomeState state = stateOf(home);
+        return parts.values().stream()
+                .flatMap(part -> Stream.ofNullable(part.whySetAside()))
+                .findFirst()
+                .or(() -> when(
+                        parts.values().stream()
+                                .anyMatch(part -> part.standing().lastMove()
+                                        > home.standing().lastMove()),
+                        lostHome()))
+                .or(() -> when(
+                        state.isUnfinished(),
+                        "shard " + home.shard()
+                                + " has gone back to the middle of its recovery, and holds only part of it"))
+                .or(() -> homes().filter(
+                                other -> other.shard() != home.shard() && LATEST_LAST.compare(other, home) == 0)
+                        .findFirst()
+                        .map(other -> "shards " + home.shard() + " and " + other.shard() + " both have its home"))
+                .or(() -> disagreement(home))
+                .or(() -> parts.values().stream()
+                        .filter(part -> census.covers(home.shard())
+                                && !isNeeded(home, part.shard())
+                                && part.home() == null
+                                && part.position() > state.certainPosition())
+                        .findFirst()
+                        .map(part -> "shard " + part.shard() + " has later records than its home"))
+                .or(() -> when(
+                        census.covers(home.shard()) && archived > state.certainPosition(),
+                        "the archive has its log to position " + archived + ", and its home only to "
+                                + state.certainPosition()))
+                .orElse(null);
+    }
+
+    /** Between shards that have lost nothing there is none, and their reports are from different moments. */
+    private Optional<String> disagreement(Part home) {
+        int successor = home.standing().successor();
+        if (home.standing().isLeaving() && !reported.contains(successor)) {
+            return Optional.of("shard " + successor + " no longer exists");
+        }
+        for (var slice : stateOf(home).epochsAccepted().entrySet()) {
+            int shard = slice.getKey();
+            if (!reported.contains(shard)) {
+                return Optional.of("shard " + shard + " no longer exists");
+            }
+            if (isInQuestion(home, shard)
+                    && !HomeReplica.accepts(slice.getValue(), partOn(shard).epoch())) {
+                return Optional.of("shards " + home.shard() + " and " + shard + " have gone back to different moments");
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** What a shard that has gone back holds again, or no longer knows, of a tenant that has moved on and lost nothing. */
+    private List<Part> staleParts(Part home) {
+        return shards().distinct()
+                .filter(shard -> shard != home.shard() && reported.contains(shard) && isInQuestion(home, shard))
+                .map(this::partOn)
+                .filter(part -> hasStaleHome(part, home) || hasStrayRecords(part, home) || hasLostTrail(part, home))
+                .toList();
+    }
+
+    /** One that has left and awaits its successor's word is merely late. */
+    private static boolean hasStaleHome(Part part, Part home) {
+        return part.home() != null
+                && part.standing().lastMove() < home.standing().lastMove();
+    }
+
+    private static boolean hasStrayRecords(Part part, Part home) {
+        return !isNeeded(home, part.shard())
+                && part.epoch() > 0
+                && part.epoch() != stateOf(home).sliceEpochs().getOrDefault(part.shard(), 0L);
+    }
+
+    /** Gateways may still look for the home there, and must be sent on. */
+    private boolean hasLostTrail(Part part, Part home) {
+        boolean isListedHome = listed != null && listed.home() == part.shard();
+        return part.standing().lastMove() < home.standing().lastMoveFrom(part.shard())
+                || (isListedHome && part.standing().successor() == EpochHeader.NO_SHARD);
+    }
+
+    /** A slice that is losing its last range is needed until it has heard so. */
+    private static Standing winner(Part home) {
+        Standing own = home.standing();
+        return new Standing(
+                own.shard(),
+                own.position(),
+                own.lastMove(),
+                own.successor(),
+                List.copyOf(stateOf(home).epochsAccepted().keySet()),
+                own.formerHomes());
+    }
+
+    private Finding finding(Part home, Verdict verdict) {
+        Standing at = home.standing();
+        return new Finding(
+                tenant.id(),
+                tenant.seed(),
+                at.shard(),
+                at.isInOffice() ? at.shard() : at.successor(),
+                at.formerHomes().size(),
+                at.slices(),
+                verdict);
+    }
+
+    /** Any shard will do to say that it is set aside. */
+    private Finding withoutHome(Verdict verdict) {
+        int shard = Stream.concat(
+                        Stream.ofNullable(listed).map(TenantEntry::home),
+                        Stream.concat(parts.keySet().stream(), reported.stream()))
+                .filter(reported::contains)
+                .findFirst()
+                .orElseThrow();
+        return new Finding(
+                tenant.id(),
+                tenant.seed(),
+                shard,
+                shard,
+                0,
+                listed == null ? List.of(shard) : listed.wantedShards(),
+                verdict);
+    }
+
+    private @Nullable Policy lastPolicy() {
+        return parts.values().stream()
+                .filter(part -> part.policy() != null)
+                .max(LATEST_LAST)
+                .map(Part::policy)
+                .orElse(null);
+    }
+
+    private Stream<Integer> shards() {
+        return Stream.concat(
+                Stream.ofNullable(listed).map(TenantEntry::home),
+                parts.values().stream().flatMap(Part::shards));
+    }
+
+    private Stream<Part> homes() {
+        return parts.values().stream().filter(part -> part.home() != null);
+    }
+
+    private Optional<Part> latestHome() {
+        return homes().max(LATEST_LAST);
+    }
+
+    private Part partOn(int shard) {
+        return parts.getOrDefault(shard, Part.none(shard, tenant));
+    }
+
+    private boolean isInQuestion(Part home, int shard) {
+        return census.covers(home.shard()) || census.covers(shard);
+    }
+
+    private String lostHome() {
+        return parts.values().stream()
+                .flatMap(part -> Stream.ofNullable(part.whySetAside()))
+                .findFirst()
+                .orElse("its home was lost when a shard went back");
+    }
+
+    private static boolean isNeeded(Part home, int shard) {
+        return stateOf(home).epochsAccepted().containsKey(shard);
+    }
+
+    private static HomeState stateOf(Part home) {
+        return Objects.requireNonNull(home.home());
+    }
+
+    private static Optional<String> when(boolean holds, String flaw) {
+        return holds ? Optional.of(flaw) : Optional.empty();
+    }
+}

@@ -1,0 +1,103 @@
+package io.idgraph.cluster.census;
+
+import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivedKeys;
+import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.history.ArchiveMarks;
+import io.idgraph.cluster.logarchive.ArchivedLog;
+import io.idgraph.cluster.logarchive.LogObjectName;
+import io.idgraph.control.api.BackupCatalog;
+import io.idgraph.control.api.OpenCensus;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.platform.Loop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What a census asks of the cluster's archive, if it has one. The futures fail while that is out of reach. */
+final class CensusArchive {
+    private static final long COMMIT_MILLIS = 10_000;
+
+    private final Loop loop;
+    private final Archives archives;
+    private final BackupCatalog backups;
+
+    /** By lineage. Closed shards add nothing to the archive, so one reading does for all the rounds of a census. */
+    private Map<Long, Long> lastPositions = Map.of();
+
+    private int readFor;
+
+    CensusArchive(Loop loop, Archives archives, BackupCatalog backups) {
+        this.loop = loop;
+        this.archives = archives;
+        this.backups = backups;
+    }
+
+    /** Has the directory take the archive's revocations. Gives false if there is no archive. */
+    CompletableFuture<Boolean> applyRevocations() {
+        return !backups.setting().hasArchive()
+                ? CompletableFuture.completedFuture(false)
+                : new ArchivedKeys(loop, archives, backups)
+                        .revocations()
+                        .thenCompose(revoked -> backups.revoke(revoked, loop.millis() + COMMIT_MILLIS))
+                        .thenApply(_ -> true);
+    }
+
+    /** By lineage, the last positions in what these shards have forgotten archiving, and in these tenants' snapshots. */
+    CompletableFuture<Map<Long, Long>> lastPositions(
+            OpenCensus census, List<ShardReport> reports, List<TenantEntry> tenants) {
+        if (!backups.setting().hasArchive()) {
+            return CompletableFuture.completedFuture(Map.of());
+        }
+        if (readFor == census.number()) {
+            return CompletableFuture.completedFuture(lastPositions);
+        }
+        Archive archive = archives.open(backups.setting().url());
+        Map<Long, Long> found = new HashMap<>();
+        // A restored directory no longer says under which ID the cluster wrote, but its shards do.
+        List<Long> clusters = Stream.concat(
+                        Stream.of(backups.setting().cluster()), reports.stream().map(ShardReport::archivedUnder))
+                .filter(cluster -> cluster != ArchiveMarks.NO_ARCHIVE)
+                .distinct()
+                .toList();
+        return Sweep.over(
+                        clusters,
+                        1,
+                        cluster -> readLogs(archive, cluster, census, reports, found)
+                                .thenCompose(_ -> readSnapshots(archive, cluster, tenants, found)))
+                .thenApply(_ -> {
+                    readFor = census.number();
+                    lastPositions = found;
+                    return found;
+                });
+    }
+
+    private static CompletableFuture<Void> readLogs(
+            Archive archive, long cluster, OpenCensus census, List<ShardReport> reports, Map<Long, Long> found) {
+        Map<Integer, Long> objectsKnown = reports.stream()
+                .filter(report -> report.archivedUnder() == cluster)
+                .collect(Collectors.toMap(ShardReport::shard, ShardReport::objectsArchived));
+        return LogObjectName.shards(archive, cluster)
+                .thenCompose(shards -> Sweep.over(
+                        shards.stream().filter(census::covers).toList(),
+                        1,
+                        shard -> ArchivedLog.lastPositions(
+                                        archive, cluster, shard, objectsKnown.getOrDefault(shard, 0L))
+                                .thenAccept(last -> last.forEach(
+                                        (lineage, position) -> found.merge(lineage, position, Math::max)))));
+    }
+
+    private static CompletableFuture<Void> readSnapshots(
+            Archive archive, long cluster, List<TenantEntry> tenants, Map<Long, Long> found) {
+        return Sweep.over(
+                tenants,
+                tenant -> archive.snapshots(cluster, tenant.lineage().id())
+                        .thenAccept(listing -> listing.saved()
+                                .forEach(snapshot ->
+                                        found.merge(tenant.lineage().id(), snapshot.position(), Math::max))));
+    }
+}

@@ -1,0 +1,114 @@
+package io.idgraph.cluster.census;
+
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.control.api.CensusResult;
+import io.idgraph.control.api.OpenCensus;
+import io.idgraph.control.api.TenantEntry;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One round of reports, sorted by tenant and matched with the directory. It has no effect on anything. */
+final class Tally {
+    private final List<Case> judged = new ArrayList<>();
+    private final List<Case> replaced = new ArrayList<>();
+    private final List<Integer> givenUp = new ArrayList<>();
+
+    /** @param isReplaced whether the directory has given a tenant's records up */
+    Tally(OpenCensus census, List<ShardReport> reports, List<TenantEntry> listed, Predicate<TenantRef> isReplaced) {
+        SortedSet<Integer> reported =
+                reports.stream().map(ShardReport::shard).collect(Collectors.toCollection(TreeSet::new));
+        Map<TenantRef, SortedMap<Integer, Part>> parts = new LinkedHashMap<>();
+        reports.forEach(report -> report.parts()
+                .forEach(part -> parts.computeIfAbsent(part.tenant(), _ -> new TreeMap<>())
+                        .put(report.shard(), part)));
+        Set<Integer> ids = new HashSet<>();
+        for (TenantEntry entry : listed) {
+            var ref = new TenantRef(entry.id(), entry.seed());
+            ids.add(entry.id());
+            sortListed(
+                    new Case(
+                            ref,
+                            entry,
+                            Objects.requireNonNullElseGet(parts.remove(ref), TreeMap::new),
+                            census,
+                            reported),
+                    entry,
+                    census);
+        }
+        parts.forEach((ref, found) -> {
+            var unlisted = new Case(ref, null, found, census, reported);
+            if (unlisted.hasRecords() && ids.add(ref.id())) {
+                sortUnlisted(unlisted, isReplaced.test(ref));
+            }
+        });
+    }
+
+    /** The tenants that the archive must be asked about. */
+    List<TenantEntry> mayHaveLostEntries() {
+        return judged.stream()
+                .filter(Case::mayHaveLostEntries)
+                .flatMap(tenant -> Stream.ofNullable(tenant.listed()))
+                .filter(entry -> !entry.isStandIn())
+                .toList();
+    }
+
+    /** @param archived by lineage, the last position that the archive has */
+    List<Ruling> rulings(Map<Long, Long> archived) {
+        List<Ruling> rulings = new ArrayList<>();
+        judged.forEach(tenant -> rulings.add(tenant.rule(archivedOf(tenant.listed(), archived))));
+        Set<Long> unsoundSeeds = rulings.stream()
+                .map(Ruling::finding)
+                .filter(finding -> !finding.verdict().isSound())
+                .map(CensusResult.Finding::seed)
+                .collect(Collectors.toSet());
+        // What has taken its place is no longer whole, so these may be the best records left.
+        replaced.stream()
+                .filter(old -> unsoundSeeds.contains(old.tenant().seed()))
+                .forEach(old -> rulings.add(old.rule(0)));
+        return rulings;
+    }
+
+    /** One that is to be listed as lost gets a lineage of its own. */
+    private static long archivedOf(@Nullable TenantEntry tenant, Map<Long, Long> archived) {
+        return tenant == null || tenant.isStandIn()
+                ? 0
+                : archived.getOrDefault(tenant.lineage().id(), 0L);
+    }
+
+    List<Integer> givenUp() {
+        return givenUp;
+    }
+
+    /** A directory that has gone back may list as a stand-in what has since had the name, and taken writes. */
+    private void sortListed(Case tenant, TenantEntry entry, OpenCensus census) {
+        boolean mayHaveHadName = census.coversAll() && tenant.hasRecords() && !tenant.hasUnfinishedHome();
+        if (!entry.isStandIn() || mayHaveHadName) {
+            if (tenant.isConcerned()) {
+                judged.add(tenant);
+            }
+        } else if (tenant.isConcerned() || entry.wantedShards().stream().anyMatch(census::covers)) {
+            givenUp.add(entry.id());
+        }
+    }
+
+    private void sortUnlisted(Case tenant, boolean isReplaced) {
+        if (isReplaced && tenant.hasFinishedHome()) {
+            replaced.add(tenant);
+        } else if (!isReplaced && tenant.isConcerned()) {
+            judged.add(tenant);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.idgraph.control.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control group's part in a census, which decides the tenants that may go on after shards have gone back. Answers
+ * come from this node's copy of the directory.
+ */
+public interface Censuses {
+    /** Null while none is open. */
+    @Nullable
+    OpenCensus open();
+
+    /** The tenant's latest, if it has had one. */
+    @Nullable
+    Verdict verdictOn(int tenant);
+
+    /** Has a census opened for the tenants on this shard, unless one is. */
+    CompletableFuture<Void> askFor(int shard, long deadline);
+
+    /** Whether this node leads the control group, and so takes the census. */
+    boolean isTakenHere();
+
+    /** Every tenant and stand-in that the directory lists. */
+    List<TenantEntry> listed();
+
+    /** Saves the verdicts in one entry. Fails if the census has been extended or ended since it had that number. */
+    CompletableFuture<Void> end(CensusResult result, long deadline);
+}

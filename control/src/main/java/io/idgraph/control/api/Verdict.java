@@ -1,0 +1,28 @@
+package io.idgraph.control.api;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a census found of one tenant.
+ *
+ * @param census the {@linkplain OpenCensus#number number} that it ended with
+ * @param position the last that its home has, or 0 if that is lost
+ * @param furthest the highest that any shard or the archive had
+ * @param cause null if the tenant is sound. Otherwise it ends the sentence "it is set aside, since"
+ */
+public record Verdict(
+        int census, long position, long furthest, @Nullable String cause) {
+    public static Verdict read(ByteReader in) {
+        return new Verdict(in.smallVarint(), in.varint(), in.varint(), in.optional(ByteReader::string));
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.varint(census).varint(position).varint(furthest).optional(cause, (text, to) -> to.string(text));
+    }
+
+    public boolean isSound() {
+        return cause == null;
+    }
+}

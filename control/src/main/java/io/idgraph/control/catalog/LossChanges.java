@@ -1,0 +1,62 @@
+package io.idgraph.control.catalog;
+
+import io.idgraph.control.api.CensusResult;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.TenantLineage;
+import java.util.List;
+import java.util.Objects;
+
+/** What a loss and its census change in the catalog's lists of shards and tenants. */
+record LossChanges(Catalog catalog) {
+    private static final String LOST_PREFIX = "lost-";
+
+    /** Of several heirs that began from one generation, the first wins. */
+    void accept(Change.LossAccepted loss) {
+        if (catalog.generationOf(loss.shard()) == loss.generationBefore()) {
+            ShardEntry listed = Objects.requireNonNullElse(
+                    catalog.group(loss.shard()),
+                    new ShardEntry(loss.shard(), List.of(), true, loss.voters(), loss.voters(), 0, 0));
+            catalog.put(listed.with(
+                    new Change.ReplicasSeen(loss.shard(), loss.voters(), loss.generation(), catalog.version())));
+            catalog.losses().accept(loss);
+        }
+    }
+
+    void endCensus(CensusResult result) {
+        if (catalog.losses().endCensus(result)) {
+            result.givenUp().forEach(new StandInChanges(catalog)::giveUp);
+            result.findings().forEach(this::list);
+            catalog.losses().release();
+        }
+    }
+
+    /** Keeps a tenant's records under a name of their own. Another tenant may go on with its lineage. */
+    void listAsLost(TenantRecord tenant) {
+        TenantEntry old = tenant.entry();
+        String name = LOST_PREFIX + old.id();
+        while (catalog.tenant(name) != null) {
+            name += "-0";
+        }
+        TenantLineage lineage =
+                old.lineage().child(KeyHash.of(name + old.seed()).first());
+        var entry =
+                new TenantEntry(old.id(), name, old.seed(), lineage, old.home(), old.wantedHome(), old.wantedShards());
+        catalog.replaced().remove(old.id());
+        catalog.put(new TenantRecord(entry, tenant.partitions(), tenant.homeMoves()));
+    }
+
+    private void list(CensusResult.Finding found) {
+        TenantRecord listed = catalog.tenant(found.tenant());
+        var unlisted = new TenantEntry(found.tenant(), "", found.seed(), found.home(), found.home(), found.slices());
+        TenantRecord placed = Objects.requireNonNullElse(listed, new TenantRecord(unlisted, 1, 0))
+                .withHome(found.home(), found.homeMoves())
+                .withWish(found.nextHome(), found.slices())
+                .wishingOnlyFor(shard -> catalog.group(shard) != null);
+        if (listed == null || listed.entry().isStandIn()) {
+            listAsLost(placed);
+        } else {
+            catalog.put(placed);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package io.idgraph.control.catalog;
+
+import io.idgraph.control.api.CensusResult;
+import io.idgraph.control.api.OpenCensus;
+import io.idgraph.control.api.Verdict;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the catalog knows of losses: those accepted, the census that follows, and whether keys may be used. Only
+ * {@link #holdsAllTenants} and {@link #areKeysSuspended} may be called off the loop.
+ */
+public final class LossRecords {
+    private final Map<Integer, Change.LossAccepted> accepted = new TreeMap<>();
+    private final Map<Integer, Verdict> verdicts = new TreeMap<>();
+    private volatile @Nullable OpenCensus open;
+    private int lastEnded;
+
+    /** Until an operator resumes them. */
+    private volatile boolean keysSuspended;
+
+    /** Whether keys will be suspended unless the open census applies the archive's revocations. */
+    private boolean awaitsRevocations;
+
+    public @Nullable OpenCensus openCensus() {
+        return open;
+    }
+
+    public int lastCensusEnded() {
+        return lastEnded;
+    }
+
+    public boolean censusCovers(int shard) {
+        OpenCensus census = open;
+        return census != null && census.covers(shard);
+    }
+
+    public boolean holdsAllTenants() {
+        OpenCensus census = open;
+        return census != null && census.coversAll();
+    }
+
+    public boolean areKeysSuspended() {
+        return keysSuspended;
+    }
+
+    public @Nullable Verdict verdictOn(int tenant) {
+        return verdicts.get(tenant);
+    }
+
+    /** Whether this very change decided its shard's last loss. */
+    public boolean hasAccepted(Change.LossAccepted loss) {
+        return loss.equals(accepted.get(loss.shard()));
+    }
+
+    void accept(Change.LossAccepted loss) {
+        accepted.put(loss.shard(), loss);
+        extendCensus(false, List.of(loss.shard()));
+    }
+
+    /** @param archivesRevocations whether the history that has gone back was writing to an archive */
+    void restored(Change.ClusterRestored restore, boolean archivesRevocations) {
+        // While revocations are still awaited nothing has served, so this restore forgets none.
+        keysSuspended |= !restore.keepsKeys() && !archivesRevocations && !awaitsRevocations;
+        awaitsRevocations |= !restore.keepsKeys();
+        extendCensus(true, restore.shards());
+    }
+
+    void askForCensus(int shard) {
+        if (!censusCovers(shard)) {
+            extendCensus(false, List.of(shard));
+        }
+    }
+
+    /** Voids the reports that an open census has gathered. */
+    void restartCensus() {
+        if (open != null) {
+            extendCensus(false, List.of());
+        }
+    }
+
+    /** Says whether the result is that of the open census. */
+    boolean endCensus(CensusResult result) {
+        OpenCensus census = open;
+        if (census == null || census.number() != result.number()) {
+            return false;
+        }
+        result.findings().forEach(finding -> verdicts.put(finding.tenant(), finding.verdict()));
+        keysSuspended |= awaitsRevocations && !result.hasAppliedRevocations();
+        awaitsRevocations = false;
+        lastEnded = census.number();
+        return true;
+    }
+
+    /** Comes last, since other threads then use the tenants and keys. */
+    void release() {
+        open = null;
+    }
+
+    void resumeKeys() {
+        keysSuspended = false;
+        awaitsRevocations = false;
+    }
+
+    void forget(int tenant) {
+        verdicts.remove(tenant);
+    }
+
+    private void extendCensus(boolean coversAll, List<Integer> shards) {
+        OpenCensus before = Objects.requireNonNullElse(open, new OpenCensus(lastEnded, false, List.of()));
+        open = new OpenCensus(
+                before.number() + 1,
+                before.coversAll() || coversAll,
+                Stream.concat(before.shards().stream(), shards.stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
+    }
+
+    void restore(ByteReader in) {
+        in.list(Change.LossAccepted::read).forEach(loss -> accepted.put(loss.shard(), loss));
+        in.list(item -> verdicts.put(item.smallVarint(), Verdict.read(item)));
+        open = in.optional(item -> new OpenCensus(item.smallVarint(), item.bool(), Lists.readShards(item)));
+        lastEnded = in.smallVarint();
+        keysSuspended = in.bool();
+        awaitsRevocations = in.bool();
+    }
+
+    void writeTo(ByteWriter out) {
+        out.list(accepted.values(), Change.LossAccepted::writeFields);
+        out.list(
+                verdicts.entrySet(),
+                (tenant, item) -> item.varint(tenant.getKey()).add(tenant.getValue()::writeTo));
+        out.optional(
+                open,
+                (census, item) -> Lists.writeShards(
+                        census.shards(), item.varint(census.number()).bool(census.coversAll())));
+        out.varint(lastEnded).bool(keysSuspended).bool(awaitsRevocations);
+    }
+}
