@@ -1,5 +1,10 @@
 package io.idgraph.cluster.backup;
 
+import java.util.Map;
+import java.util.TreeMap;
+import io.idgraph.cluster.state.FormerHome;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
@@ -16,17 +21,24 @@ record HomeLogs(Shards shards) {
         calls.serve(
                 Method.SURVEY_LOGS,
                 (_, in) -> CompletableFuture.completedFuture(
-                        new ByteWriter().list(homesOn(in.smallVarint(), in.i64()), LogSurvey.Home::writeTo)));
+                        new ByteWriter().list(partsOn(shards.leader(in.smallVarint()), in.i64()), LogSurvey.Part::writeTo)));
     }
 
-    private List<LogSurvey.Home> homesOn(int shard, long cluster) {
-        List<LogSurvey.Home> homes = new ArrayList<>();
-        for (TenantReplica tenant : shards.leader(shard).tenants()) {
+    private List<LogSurvey.Part> partsOn(Shard shard, long cluster) {
+        ArchiveMarks marks = shard.histories().archived();
+        Map<Integer, LogSurvey.Part> parts = new TreeMap<>();
+        if (marks.cluster() == cluster) {
+            marks.spans().forEach(span -> parts.put(span.tenant(), new LogSurvey.Part(span, null, 0)));
+        }
+        for (TenantReplica tenant : shard.tenants()) {
             HomeReplica home = tenant.ownership().active();
             if (home != null) {
-                homes.add(new LogSurvey.Home(tenant.ref().id(), home.rules().position(), 0, 0));
+                int id = tenant.ref().id();
+                var span = parts.containsKey(id) ? marks.spanOf(id) : new ArchiveMarks.Span(id, 0, 0);
+                long arrivedAt = home.formerHomes().stream().mapToLong(FormerHome::throughPosition).max().orElse(0);
+                parts.put(id, new LogSurvey.Part(span, home.rules().position(), arrivedAt));
             }
         }
-        return homes;
+        return List.copyOf(parts.values());
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.backup;
 
+import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Archives.Destination;
 import io.idgraph.cluster.archive.Layout;
@@ -12,13 +13,17 @@ import java.util.concurrent.CompletableFuture;
 
 /** Deletes what belongs to no single living tenant: the shards' old logs, and the snapshots of tenants that are gone. */
 final class LogPruner {
-    private static final long PERIOD_MILLIS = Duration.ofMinutes(30).toMillis();
+    /** A pass lists every object, so it waits until this much more can go. */
+    private static final long STEP_MILLIS = Duration.ofMinutes(30).toMillis();
+
+    private static final long RETRY_MILLIS = 60_000;
 
     private final BackupContext context;
     private final Archive archive;
     private final long cluster;
     private final SnapshotSchedule schedule;
     private long nextAt = Long.MIN_VALUE;
+    private long prunedFor;
 
     LogPruner(BackupContext context, Destination destination, SnapshotSchedule schedule) {
         this.context = context;
@@ -41,15 +46,27 @@ final class LogPruner {
                 neededFrom = Math.min(neededFrom, snapshot.id().begunMillis());
             }
         }
-        long oldestSnapshot = neededFrom;
+        if (neededFrom >= prunedFor + STEP_MILLIS) {
+            prune(neededFrom, retention);
+        }
+    }
+
+    private void prune(long oldestSnapshot, Retention retention) {
         nextAt = Long.MAX_VALUE;
-        Futures.whenDone(
-                pruneLogs(oldestSnapshot).thenCompose(_ -> pruneGone(retention)),
-                (_, _) -> nextAt = context.loop().millis() + PERIOD_MILLIS);
+        Futures.whenDone(pruneLogs(oldestSnapshot).thenCompose(_ -> pruneGone(retention)), (_, failure) -> {
+            nextAt = context.loop().millis() + RETRY_MILLIS;
+            prunedFor = failure == null ? oldestSnapshot : prunedFor;
+        });
     }
 
     private CompletableFuture<Void> pruneLogs(long oldestSnapshot) {
-        return CompletableFuture.completedFuture(null); // LOG
+        long before = oldestSnapshot - LogObjectName.CLOCK_MARGIN_MILLIS;
+        return LogObjectName.shards(archive, cluster)
+                .thenCompose(shards -> Sweep.over(shards, shard -> LogObjectName.list(archive, cluster, shard)
+                        .thenCompose(names -> Sweep.over(
+                                names.stream().filter(name -> name.millis() < before).toList(),
+                                2,
+                                name -> archive.delete(name.text())))));
     }
 
     private CompletableFuture<Void> pruneGone(Retention retention) {

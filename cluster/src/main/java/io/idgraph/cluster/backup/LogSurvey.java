@@ -1,5 +1,7 @@
 package io.idgraph.cluster.backup;
 
+import java.util.ArrayList;
+import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Futures;
@@ -16,20 +18,36 @@ import org.jspecify.annotations.Nullable;
 final class LogSurvey {
     private final BackupContext context;
     private final long cluster;
-    private Map<Integer, Home> homes = Map.of();
+    private final Map<Integer, Home> homes = new HashMap<>();
 
     /**
-     * One home's answer.
+     * One tenant's log, which lies on its home and on the homes that it had before.
      *
-     * @param gapThrough records up to here left the home before they were archived
+     * @param gapThrough records up to here left a home before they were archived
+     * @param unbrokenFrom the archive has the log from here to {@code archivedThrough}
      */
-    record Home(int tenant, long position, long archivedThrough, long gapThrough) {
-        static Home read(ByteReader in) {
-            return new Home(in.smallVarint(), in.varint(), in.varint(), in.varint());
+    record Home(long position, long gapThrough, long unbrokenFrom, long archivedThrough) {
+        /** How far a restore from a snapshot at this position would get. */
+        long reachFrom(long snapshot) {
+            return snapshot < unbrokenFrom ? snapshot : Math.max(snapshot, archivedThrough);
+        }
+    }
+
+    /**
+     * What one shard knows of a tenant's log.
+     *
+     * @param position null unless the home is there now
+     * @param arrivedAt the position at which it came from another shard
+     */
+    record Part(ArchiveMarks.Span span, @Nullable Long position, long arrivedAt) {
+        static Part read(ByteReader in) {
+            var span = new ArchiveMarks.Span(in.smallVarint(), in.varint(), in.varint());
+            return new Part(span, in.optional(ByteReader::varint), in.varint());
         }
 
         void writeTo(ByteWriter out) {
-            out.varint(tenant).varint(position).varint(archivedThrough).varint(gapThrough);
+            out.varint(span.tenant()).varint(span.from()).varint(span.through());
+            out.optional(position, (number, item) -> item.varint(number)).varint(arrivedAt);
         }
     }
 
@@ -46,24 +64,40 @@ final class LogSurvey {
 
     /** Never fails. */
     CompletableFuture<Void> refresh() {
-        List<Integer> shards = context.catalog().tenants().stream()
-                .map(TenantEntry::home)
-                .distinct()
-                .toList();
-        Map<Integer, Home> found = new HashMap<>();
-        return Sweep.over(
-                        shards,
-                        shards.size(),
-                        shard ->
-                                ask(shard).thenAccept(answer -> answer.forEach(home -> found.put(home.tenant(), home))))
-                .thenRun(() -> homes = found);
+        List<Integer> shards = context.directory().shards();
+        Map<Integer, List<Part>> byTenant = new HashMap<>();
+        return Sweep.over(shards, shards.size(), shard -> ask(shard).thenAccept(parts -> parts.forEach(part -> byTenant
+                        .computeIfAbsent(part.span().tenant(), _ -> new ArrayList<>())
+                        .add(part))))
+                .thenRun(() -> {
+                    homes.clear();
+                    byTenant.forEach(this::join);
+                });
     }
 
-    private CompletableFuture<List<Home>> ask(int shard) {
+    private void join(int tenant, List<Part> parts) {
+        for (Part home : parts) {
+            if (home.position() != null) {
+                long gap = 0;
+                long through = 0;
+                long throughElsewhere = 0;
+                for (Part part : parts) {
+                    gap = Math.max(gap, part.span().from());
+                    through = Math.max(through, part.span().through());
+                    throughElsewhere = Math.max(throughElsewhere, part.equals(home) ? 0 : part.span().through());
+                }
+                // The former home may have yet to archive its last records.
+                long unbrokenFrom = Math.max(gap, throughElsewhere < home.arrivedAt() ? home.arrivedAt() : 0);
+                homes.put(tenant, new Home(home.position(), gap, unbrokenFrom, through));
+            }
+        }
+    }
+
+    private CompletableFuture<List<Part>> ask(int shard) {
         ByteWriter request = new ByteWriter().varint(shard).i64(cluster);
         return context.groups()
                 .toLeader(shard, Method.SURVEY_LOGS, request, context.deadline())
-                .thenApply(reply -> reply.list(Home::read))
+                .thenApply(reply -> reply.list(Part::read))
                 .exceptionally(Futures.fallingBackTo(List::of));
     }
 }

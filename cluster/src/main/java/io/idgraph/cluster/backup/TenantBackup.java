@@ -158,9 +158,7 @@ final class TenantBackup {
         SavedSnapshot newest = saved.isEmpty() ? null : saved.getLast();
         Long archivedTo = null;
         if (newest != null) {
-            archivedTo = home == null || hasGapAfter(newest)
-                    ? newest.position()
-                    : Math.max(newest.position(), home.archivedThrough());
+            archivedTo = home == null ? newest.position() : home.reachFrom(newest.position());
         }
         return new BackupStatus.Tenant(
                 tenant.name(),

@@ -2,28 +2,42 @@ package io.idgraph.cluster.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.logarchive.ArchivedLog;
+import io.idgraph.cluster.logarchive.ArchivedRun;
+import io.idgraph.cluster.logarchive.LogObjectName;
+import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Carries out {@code backup verify}: reads what restores would read. */
+/** Carries out {@code backup verify}: reads all that restores could need, and follows each log as a restore would. */
 final class VerifyJob {
     private static final long REGISTER_MILLIS = 10_000;
 
     private final BackupContext context;
     private final Archive archive;
     private final Job job;
-    private final List<String> flaws = new ArrayList<>();
+    private final Set<String> flaws = new LinkedHashSet<>();
 
-    /** Those whose present state may not be restorable. */
+    /** The lineages whose present state cannot be restored. */
     private final List<Long> harmed = new ArrayList<>();
+
+    /** By name, how far the running cluster believes the archive to go. Nothing else shows that a log's end is missing. */
+    private final Map<String, Long> promised = new HashMap<>();
 
     VerifyJob(BackupContext context, Archive archive, Job job) {
         this.context = context;
@@ -34,10 +48,11 @@ final class VerifyJob {
     /** A restore reads the registers of the archive's other clusters too. */
     CompletableFuture<Void> ofOwn(Duty duty) {
         return duty.awaitRegister(context.loop().millis() + REGISTER_MILLIS)
-                .thenCompose(_ -> SnapshotFiles.flawIn(Registers.read(archive)))
-                .thenAccept(flaw -> flaw.ifPresent(this::found))
-                .thenCompose(_ -> check(duty.destination().cluster()))
-                .thenRun(() -> duty.checked(flaws, harmed));
+                .thenCompose(_ -> duty.status())
+                .thenAccept(status -> status.tenants().forEach(this::notePromise))
+                .thenCompose(_ -> noting(Registers.read(archive)))
+                .thenCompose(_ -> new OneCluster(duty.destination().cluster()).check())
+                .thenRun(() -> duty.checked(List.copyOf(flaws), harmed));
     }
 
     CompletableFuture<Void> ofAll() {
@@ -45,62 +60,120 @@ final class VerifyJob {
             if (clusters.isEmpty()) {
                 throw new ServiceException(Failure.NOT_FOUND, "there is no archive at " + archive.url());
             }
-            return Sweep.over(clusters, 1, this::check);
+            return Sweep.over(clusters, 1, cluster -> new OneCluster(cluster).check());
         });
     }
 
-    private CompletableFuture<Void> check(long cluster) {
-        List<Register.Tenant> tenants = new ArrayList<>();
-        return SnapshotFiles.flawIn(Register.fetch(archive, cluster)
-                        .thenAccept(register -> tenants.addAll(register.map(Register::tenants)
-                                .orElseThrow(() -> archive.damaged("it has no register of tenants")))))
-                .thenCompose(flaw -> {
-                    flaw.ifPresent(this::found);
-                    job.expect(tenants.size());
-                    return Sweep.over(tenants, tenant -> check(cluster, tenant));
-                });
+    private void notePromise(BackupStatus.Tenant tenant) {
+        if (tenant.archivedTo() != null) {
+            promised.put(tenant.name(), tenant.archivedTo());
+        }
     }
 
-    private CompletableFuture<Void> check(long cluster, Register.Tenant tenant) {
-        long lineage = tenant.lineage().id();
-        return archive.snapshots(cluster, lineage).thenCompose(listing -> {
-            List<SavedSnapshot> saved = listing.saved();
-            if (saved.isEmpty()) {
-                job.failed(tenant.name(), "it has no snapshot");
-                harmed.add(lineage);
-                return completedFuture(null);
-            }
-            return Sweep.over(saved, 1, snapshot -> check(tenant, snapshot, snapshot.equals(saved.getLast())))
-                    .thenRun(() -> {
-                        if (!harmed.contains(lineage)) {
-                            job.finished(tenant.name(), saved.getLast().position());
-                        }
-                    });
-        });
-    }
-
-    private CompletableFuture<Void> check(Register.Tenant tenant, SavedSnapshot snapshot, boolean isNewest) {
-        return new SnapshotFiles(archive).flawOf(snapshot).thenCompose(flaw -> {
-            if (flaw.isEmpty()) {
-                return completedFuture(null);
-            }
-            // It may have been pruned meanwhile.
-            return archive.snapshots(snapshot.id().cluster(), snapshot.id().lineage())
-                    .thenAccept(listing -> {
-                        if (listing.saved().contains(snapshot)) {
-                            found(tenant.name() + ": " + flaw.get());
-                            if (isNewest) {
-                                harmed.add(snapshot.id().lineage());
-                            }
-                        }
-                    });
-        });
+    private CompletableFuture<Void> noting(CompletableFuture<?> reading) {
+        return SnapshotFiles.flawIn(reading).thenAccept(flaw -> flaw.ifPresent(this::found));
     }
 
     private void found(String flaw) {
-        if (!flaws.contains(flaw)) {
-            flaws.add(flaw);
+        if (flaws.add(flaw)) {
             job.fail(flaw);
+        }
+    }
+
+    private void harmed(Register.Tenant tenant, String flaw) {
+        harmed.add(tenant.lineage().id());
+        flaws.add(tenant.name() + ": " + flaw);
+        job.failed(tenant.name(), flaw);
+    }
+
+    private final class OneCluster {
+        private final long cluster;
+        private final List<Register.Tenant> tenants = new ArrayList<>();
+
+        /** For the tenants whose newest snapshot is sound. */
+        private final Map<Register.Tenant, ArchivedLog.Start> starts = new LinkedHashMap<>();
+
+        private long oldestSnapshotMillis = Long.MAX_VALUE;
+
+        OneCluster(long cluster) {
+            this.cluster = cluster;
+        }
+
+        CompletableFuture<Void> check() {
+            return noting(archive.get(Layout.claim(cluster)))
+                    .thenCompose(_ -> noting(Register.fetch(archive, cluster)
+                            .thenAccept(register -> register.ifPresent(found -> tenants.addAll(found.tenants())))))
+                    .thenRun(() -> job.expect(tenants.size()))
+                    .thenCompose(_ -> Sweep.over(tenants, this::checkSnapshots))
+                    .thenCompose(_ -> followLogs())
+                    .thenCompose(_ -> LogObjectName.shards(archive, cluster))
+                    .thenCompose(shards -> Sweep.over(shards, 1, this::checkObjects));
+        }
+
+        private CompletableFuture<Void> checkSnapshots(Register.Tenant tenant) {
+            return archive.snapshots(cluster, tenant.lineage().id()).thenCompose(listing -> {
+                List<SavedSnapshot> saved = listing.saved();
+                if (saved.isEmpty() && promised.containsKey(tenant.name())) {
+                    harmed(tenant, archive.damaged("the snapshots are missing").getMessage());
+                } else if (saved.isEmpty()) {
+                    job.failed(tenant.name(), "it has no snapshot yet");
+                }
+                return Sweep.over(saved, 1, snapshot -> check(tenant, snapshot, snapshot.equals(saved.getLast())));
+            });
+        }
+
+        private CompletableFuture<Void> check(Register.Tenant tenant, SavedSnapshot snapshot, boolean isNewest) {
+            oldestSnapshotMillis = Math.min(oldestSnapshotMillis, snapshot.id().begunMillis());
+            return new SnapshotFiles(archive).flawOf(snapshot).thenCompose(flaw -> {
+                if (flaw.isEmpty()) {
+                    return isNewest
+                            ? SnapshotManifest.fetch(archive, snapshot)
+                                    .thenAccept(manifest -> starts.put(tenant, ArchivedLog.Start.of(manifest)))
+                            : completedFuture(null);
+                }
+                return archive.snapshots(cluster, tenant.lineage().id()).thenAccept(listing -> {
+                    boolean wasPruned = !listing.saved().contains(snapshot);
+                    if (isNewest && !wasPruned) {
+                        harmed(tenant, flaw.get());
+                    } else if (!wasPruned) {
+                        found(tenant.name() + ": " + flaw.get());
+                    }
+                });
+            });
+        }
+
+        private CompletableFuture<Void> followLogs() {
+            return starts.isEmpty()
+                    ? completedFuture(null)
+                    : ArchivedLog.load(context.loop(), context.scratch(), archive, cluster, starts.values())
+                            .thenCompose(log -> Sweep.over(starts.keySet(), tenant -> log.runOf(tenant.lineage().id())
+                                            .thenAccept(run -> judge(tenant, run)))
+                                    .whenComplete((_, _) -> log.close()));
+        }
+
+        private void judge(Register.Tenant tenant, ArchivedRun run) {
+            long wanted = promised.getOrDefault(tenant.name(), 0L);
+            String flaw = run.flaw();
+            if (flaw == null && run.end() < wanted) {
+                flaw = archive.damaged("the log is missing up to position " + wanted).getMessage();
+            }
+            if (flaw == null) {
+                job.finished(tenant.name(), run.end());
+            } else {
+                harmed(tenant, flaw + "; a restore reaches only position " + run.end());
+            }
+        }
+
+        /** The log between two snapshots serves restores to earlier positions. */
+        private CompletableFuture<Void> checkObjects(int shard) {
+            return LogObjectName.list(archive, cluster, shard).thenCompose(all -> {
+                LogObjectName.afterMissing(all).stream()
+                        .filter(name -> name.millis() >= oldestSnapshotMillis)
+                        .forEach(name -> found(name.lackOfPredecessorIn(archive)));
+                return Sweep.over(
+                        all.stream().filter(name -> name.millis() >= oldestSnapshotMillis).toList(),
+                        name -> noting(archive.get(name.text())));
+            });
         }
     }
 }

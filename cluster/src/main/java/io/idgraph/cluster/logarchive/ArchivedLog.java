@@ -134,15 +134,9 @@ public final class ArchivedLog {
                         .toList());
     }
 
-    /** The oldest objects are pruned, so only one between two others can be missed. */
     private void noteMissing(List<LogObjectName> ofShard) {
-        Set<Long> sequences = ofShard.stream().map(LogObjectName::sequence).collect(Collectors.toSet());
-        long first = sequences.stream().min(Long::compare).orElse(0L);
-        ofShard.stream()
-                .filter(name -> name.sequence() > first && !sequences.contains(name.sequence() - 1))
-                .forEach(name -> holes.add(new Hole(
-                        name.millis() - 1,
-                        "the archive " + archive.url() + " lacks the object before " + name.text())));
+        LogObjectName.afterMissing(ofShard)
+                .forEach(name -> holes.add(new Hole(name.millis() - 1, name.lackOfPredecessorIn(archive))));
     }
 
     /** Objects are fetched ahead, and sorted in their order, which keeps the pieces few. */

@@ -1,5 +1,7 @@
 package io.idgraph.cluster.logarchive;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Layout;
 import java.util.HexFormat;
@@ -42,6 +44,19 @@ public record LogObjectName(long cluster, int shard, long millis, long sequence,
                 .thenApply(children -> Layout.numbersAmong(children).stream()
                         .map(Long::intValue)
                         .toList());
+    }
+
+    /** Those of a shard's objects that follow a missing one. The oldest are pruned, so only one between two others can be missed. */
+    public static List<LogObjectName> afterMissing(List<LogObjectName> ofShard) {
+        Set<Long> sequences = ofShard.stream().map(LogObjectName::sequence).collect(Collectors.toSet());
+        long first = sequences.stream().min(Long::compare).orElse(0L);
+        return ofShard.stream()
+                .filter(name -> name.sequence() > first && !sequences.contains(name.sequence() - 1))
+                .toList();
+    }
+
+    public String lackOfPredecessorIn(Archive archive) {
+        return "the archive " + archive.url() + " lacks the object before " + text();
     }
 
     public String text() {
