@@ -111,6 +111,22 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: 'idgraph_problems{job="idgraph", instance="a", kind="archive_full"}'
+        values: 0x10 1 0x30
+      - series: 'idgraph_problems{job="idgraph", instance="b", kind="archive_full"}'
+        values: 0x11 1x30
+    alert_rule_test:
+      - {alertname: IdgraphBackupFailing, eval_time: 12m}
+      - {alertname: IdgraphProblem, eval_time: 20m}
+      - alertname: IdgraphBackupFailing
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {job: idgraph, kind: archive_full, severity: critical}
+            exp_annotations:
+              summary: The archive is failing, so a restore would miss data. Run idgraph status and idgraph backup status.
+
+  - interval: 1m
+    input_series:
       - series: 'idgraph_graph_bytes{job="idgraph", instance="a"}'
         values: 75x10 78x30
       - series: 'idgraph_graph_limit_bytes{job="idgraph", instance="a"}'

@@ -51,8 +51,16 @@ groups:
         annotations:
           summary: A shard or a tenant serves nothing until somebody acts. Run idgraph status.
 
+      - alert: IdgraphBackupFailing
+        # The problem moves from node to node with the leaderships.
+        expr: max by (job, kind) (idgraph_problems{kind=~"archive_.*|backup_behind"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The archive is failing, so a restore would miss data. Run idgraph status and idgraph backup status.
+
       - alert: IdgraphProblem
-        expr: idgraph_problems{kind!~"stalled_shard|tenant_set_aside"} > 0
+        expr: idgraph_problems{kind!~"stalled_shard|tenant_set_aside|archive_.*|backup_behind"} > 0
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -12,7 +12,6 @@ import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.IdgraphException;
 import io.idgraph.client.Keys;
 import io.idgraph.client.Profile;
-import io.idgraph.client.Request;
 import io.idgraph.client.Restore;
 import io.idgraph.client.Result;
 import io.idgraph.client.Tenant;
@@ -94,14 +93,17 @@ class DestroyedClusterTest {
 
             senders.forEach(Sender::expectTheEnd);
             destroyedAt = System.nanoTime();
-            IntStream.range(0, old.size()).forEach(node -> old.process(node).orElseThrow().destroyForcibly());
+            IntStream.range(0, old.size())
+                    .forEach(node -> old.process(node).orElseThrow().destroyForcibly());
             load.forEach(CompletableFuture::join);
         }
 
         try (LocalCluster fresh = start("new")) {
             IdgraphClient client = fresh.client();
             List<Restore.Result> results = client.restore(url).all().run();
-            assertThat(results).hasSameSizeAs(senders).allMatch(result -> result.status().equals("restored"), "" + results);
+            assertThat(results)
+                    .hasSameSizeAs(senders)
+                    .allMatch(result -> result.status().equals("restored"), "" + results);
             for (Sender sender : senders) {
                 long position = results.stream()
                         .filter(result -> result.tenant().equals(sender.name))
@@ -112,10 +114,15 @@ class DestroyedClusterTest {
                 sender.checkExport(client, url);
             }
             assertThat(withKey(fresh, kept).info().identifiers()).isPositive();
-            assertThatThrownBy(() -> withKey(fresh, leaked).info()).isInstanceOfSatisfying(IdgraphException.class, refusal -> assertThat(refusal.status()).isEqualTo(401));
+            assertThatThrownBy(() -> withKey(fresh, leaked).info())
+                    .isInstanceOfSatisfying(
+                            IdgraphException.class,
+                            refusal -> assertThat(refusal.status()).isEqualTo(401));
 
             assertThat(client.backups().status().state()).isEqualTo("read_only");
-            assertThat(client.cluster().problems()).extracting(ClusterInfo.Problem::kind).contains("no_backup");
+            assertThat(client.cluster().problems())
+                    .extracting(ClusterInfo.Problem::kind)
+                    .contains("no_backup");
             run("new", "backup", "set", url);
             run("new", "backup", "now");
             run("new", "backup", "verify");
@@ -125,7 +132,10 @@ class DestroyedClusterTest {
     /** The first answer says "not yet" if the archive is slow. */
     private void revokeUntilArchived(Keys.Key key) throws IOException {
         for (int tries = 1;
-                !run("old", "keys", "revoke", "-t", "whole", key.keyId()).json().path("archived").asBoolean();
+                !run("old", "keys", "revoke", "-t", "whole", key.keyId())
+                        .json()
+                        .path("archived")
+                        .asBoolean();
                 tries++) {
             assertThat(tries).isLessThan(20);
         }
@@ -152,7 +162,9 @@ class DestroyedClusterTest {
     /** It gives up soon after the nodes are gone. */
     private static IdgraphClient clientOf(LocalCluster cluster) {
         try {
-            return IdgraphClient.builder(cluster.urls(), cluster.adminKey()).retryFor(Duration.ofSeconds(12)).build();
+            return IdgraphClient.builder(cluster.urls(), cluster.adminKey())
+                    .retryFor(Duration.ofSeconds(12))
+                    .build();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -214,7 +226,8 @@ class DestroyedClusterTest {
         void checkPrefix(Tenant restored, long position, long destroyedAt) {
             Map<String, String> ids = new HashMap<>();
             try (Export export = restored.export()) {
-                export.forEach(profile -> profile.identifiers().forEach(member -> ids.put(member, profile.profileId())));
+                export.forEach(
+                        profile -> profile.identifiers().forEach(member -> ids.put(member, profile.profileId())));
             }
             Duration missing = Duration.ZERO;
             for (Person person : people.reversed()) {
@@ -222,14 +235,18 @@ class DestroyedClusterTest {
                 assertThat(ids.get(person.cookie())).as("%s", person).isEqualTo(isKept ? person.profileId() : null);
                 missing = isKept ? missing : Duration.ofNanos(destroyedAt - person.acknowledgedAt());
             }
-            System.out.printf("%s: restored to %d of %d, %d ms missing%n", name, position, people.getLast().position(), missing.toMillis());
+            System.out.printf(
+                    "%s: restored to %d of %d, %d ms missing%n",
+                    name, position, people.getLast().position(), missing.toMillis());
             assertThat(missing).isLessThanOrEqualTo(MISSING_MAX);
 
-            Result next = restored.send(List.of(Event.link(1, "cookie:next", "login:next"))).getFirst();
+            Result next = restored.send(List.of(Event.link(1, "cookie:next", "login:next")))
+                    .getFirst();
             assertThat(next.position()).isGreaterThan(people.getLast().position());
             assertThat(people)
                     .extracting(Person::profileId)
-                    .doesNotContain(restored.resolve("cookie:next").orElseThrow().profileId());
+                    .doesNotContain(
+                            restored.resolve("cookie:next").orElseThrow().profileId());
         }
 
         void checkExport(IdgraphClient client, String url) {
@@ -251,20 +268,30 @@ class DestroyedClusterTest {
             cookies.forEach(cookie -> events.add(Event.link(batch, cookie, cookie.replace("cookie:", "login:"))));
             for (int i = 0; i < PEOPLE_PER_BATCH; i++) {
                 String[] pair = {"cookie:c" + random.nextInt(40), "cookie:d" + random.nextInt(40)};
-                events.add(i % 4 == 0 ? Event.link(batch, pair) : Event.unlink("u" + batch + "x" + i, pair).at(batch));
+                events.add(
+                        i % 4 == 0
+                                ? Event.link(batch, pair)
+                                : Event.unlink("u" + batch + "x" + i, pair).at(batch));
             }
             List<Result> results = tenant.send(events);
             long now = System.nanoTime();
             assertThat(results).allMatch(Result::isSaved);
             List<Optional<Profile>> profiles = tenant.resolveAll(cookies, false);
             for (int i = 0; i < cookies.size(); i++) {
-                people.add(new Person(cookies.get(i), results.get(i).position(), now, profiles.get(i).orElseThrow().profileId()));
+                people.add(new Person(
+                        cookies.get(i),
+                        results.get(i).position(),
+                        now,
+                        profiles.get(i).orElseThrow().profileId()));
             }
         }
 
         private static Map<String, String> contentOf(Export export) {
             Map<String, String> content = new HashMap<>();
-            export.forEach(profile -> content.put(profile.profileId(), profile.version() + " " + profile.identifiers().stream().sorted().toList()));
+            export.forEach(profile -> content.put(
+                    profile.profileId(),
+                    profile.version() + " "
+                            + profile.identifiers().stream().sorted().toList()));
             return content;
         }
     }

@@ -1,18 +1,17 @@
 package io.idgraph.cluster.backup;
 
-import java.util.Map;
-import java.util.TreeMap;
-import io.idgraph.cluster.state.FormerHome;
-import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.history.ArchiveMarks;
+import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers a {@link LogSurvey} for the shards that this node leads. */
@@ -20,8 +19,8 @@ record HomeLogs(Shards shards) {
     void serve(Calls calls) {
         calls.serve(
                 Method.SURVEY_LOGS,
-                (_, in) -> CompletableFuture.completedFuture(
-                        new ByteWriter().list(partsOn(shards.leader(in.smallVarint()), in.i64()), LogSurvey.Part::writeTo)));
+                (_, in) -> CompletableFuture.completedFuture(new ByteWriter()
+                        .list(partsOn(shards.leader(in.smallVarint()), in.i64()), LogSurvey.Part::writeTo)));
     }
 
     private List<LogSurvey.Part> partsOn(Shard shard, long cluster) {
@@ -35,7 +34,10 @@ record HomeLogs(Shards shards) {
             if (home != null) {
                 int id = tenant.ref().id();
                 var span = parts.containsKey(id) ? marks.spanOf(id) : new ArchiveMarks.Span(id, 0, 0);
-                long arrivedAt = home.formerHomes().stream().mapToLong(FormerHome::throughPosition).max().orElse(0);
+                long arrivedAt = home.formerHomes().stream()
+                        .mapToLong(FormerHome::throughPosition)
+                        .max()
+                        .orElse(0);
                 parts.put(id, new LogSurvey.Part(span, home.rules().position(), arrivedAt));
             }
         }

@@ -1,11 +1,11 @@
 package io.idgraph.cluster.backup;
 
-import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Archives.Destination;
 import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.rpc.Futures;
 import java.time.Duration;
 import java.util.List;
@@ -62,11 +62,15 @@ final class LogPruner {
     private CompletableFuture<Void> pruneLogs(long oldestSnapshot) {
         long before = oldestSnapshot - LogObjectName.CLOCK_MARGIN_MILLIS;
         return LogObjectName.shards(archive, cluster)
-                .thenCompose(shards -> Sweep.over(shards, shard -> LogObjectName.list(archive, cluster, shard)
-                        .thenCompose(names -> Sweep.over(
-                                names.stream().filter(name -> name.millis() < before).toList(),
-                                2,
-                                name -> archive.delete(name.text())))));
+                .thenCompose(shards -> Sweep.over(
+                        shards,
+                        shard -> LogObjectName.list(archive, cluster, shard)
+                                .thenCompose(names -> Sweep.over(
+                                        names.stream()
+                                                .filter(name -> name.millis() < before)
+                                                .toList(),
+                                        2,
+                                        name -> archive.delete(name.text())))));
     }
 
     private CompletableFuture<Void> pruneGone(Retention retention) {

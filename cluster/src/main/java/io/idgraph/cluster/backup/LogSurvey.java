@@ -1,13 +1,12 @@
 package io.idgraph.cluster.backup;
 
-import java.util.ArrayList;
-import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.archive.Sweep;
-import io.idgraph.control.api.TenantEntry;
+import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,9 +65,13 @@ final class LogSurvey {
     CompletableFuture<Void> refresh() {
         List<Integer> shards = context.directory().shards();
         Map<Integer, List<Part>> byTenant = new HashMap<>();
-        return Sweep.over(shards, shards.size(), shard -> ask(shard).thenAccept(parts -> parts.forEach(part -> byTenant
-                        .computeIfAbsent(part.span().tenant(), _ -> new ArrayList<>())
-                        .add(part))))
+        return Sweep.over(
+                        shards,
+                        shards.size(),
+                        shard -> ask(shard)
+                                .thenAccept(parts -> parts.forEach(part -> byTenant.computeIfAbsent(
+                                                part.span().tenant(), _ -> new ArrayList<>())
+                                        .add(part))))
                 .thenRun(() -> {
                     homes.clear();
                     byTenant.forEach(this::join);
@@ -84,7 +87,9 @@ final class LogSurvey {
                 for (Part part : parts) {
                     gap = Math.max(gap, part.span().from());
                     through = Math.max(through, part.span().through());
-                    throughElsewhere = Math.max(throughElsewhere, part.equals(home) ? 0 : part.span().through());
+                    throughElsewhere = Math.max(
+                            throughElsewhere,
+                            part.equals(home) ? 0 : part.span().through());
                 }
                 // The former home may have yet to archive its last records.
                 long unbrokenFrom = Math.max(gap, throughElsewhere < home.arrivedAt() ? home.arrivedAt() : 0);

@@ -146,8 +146,10 @@ final class VerifyJob {
             return starts.isEmpty()
                     ? completedFuture(null)
                     : ArchivedLog.load(context.loop(), context.scratch(), archive, cluster, starts.values())
-                            .thenCompose(log -> Sweep.over(starts.keySet(), tenant -> log.runOf(tenant.lineage().id())
-                                            .thenAccept(run -> judge(tenant, run)))
+                            .thenCompose(log -> Sweep.over(
+                                            starts.keySet(),
+                                            tenant -> log.runOf(tenant.lineage().id())
+                                                    .thenAccept(run -> judge(tenant, run)))
                                     .whenComplete((_, _) -> log.close()));
         }
 
@@ -155,7 +157,8 @@ final class VerifyJob {
             long wanted = promised.getOrDefault(tenant.name(), 0L);
             String flaw = run.flaw();
             if (flaw == null && run.end() < wanted) {
-                flaw = archive.damaged("the log is missing up to position " + wanted).getMessage();
+                flaw = archive.damaged("the log is missing up to position " + wanted)
+                        .getMessage();
             }
             if (flaw == null) {
                 job.finished(tenant.name(), run.end());
@@ -171,7 +174,9 @@ final class VerifyJob {
                         .filter(name -> name.millis() >= oldestSnapshotMillis)
                         .forEach(name -> found(name.lackOfPredecessorIn(archive)));
                 return Sweep.over(
-                        all.stream().filter(name -> name.millis() >= oldestSnapshotMillis).toList(),
+                        all.stream()
+                                .filter(name -> name.millis() >= oldestSnapshotMillis)
+                                .toList(),
                         name -> noting(archive.get(name.text())));
             });
         }

@@ -1,14 +1,14 @@
 package io.idgraph.cluster.logarchive;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Layout;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Names one of a shard's objects in the archived log. Names sort by time.
