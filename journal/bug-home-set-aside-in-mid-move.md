@@ -8,3 +8,5 @@
 - **Open:** a home that moves to a shard on which the tenant is already set aside is refused there, and then only a salvage or a discard works.
 - **Rejected:** following the home after any refusal, which can go in a circle and would stop a discard too. Letting a shard adopt a home that is set aside there: behind a failed entry the repeats would pile up until the node stopped.
 - **Tests.** In `SpreadRecoveryTest`, `aHomeThatStoppedOnItsWayToAnotherShardIsRecoveredThere`, and `itMayStopInTheMiddleOfAMove` from 701 ms. `aHomeThatMovesToASliceThatIsSetAsideIsRecovered` is expected to fail.
+
+**Settled in 0.5.0.** A recovery no longer finishes the move. It stops the tenant on both shards, and reads the home that has got furthest where it lies. The last test passes.

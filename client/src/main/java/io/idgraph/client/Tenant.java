@@ -163,21 +163,28 @@ public final class Tenant {
      * @param discard whether to empty the tenant, in place of rebuilding it from its log
      */
     public TenantInfo recover(boolean discard) {
-        return recoverWith(Map.of("discard", discard));
+        return recover(discard, Map.of());
     }
 
     /** The same, with the fields of a policy, which count only if the tenant's own was lost with its home. */
     public TenantInfo recover(boolean discard, Map<String, ?> policyIfLost) {
-        return recoverWith(Map.of("discard", discard, "policy", policyIfLost));
+        recover(new RecoverOptions(discard, false, false, policyIfLost));
+        return info();
     }
 
-    private TenantInfo recoverWith(Map<String, ?> body) {
-        Request request = Request.of("POST", "recover").withJson(body);
-        boolean done = false;
-        while (!done) {
-            done = call(request).path("done").asBoolean();
-        }
-        return info();
+    public Recovered recover(RecoverOptions options) {
+        Request request = Request.of("POST", "recover").withJson(options.fields());
+        JsonNode progress;
+        do {
+            progress = call(request);
+        } while (!progress.path("done").asBoolean());
+        return new Recovered(
+                progress.path("log_end").asLong(), progress.path("kept_as").textValue());
+    }
+
+    /** The last resort for a tenant that is set aside and cannot be recovered. */
+    public Remains remains() {
+        return new Remains(this);
     }
 
     /** Makes any call of the API. Its path starts after the tenant's name. */
@@ -219,7 +226,7 @@ public final class Tenant {
         }
     }
 
-    private <T> T call(Request request, Class<T> type) {
+    <T> T call(Request request, Class<T> type) {
         JsonNode answer = Json.read(decide(request), JsonNode.class);
         observe(highestPositionIn(answer));
         return Json.read(answer, type);

@@ -4,9 +4,11 @@ import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
 import static io.idgraph.cluster.TestCluster.identifiers;
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
@@ -18,6 +20,7 @@ import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,7 +140,19 @@ class AcceptedLossTest extends LossFixture {
         write(cluster.put("neighbour", 1), "cookie:x");
 
         cluster.awaitSetAside(true);
-        cluster.recover(tenant, false);
+        if (homeGoesBack) {
+            assertThatThrownBy(() -> cluster.recover(tenant, false)).hasMessageContaining("--yes");
+        }
+        String keptAs = cluster.recover(tenant, homeGoesBack ? RecoveryRequest.WITH_LOSS : RecoveryRequest.EXACT)
+                .keptAs();
+        assertThat(keptAs).isEqualTo(homeGoesBack ? "lost-" + tenant.id() : null);
+        if (keptAs != null) {
+            cluster.world.runFor(10_000);
+            TenantEntry kept = cluster.call("n2", service -> service.tenant(keptAs));
+            Map<Integer, Long> positions = cluster.call("n2", service -> service.remains(kept));
+            assertThat(positions).containsValue(lastPosition);
+            cluster.recover(kept, true);
+        }
         TenantEntry recovered = cluster.call("n2", service -> service.tenant("t"));
         assertThat(idOf(recovered, "cookie:kept")).isEqualTo(keptId);
         assertThat(idOf(recovered, "cookie:a39")).isEqualTo(homeGoesBack ? null : lastId);
@@ -162,7 +177,7 @@ class AcceptedLossTest extends LossFixture {
         goBackToStarvedNode();
 
         cluster.awaitSetAside(true);
-        assertThat(cluster.failureOf("n1", service -> service.recover(tenant, false, null)))
+        assertThat(cluster.failureOf("n1", service -> service.recover(tenant, RecoveryRequest.EXACT)))
                 .isEqualTo(Failure.CONFLICT);
         cluster.recover(tenant, true);
 
@@ -204,9 +219,11 @@ class AcceptedLossTest extends LossFixture {
         cluster.awaitSetAside(true);
         var given = new PolicyChange(50, null, null, null, null, null);
 
-        assertThat(cluster.failureOf("n1", service -> service.recover(tenant, true, null)))
+        assertThat(cluster.failureOf("n1", service -> service.recover(tenant, RecoveryRequest.DISCARD)))
                 .isEqualTo(Failure.CONFLICT);
-        assertThat(cluster.call("n1", service -> service.recover(tenant, true, given))
+        assertThat(cluster.call(
+                                "n1",
+                                service -> service.recover(tenant, new RecoveryRequest(true, false, false, given)))
                         .done())
                 .isTrue();
 

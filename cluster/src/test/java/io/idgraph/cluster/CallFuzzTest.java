@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.api.Refusal;
+import io.idgraph.cluster.api.RemainsPage;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
@@ -204,7 +206,6 @@ class CallFuzzTest {
         var spare = new TenantRef(900, 7);
         var policy = new HistoryRecord(
                 900, 1, 1, LogEntry.encode(Policy.DEFAULT, false).reader());
-        add(Method.CHECK_SLICE, home.request().varint(1).varint(0));
         add(Method.REPORT_FOR_CENSUS, new ByteWriter().varint(tenant.home()));
         add(Method.OPEN_SHARD, new ByteWriter().varint(tenant.home()).varint(1));
         add(
@@ -215,18 +216,10 @@ class CallFuzzTest {
                                 .bool(true)
                                 .varint(0)
                                 .varint(0)));
-        add(Method.ASK_STANDING, home.request());
         var winner = new Standing(tenant.home() + 1, 5, 1, 0, List.of(1), List.of(new FormerHome(tenant.home(), 3)));
         add(Method.CONTROL_CHANGE, Ask.DECOMMISSION.request(0).string("nobody"));
         add(Method.KEEP_EXPORT, new ByteWriter().varint(1).i64(1));
         add(Method.STOP_HOME, new Address(tenant.home(), spare.id()).request().i64(spare.seed()));
-        add(
-                Method.REPLAY_LOG,
-                new TenantRef(901, 7)
-                        .writeTo(new ByteWriter().varint(tenant.home()))
-                        .varint(1)
-                        .varint(1)
-                        .add(policy::writeTo));
         add(
                 Method.REPLAY_RECORDS,
                 new TenantRef(901, 7)
@@ -240,10 +233,11 @@ class CallFuzzTest {
                 new TenantRef(901, 7)
                         .writeTo(new ByteWriter().varint(tenant.home()))
                         .varint(1));
-        add(Method.ASK_COPYABLE, home.request());
+        add(Method.RECOVER, RecoveryRequest.EXACT.writeTo(new ByteWriter().string("nobody")));
+        add(Method.FREE_RECORDS, new Address(tenant.home(), 906).request().i64(7));
+        add(Method.READ_REMAINS, new RemainsPage.Cursor(2, 0, 0, 0).writeTo(home.request()));
         add(Method.COPY_RECORDS, new TenantRef(903, 7).writeTo(home.request().varint(tenant.home())));
 
-        add(Method.ASK_TAKEOVER, home.request().varint(spare.id()));
         add(
                 Method.FINISH_STAND_IN,
                 new TenantRef(901, 7)

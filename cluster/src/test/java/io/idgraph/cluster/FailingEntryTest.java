@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.FaultyRelease;
@@ -100,7 +101,7 @@ class FailingEntryTest {
         List<Change> changes = changesOf(tenant);
         long leastBytesBefore =
                 loadsOf(tenant).mapToLong(ShardLoad.TenantLoad::bytes).min().orElseThrow();
-        assertThat(cluster.failureOf("n0", service -> service.recover(tenant, true, null)))
+        assertThat(cluster.failureOf("n0", service -> service.recover(tenant, RecoveryRequest.DISCARD)))
                 .isEqualTo(Failure.CONFLICT);
         commitBrokenBatch(tenant);
         cluster.awaitSetAside(true);
@@ -210,7 +211,7 @@ class FailingEntryTest {
         commit(tenant, tenant.home(), Command.Kind.EVENTS, body.toBytes());
         cluster.awaitSetAside(true);
         long half = cluster.graphBytes("n0") / 2;
-        var interrupted = cluster.service("n1").recover(tenant, false, null);
+        var interrupted = cluster.service("n1").recover(tenant, RecoveryRequest.EXACT);
         assertThat(cluster.world.runUntil(() -> cluster.graphBytes("n0") > 3 * half, CALL_MILLIS))
                 .isTrue();
         assertThat(interrupted).isNotDone();

@@ -3,6 +3,7 @@ package io.idgraph.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.RecoveryProgress;
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
@@ -121,7 +122,8 @@ class GrownClusterLossTest extends GrownClusterFixture {
 
         RecoveryProgress progress;
         do {
-            progress = cluster.call("n1", service -> service.recover(born, true, PolicyChange.NONE));
+            progress = cluster.call(
+                    "n1", service -> service.recover(born, new RecoveryRequest(true, false, false, PolicyChange.NONE)));
         } while (!progress.done());
 
         assertThat(progress.position()).isGreaterThan(position);

@@ -2,6 +2,7 @@ package io.idgraph.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Failure;
@@ -42,7 +43,7 @@ class LostPartsTest extends LossFixture {
                         new Address(tenant.home(), tenant.id()).request().i64(tenant.seed()));
         cluster.awaitSetAside(true);
         String gateway = others(leader).getFirst();
-        Futures.detach(cluster.service(gateway).recover(tenant, true, null));
+        Futures.detach(cluster.service(gateway).recover(tenant, RecoveryRequest.DISCARD));
         assertThat(cluster.world.runUntil(
                         () -> cluster.node(leader).loads().stream()
                                 .flatMap(shard -> shard.tenants().stream())

@@ -5,6 +5,7 @@ import static io.idgraph.cluster.TestCluster.operator;
 import static io.idgraph.cluster.api.IdentityService.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
@@ -30,7 +31,7 @@ class RecoveryGapsTest {
         overflowTheLog(tenant);
         setAside();
 
-        assertThat(cluster.failureOf("n0", service -> service.recover(tenant, false, null)))
+        assertThat(cluster.failureOf("n0", service -> service.recover(tenant, RecoveryRequest.EXACT)))
                 .isNull();
     }
 

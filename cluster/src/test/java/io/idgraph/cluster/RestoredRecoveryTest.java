@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.RecoveryProgress;
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.ShardLoad.TenantLoad;
 import io.idgraph.control.api.TenantEntry;
@@ -117,7 +118,8 @@ class RestoredRecoveryTest extends GrownClusterFixture {
         TenantEntry recovered = listed();
         restoreUnderWrites(Stage.HALF_REPLAYED, FOUNDERS, () -> NEWCOMERS.forEach(this::loseDirectory));
 
-        cluster.failureOf("n1", service -> service.recover(listed(), true, PolicyChange.NONE));
+        cluster.failureOf(
+                "n1", service -> service.recover(listed(), new RecoveryRequest(true, false, false, PolicyChange.NONE)));
 
         assertThat(listed().id()).isEqualTo(recovered.id());
         assertThat(idOf(listed(), "cookie:recovered")).isNotNull();
@@ -150,7 +152,7 @@ class RestoredRecoveryTest extends GrownClusterFixture {
 
         restoreUnderWrites(Stage.HALF_REPLAYED, FOUNDERS);
 
-        assertThat(cluster.failureOf("n1", service -> service.recover(listed(), false, PolicyChange.NONE)))
+        assertThat(cluster.failureOf("n1", service -> service.recover(listed(), RecoveryRequest.EXACT)))
                 .isEqualTo(Failure.CONFLICT);
     }
 
@@ -220,7 +222,7 @@ class RestoredRecoveryTest extends GrownClusterFixture {
 
     private CompletableFuture<RecoveryProgress> recoverInBackground() {
         return cluster.service("n1")
-                .recover(original, false, null)
+                .recover(original, RecoveryRequest.EXACT)
                 .thenCompose(progress ->
                         progress.done() ? CompletableFuture.completedFuture(progress) : recoverInBackground());
     }

@@ -5,6 +5,7 @@ import static io.idgraph.cluster.TestCluster.operator;
 import static io.idgraph.cluster.api.IdentityService.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.TenantRef;
@@ -25,7 +26,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A spread tenant whose log has expired is recovered from its records, and goes on as a twin that never stopped. */
 class SpreadRecoveryTest {
@@ -108,7 +108,6 @@ class SpreadRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail("a shard on which the tenant is set aside refuses the home, which has stopped for good by then")
     void aHomeThatMovesToASliceThatIsSetAsideIsRecovered() {
         moveHomeToASliceThatIsSetAside();
 
@@ -132,7 +131,7 @@ class SpreadRecoveryTest {
         outgrowTheLog();
         stopOn(tenant.home());
         long bytes = cluster.graphBytes("n0");
-        var interrupted = cluster.service("n0").recover(tenant, false, null);
+        var interrupted = cluster.service("n0").recover(tenant, RecoveryRequest.EXACT);
         cluster.world.runUntil(() -> cluster.graphBytes("n0") > bytes, TestCluster.CALL_MILLIS);
         assertThat(interrupted).isNotDone();
         cluster.nodeMachines().forEach(Machine::kill);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryProgress;
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.Control;
@@ -202,9 +203,13 @@ public final class TestCluster {
     }
 
     RecoveryProgress recover(TenantEntry tenant, boolean discard) {
+        return recover(tenant, discard ? RecoveryRequest.DISCARD : RecoveryRequest.EXACT);
+    }
+
+    RecoveryProgress recover(TenantEntry tenant, RecoveryRequest request) {
         RecoveryProgress progress;
         do {
-            progress = call("n1", service -> service.recover(tenant, discard, null));
+            progress = call("n1", service -> service.recover(tenant, request));
         } while (!progress.done());
         return progress;
     }

@@ -1,13 +1,18 @@
 package io.idgraph.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.idgraph.cli.remote.TenantScoped;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Export;
+import io.idgraph.client.Remains;
+import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -27,27 +32,62 @@ public final class ExportCommand extends TenantScoped {
             description = "Appears only once it is whole. Default: standard output.")
     private @Nullable Path output;
 
+    @Option(
+            names = "--remains",
+            paramLabel = "DIR",
+            description =
+                    "For a tenant that cannot be recovered: write each shard's links, retractions and blocks to a file there.")
+    private @Nullable Path remainsDirectory;
+
     @Override
     public Integer call() throws IOException {
+        if (remainsDirectory != null) {
+            return saveRemains(remainsDirectory.toAbsolutePath());
+        }
         try (Export export = tenant().export()) {
             if (output == null) {
                 export.transferTo(new FileOutputStream(FileDescriptor.out));
             } else {
-                save(export, output.toAbsolutePath());
+                save(output.toAbsolutePath(), export::transferTo);
                 terminal.remark("Wrote " + output + " as of position " + export.asOf() + ".");
             }
         }
         return Exit.OK;
     }
 
-    private static void save(Export export, Path file) throws IOException {
+    private int saveRemains(Path directory) throws IOException {
+        if (output != null) {
+            throw new IllegalArgumentException("give only one of --output and --remains");
+        }
+        Remains remains = tenant().remains();
+        Files.createDirectories(directory);
+        for (Remains.Shard shard : remains.shards()) {
+            Path file = directory.resolve("shard-" + shard.shard() + "-at-" + shard.position() + ".jsonl");
+            save(file, out -> {
+                var text = new BufferedWriter(new OutputStreamWriter(out, UTF_8));
+                long events = remains.transferTo(shard, text);
+                text.flush();
+                terminal.remark("Wrote " + events + " events to " + file + ".");
+            });
+        }
+        if (remains.shards().isEmpty()) {
+            terminal.remark("No shard has any records of the tenant.");
+        }
+        return Exit.OK;
+    }
+
+    private interface Content {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
+    private static void save(Path file, Content content) throws IOException {
         if (Files.exists(file) && !Files.isRegularFile(file)) {
             throw new IOException(file + " is not a regular file; leave out --output to write to standard output");
         }
         Path partial = Files.createTempFile(file.getParent(), file.getFileName() + ".", ".partial");
         try {
             try (var out = new FileOutputStream(partial.toFile())) {
-                export.transferTo(out);
+                content.writeTo(out);
                 out.getFD().sync();
             }
             Files.move(partial, file, ATOMIC_MOVE);

@@ -3,6 +3,8 @@ package io.idgraph.cli.graph;
 import io.idgraph.cli.remote.Connection;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.terminal.Terminal;
+import io.idgraph.client.RecoverOptions;
+import io.idgraph.client.Recovered;
 import io.idgraph.client.Request;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
@@ -31,7 +33,7 @@ public final class TenantCommand {
         private Connection connection = new Connection();
 
         @Mixin
-        private Terminal terminal = new Terminal();
+        Terminal terminal = new Terminal();
 
         abstract Request request(Tenant tenant);
 
@@ -77,20 +79,33 @@ public final class TenantCommand {
 
     @Command(
             name = "recover",
-            description = "Rebuild a tenant that is set aside. Policy options count only if its own policy was lost.")
+            description =
+                    "Rebuild a tenant that is set aside. Policy options count only for --discard, if its own policy was lost.")
     static final class Recover extends Named {
         @Option(names = "--discard", description = "Delete its graph instead, and keep only its policy and keys.")
         private boolean discard;
+
+        @Option(names = "--yes", description = "Go on even if positions would be lost. The old records are then kept.")
+        private boolean acceptsLoss;
+
+        @Option(
+                names = "--free-first",
+                description = "Free the old records before it is rebuilt, if the archive has all of it.")
+        private boolean freesFirst;
 
         @Mixin
         private PolicyOptions policy = new PolicyOptions();
 
         @Override
         Request request(Tenant tenant) {
-            if (policy.fields().isEmpty()) {
-                tenant.recover(discard);
-            } else {
-                tenant.recover(discard, policy.fields());
+            Recovered recovered = tenant.recover(new RecoverOptions(discard, acceptsLoss, freesFirst, policy.fields()));
+            if (!discard) {
+                terminal.remark("Recovered up to position " + recovered.logEnd() + ".");
+            }
+            if (recovered.keptAs() != null) {
+                terminal.remark(
+                        "Later positions are lost. The old records are kept as %s: export --remains reads them, and tenant recover --discard frees them."
+                                .formatted(recovered.keptAs()));
             }
             return Request.get();
         }

@@ -12,6 +12,7 @@ import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.TimeLimit;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -69,13 +70,13 @@ public interface IdentityService {
 
     CompletableFuture<Export> export(TenantEntry tenant);
 
-    /**
-     * Rebuilds a tenant that is set aside from its log, or with {@code discard} empties it. Repeat it until it is done.
-     *
-     * @param policyIfLost needed only if no shard knows the tenant's policy
-     */
-    CompletableFuture<RecoveryProgress> recover(
-            TenantEntry tenant, boolean discard, @Nullable PolicyChange policyIfLost);
+    /** Begins to rebuild a tenant that is set aside, unless that is under way. Repeat it until it is done. */
+    CompletableFuture<RecoveryProgress> recover(TenantEntry tenant, RecoveryRequest request);
+
+    /** The shards that have records of a tenant that is set aside, each with the position that it had reached. */
+    CompletableFuture<SortedMap<Integer, Long>> remains(TenantEntry tenant);
+
+    CompletableFuture<RemainsPage> remains(TenantEntry tenant, int shard, RemainsPage.Cursor from);
 
     /** Compares every shard's replicas. Repeat it with the same ID until none is running. */
     CompletableFuture<List<Comparison>> compareReplicas(long id);

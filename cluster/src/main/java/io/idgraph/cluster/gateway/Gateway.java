@@ -5,17 +5,22 @@ import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryProgress;
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.api.Refusal;
+import io.idgraph.cluster.api.RemainsPage;
 import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.cluster.comparison.Comparisons;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.recovery.Recoveries;
+import io.idgraph.cluster.recovery.RemainingEvents;
 import io.idgraph.cluster.request.RequestIds;
 import io.idgraph.cluster.restore.Restores;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
+import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
@@ -28,11 +33,14 @@ import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +64,6 @@ public final class Gateway {
     private final HistoryReader history;
     private final ChangeWatch changeWatch;
     private final Refusals refusals;
-    private final Recovery recovery;
     private final Restores restores;
     private final Readers readers;
     private final List<ExportStream> exports = new ArrayList<>();
@@ -87,7 +94,6 @@ public final class Gateway {
         readers = new Readers(loop, calls, directory, router, questions, shards);
         history = new HistoryReader(router, groups);
         changeWatch = new ChangeWatch(loop, router);
-        recovery = new Recovery(loop, directory, router, groups, history, descriptions);
         refusals = new Refusals(loop, calls, directory);
     }
 
@@ -208,9 +214,20 @@ public final class Gateway {
         }
 
         @Override
-        public CompletableFuture<RecoveryProgress> recover(
-                TenantEntry tenant, boolean discard, @Nullable PolicyChange policyIfLost) {
-            return recovery.advance(tenant, discard, policyIfLost, deadline());
+        public CompletableFuture<RecoveryProgress> recover(TenantEntry tenant, RecoveryRequest request) {
+            return Recoveries.ask(groups, tenant, request, deadline());
+        }
+
+        @Override
+        public CompletableFuture<SortedMap<Integer, Long>> remains(TenantEntry tenant) {
+            return RemainingEvents.shards(groups, directory, tenant, readDeadline());
+        }
+
+        @Override
+        public CompletableFuture<RemainsPage> remains(TenantEntry tenant, int shard, RemainsPage.Cursor from) {
+            return directory.nodesOf(shard).isEmpty()
+                    ? ServiceException.failed(Failure.NOT_FOUND, "there is no shard " + shard)
+                    : RemainingEvents.page(groups, new Address(shard, tenant.id()), from, readDeadline());
         }
 
         @Override

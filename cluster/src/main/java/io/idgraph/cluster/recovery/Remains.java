@@ -1,49 +1,127 @@
 package io.idgraph.cluster.recovery;
 
-import io.idgraph.wire.ByteReader;
-import io.idgraph.wire.ByteWriter;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.EpochHeader;
+import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * What is left of a tenant that is set aside, as its home sees it.
- *
- * @param startsOfLog the positions after which each home's part of the log begins, or none if the home is lost
- * @param slices the shards that hold its records, or are about to
- * @param current those of them that lack no entry
- * @param allHaveLogTo no slice lacks an entry up to this position, or 0 if a slice is lost
- * @param isCopyable whether the home's write sets lead every slice to its own position
- * @param needsItsShards whether it is spread, and too large for the one shard that a replay would fill
- */
-public record Remains(
-        int home,
-        List<Long> startsOfLog,
-        List<Integer> slices,
-        List<Integer> current,
-        long allHaveLogTo,
-        boolean isCopyable,
-        boolean needsItsShards) {
-    static Remains withoutHome(int shard) {
-        return new Remains(shard, List.of(), List.of(), List.of(), 0, false, false);
+/** What all the shards have of a tenant. */
+record Remains(SortedMap<Integer, ShardRemains> shards) {
+    /**
+     * Asks the shards that the directory names, and those that they name in turn. So a home that stopped in mid-move is
+     * found where it lies, and the move is never finished.
+     *
+     * @param stops whether each first sets the tenant aside for good, after which the answer cannot change
+     */
+    static CompletableFuture<Remains> survey(
+            GroupCalls groups, Directory directory, TenantEntry tenant, boolean stops, long deadline) {
+        return new Remains(new TreeMap<>()).complete(groups, directory, tenant, stops, deadline);
     }
 
-    public static Remains read(ByteReader in) {
-        return new Remains(
-                in.smallVarint(),
-                in.list(ByteReader::varint),
-                in.list(ByteReader::smallVarint),
-                in.list(ByteReader::smallVarint),
-                in.varint(),
-                in.bool(),
-                in.bool());
+    private CompletableFuture<Remains> complete(
+            GroupCalls groups, Directory directory, TenantEntry tenant, boolean stops, long deadline) {
+        HomeRemains home = home();
+        List<Integer> unasked = Stream.of(
+                        List.of(tenant.home(), tenant.wantedHome()),
+                        tenant.wantedShards(),
+                        shards.values().stream().map(ShardRemains::successor).toList(),
+                        home == null
+                                ? List.<Integer>of()
+                                : List.copyOf(home.epochs().keySet()))
+                .flatMap(List::stream)
+                .distinct()
+                .filter(shard -> shard != EpochHeader.NO_SHARD && !shards.containsKey(shard))
+                .filter(shard -> !directory.nodesOf(shard).isEmpty())
+                .toList();
+        if (unasked.isEmpty()) {
+            return CompletableFuture.completedFuture(this);
+        }
+        return (stops
+                        ? tell(groups, tenant, Method.STOP_HOME, unasked, deadline)
+                        : CompletableFuture.completedFuture(null))
+                .thenCompose(_ -> Futures.all(unasked.stream()
+                        .map(shard -> groups.toLeader(
+                                        shard, Method.SURVEY_SLICE, new Address(shard, tenant.id()).request(), deadline)
+                                .thenAccept(reply -> shards.put(shard, ShardRemains.read(reply))))
+                        .toList()))
+                .thenCompose(_ -> complete(groups, directory, tenant, stops, deadline));
     }
 
-    public ByteWriter writeTo(ByteWriter out) {
-        return out.varint(home)
-                .list(startsOfLog, (position, to) -> to.varint(position))
-                .list(slices, (shard, to) -> to.varint(shard))
-                .list(current, (shard, to) -> to.varint(shard))
-                .varint(allHaveLogTo)
-                .bool(isCopyable)
-                .bool(needsItsShards);
+    /** Cannot be undone. */
+    CompletableFuture<Void> free(GroupCalls groups, TenantEntry tenant, long deadline) {
+        return tell(groups, tenant, Method.FREE_RECORDS, shards.keySet(), deadline);
+    }
+
+    private static CompletableFuture<Void> tell(
+            GroupCalls groups, TenantEntry tenant, Method method, Collection<Integer> shards, long deadline) {
+        return Futures.all(shards.stream()
+                .map(shard -> groups.toLeader(
+                        shard, method, new Address(shard, tenant.id()).request().i64(tenant.seed()), deadline))
+                .toList());
+    }
+
+    /** The one that has got furthest, or null if the home is lost. */
+    @Nullable
+    HomeRemains home() {
+        return shards.values().stream()
+                .flatMap(shard -> Stream.ofNullable(shard.home()))
+                .max(Comparator.comparingLong(HomeRemains::position).thenComparingInt(HomeRemains::moves))
+                .orElse(null);
+    }
+
+    /** A home does not know when one of its slices is set aside, and one that is lost without trace sets nothing aside. */
+    Remains requireSetAside() {
+        if (home() != null && shards.values().stream().noneMatch(ShardRemains::isSetAside)) {
+            throw new ServiceException(Failure.CONFLICT, "the tenant is not set aside, so there is nothing to recover");
+        }
+        return this;
+    }
+
+    /** Whether the records, with the write sets that the home still has, show the home's position. */
+    boolean recordsAgree() {
+        HomeRemains home = home();
+        return home != null
+                && Objects.requireNonNull(shards.get(home.shard())).isSound()
+                && home.epochs().keySet().stream().allMatch(slice -> {
+                    ShardRemains found = shards.get(slice);
+                    return found != null && found.isSound() && home.leadsOn(slice, found.epoch());
+                });
+    }
+
+    /** The highest position that any shard has seen. */
+    long furthest() {
+        return shards.values().stream().mapToLong(ShardRemains::furthest).max().orElse(0);
+    }
+
+    long bytes() {
+        return shards.values().stream().mapToLong(ShardRemains::bytes).sum();
+    }
+
+    /** The home's, or else that of the shard which heard of the tenant last. */
+    @Nullable
+    Policy policy() {
+        HomeRemains home = home();
+        return home != null
+                ? Objects.requireNonNull(shards.get(home.shard())).policy()
+                : shards.values().stream()
+                        .filter(shard -> shard.policy() != null)
+                        .max(Comparator.comparingLong(ShardRemains::position))
+                        .map(ShardRemains::policy)
+                        .orElse(null);
     }
 }

@@ -4,35 +4,13 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
-import io.idgraph.cluster.state.Address;
-import io.idgraph.cluster.state.EpochHeader;
-import io.idgraph.cluster.state.Standing;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Problem;
-import io.idgraph.rpc.Calls;
-import io.idgraph.rpc.Method;
-import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Tells the operator of this node's tenants that are set aside. */
 public record SetAsideTenants(LeaderContext context, Shards shards) {
-    /** The call fails if the tenant is set aside on that shard. */
-    public void serve(Calls calls) {
-        calls.serve(Method.CHECK_SLICE, (_, in) -> {
-            var address = Address.read(in);
-            return shards.leader(address.shard()).latestIfAny(address.tenant()).thenApply(_ -> new ByteWriter());
-        });
-        calls.serve(Method.ASK_STANDING, (_, in) -> {
-            var address = Address.read(in);
-            return shards.leader(address.shard())
-                    .latestEvenIfSetAside(address.tenant())
-                    .thenApply(found -> found.map(here -> here.ownership().standing(address.shard()))
-                            .orElse(Standing.without(address.shard(), 0, EpochHeader.NO_SHARD))
-                            .writeTo(new ByteWriter()));
-        });
-    }
-
     public List<Problem> problems() {
         List<Problem> problems = new ArrayList<>();
         for (Shard shard : shards.all()) {

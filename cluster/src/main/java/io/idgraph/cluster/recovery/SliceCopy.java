@@ -2,6 +2,7 @@ package io.idgraph.cluster.recovery;
 
 import io.idgraph.cluster.epoch.ChunkSender;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.replay.Replayer;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
@@ -20,17 +21,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** One shard's side of a {@link RecordCopy}. Its records go to the stand-in on the same shard. */
-public record SliceCopy(LeaderContext context, Shards shards) {
-    /** In place of the copy's epoch, if the source has changed under it. */
-    static final long SPOILT = -1;
-
-    public void serve(Calls calls) {
-        calls.serve(Method.SURVEY_SLICE, (_, in) -> {
-            var address = Address.read(in);
-            return shards.leader(address.shard())
-                    .latestEvenIfSetAside(address.tenant())
-                    .thenApply(tenant -> SliceSurvey.of(tenant).writeTo(new ByteWriter()));
-        });
+record SliceCopy(LeaderContext context, Shards shards) {
+    void serve(Calls calls) {
         calls.serve(Method.COPY_SLICE, (_, in) -> {
             var address = Address.read(in);
             return copyNextRange(shards.leader(address.shard()), address.tenant(), TenantRef.read(in), in.bool())
@@ -56,7 +48,7 @@ public record SliceCopy(LeaderContext context, Shards shards) {
     private CompletableFuture<Long> copyNextRange(Shard shard, int tenant, TenantRef standIn, boolean isNeeded) {
         return shard.latestIfAny(standIn.id()).thenCompose(made -> {
             if (made.isPresent() && made.get().ownership().active() != null) {
-                throw new ServiceException(Failure.OVERTAKEN, "the stand-in has a home already");
+                return CompletableFuture.completedFuture(RecordCopy.DONE);
             }
             long epoch = made.map(here -> here.slice().epoch()).orElse(0L);
             long position = made.map(here -> here.slice().position()).orElse(0L);
@@ -66,7 +58,7 @@ public record SliceCopy(LeaderContext context, Shards shards) {
                 SliceReplica records = needed.map(TenantReplica::slice).orElse(null);
                 var source = new CopiedSlice(records);
                 if (source.hasChangedUnder(epoch, position)) {
-                    return CompletableFuture.completedFuture(SPOILT);
+                    return CompletableFuture.completedFuture(RecordCopy.SPOILT);
                 }
                 return epoch < CopiedSlice.COMPLETE
                         ? send(shard, standIn, source, epoch)
@@ -76,7 +68,7 @@ public record SliceCopy(LeaderContext context, Shards shards) {
     }
 
     private CompletableFuture<Long> send(Shard shard, TenantRef standIn, CopiedSlice source, long point) {
-        LogReplay.requireRoom(context.capacity(), shard, standIn);
+        Replayer.requireRoom(shard.id(), context.capacity().roomForCopies(shard.id(), standIn.id()));
         CopiedSlice.Range range = source.rangeAfter(point, context.settings().chunkBytes() / 2);
         return new ChunkSender(context, standIn, shard.id(), Method.DELIVER_WRITE_SET, range.epoch())
                 .send(new ArrayDeque<>(List.of(range.writeSet()))::poll)

@@ -68,7 +68,7 @@ public final class Replayer {
             throw new ServiceException(
                     Failure.CONFLICT,
                     "shard " + shard
-                            + " has no room for the rest of the tenant; add nodes, or give its own more memory or disk");
+                            + " has no room for the rest of the tenant; add nodes or memory. With an archive, tenant recover --free-first needs no room for a second copy");
         }
     }
 

@@ -119,8 +119,7 @@ final class TenantRestore {
                     List<KeyEntry> all = Stream.concat(keys.stream(), clusterKeys.get().stream())
                             .toList();
                     int partitions = last.policy().partitions();
-                    return patience.with(
-                            () -> standIns.open(made, StandIns.NO_TENANT, partitions, all, context.deadline()));
+                    return patience.with(() -> standIns.open(made, partitions, all, context.deadline()));
                 }))
                 .whenComplete((_, thrown) -> {
                     isBuilding = false;

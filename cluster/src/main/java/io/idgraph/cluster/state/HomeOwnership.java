@@ -53,6 +53,11 @@ public final class HomeOwnership {
         return phase == Phase.LEAVING ? home : null;
     }
 
+    /** The home, if this shard has all of it. */
+    public @Nullable HomeReplica activeOrLeaving() {
+        return phase == Phase.ARRIVING ? null : home;
+    }
+
     /** The number of the last move of the home to or from this shard. */
     public long lastMove() {
         return moves.completedSerial();

@@ -81,7 +81,7 @@ public final class HomeReplica {
     }
 
     /** The position by which it compares with a rival. Entries from before a loss count as they were given out. */
-    long rank() {
+    public long rank() {
         return rules.position() - unearnedPositions;
     }
 

@@ -36,15 +36,6 @@ public interface Directory {
     /** Asks the control group only on a miss, and fails with {@code UNKNOWN_TENANT} only if that confirms it. */
     CompletableFuture<TenantEntry> tenant(String name, long deadline);
 
-    @Nullable
-    TenantEntry standInFor(TenantEntry tenant);
-
-    /** Gives the tenant a stand-in with the same seed: with {@code afresh} a new one, and otherwise only if it has none. */
-    CompletableFuture<TenantEntry> ensureStandIn(TenantEntry tenant, boolean afresh, long deadline);
-
-    /** The stand-in takes the tenant's name, and so its keys. Completes once every reachable node knows. */
-    CompletableFuture<Void> replace(TenantEntry tenant, TenantEntry standIn, List<Integer> wantedShards, long deadline);
-
     /** Whether a later tenant has taken this one's place, so that its records may be freed. */
     boolean isReplaced(int id, long seed);
 

@@ -30,8 +30,14 @@ public interface StandIns {
     /** Makes a new one, which ends any earlier one for the name. The directory's wish may change later, so keep the entry. */
     CompletableFuture<TenantEntry> make(Wish wish, long deadline);
 
-    /** One entry gives it the name and these keys, and ends the tenant that it replaces. Every reachable node then knows. */
-    CompletableFuture<Void> open(TenantEntry standIn, int replaces, int partitions, List<KeyEntry> keys, long deadline);
+    /** The same, on the very shards that the tenant is meant to have, and with this home. */
+    CompletableFuture<TenantEntry> makeBeside(TenantEntry tenant, int home, long deadline);
+
+    /** One entry gives it a name that is free, and these keys. Every reachable node then knows. */
+    CompletableFuture<Void> open(TenantEntry standIn, int partitions, List<KeyEntry> keys, long deadline);
+
+    /** The same with a tenant's name, and so its keys. That tenant is freed, or else kept under the name {@code lost-ID}. */
+    CompletableFuture<Void> replace(TenantEntry standIn, int tenant, int partitions, boolean keepsOld, long deadline);
 
     /** Ends it, unless it has been opened. Its shards then free its records. */
     CompletableFuture<Void> giveUp(TenantEntry standIn, long deadline);

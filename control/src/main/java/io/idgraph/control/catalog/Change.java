@@ -61,7 +61,8 @@ public sealed interface Change {
     record StandInMade(TenantRecord standIn, int replaces) implements Change {}
 
     /** The stand-in takes the name, on the same condition, and these keys are made. */
-    record StandInOpened(int standIn, int replaces, int partitions, List<KeyEntry> keys) implements Change {}
+    record StandInOpened(int standIn, int replaces, boolean keepsReplaced, int partitions, List<KeyEntry> keys)
+            implements Change {}
 
     record StandInGivenUp(int standIn) implements Change {}
 
@@ -144,7 +145,9 @@ public sealed interface Change {
             case 27 -> new TenantReinstated(TenantRecord.read(in), in.smallVarint());
             case 28 -> new NodeRejoined(NodeInfo.read(in), in.i64());
             case 40 -> new StandInMade(TenantRecord.read(in), in.smallVarint());
-            case 41 -> new StandInOpened(in.smallVarint(), in.smallVarint(), in.smallVarint(), in.list(KeyEntry::read));
+            case 41 ->
+                new StandInOpened(
+                        in.smallVarint(), in.smallVarint(), in.bool(), in.smallVarint(), in.list(KeyEntry::read));
             case 42 -> new StandInGivenUp(in.smallVarint());
             case 60 -> new BackupSet(BackupSetting.read(in));
             case 70 -> new Marked(in.i64());
@@ -210,8 +213,13 @@ public sealed interface Change {
                 out.u8(21).varint(tenant).varint(standIn);
             case StandInMade(var standIn, int replaces) ->
                 out.u8(40).add(standIn::writeTo).varint(replaces);
-            case StandInOpened(int standIn, int replaces, int partitions, var keys) ->
-                out.u8(41).varint(standIn).varint(replaces).varint(partitions).list(keys, KeyEntry::writeTo);
+            case StandInOpened(int standIn, int replaces, boolean keepsReplaced, int partitions, var keys) ->
+                out.u8(41)
+                        .varint(standIn)
+                        .varint(replaces)
+                        .bool(keepsReplaced)
+                        .varint(partitions)
+                        .list(keys, KeyEntry::writeTo);
             case StandInGivenUp(int standIn) -> out.u8(42).varint(standIn);
             case BackupSet(var setting) -> setting.writeTo(out.u8(60));
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));

@@ -23,7 +23,11 @@ record StandInChanges(Catalog catalog) {
         if (standIn != null
                 && standIn.entry().isStandIn()
                 && holder(standIn.entry().clientName()) == opened.replaces()) {
+            TenantRecord replaced = catalog.tenant(opened.replaces());
             takeName(standIn.entry(), opened.partitions());
+            if (replaced != null && opened.keepsReplaced()) {
+                new LossChanges(catalog).listAsLost(replaced);
+            }
             opened.keys().forEach(catalog.keys()::add);
         }
     }

@@ -6,17 +6,14 @@ import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Catalog;
-import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
-import io.idgraph.control.message.Ask;
 import io.idgraph.control.placement.Sizing;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -193,41 +190,6 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
-    public @Nullable TenantEntry standInFor(TenantEntry tenant) {
-        return entryOf(copy.catalog().standInFor(tenant.id()));
-    }
-
-    @Override
-    public CompletableFuture<TenantEntry> ensureStandIn(TenantEntry tenant, boolean afresh, long deadline) {
-        return link.refresh(deadline)
-                .thenCompose(_ -> {
-                    TenantEntry known = standInFor(tenant);
-                    return known != null && !afresh
-                            ? CompletableFuture.completedFuture(null)
-                            : link.commit(
-                                    deadline, new Change.StandInAsked(tenant.id(), known == null ? 0 : known.id()));
-                })
-                .thenApply(
-                        _ -> Optional.ofNullable(standInFor(tenant)).orElseThrow(LocalDirectory::recoveredElsewhere));
-    }
-
-    @Override
-    public CompletableFuture<Void> replace(
-            TenantEntry tenant, TenantEntry standIn, List<Integer> wantedShards, long deadline) {
-        return link.commit(
-                        deadline,
-                        new Change.TenantReplaced(tenant.id(), standIn.id()),
-                        new Change.PlacementWanted(standIn.id(), standIn.home(), wantedShards))
-                .thenCompose(_ -> {
-                    if (require(tenant.name()).id() != standIn.id()) {
-                        throw recoveredElsewhere();
-                    }
-                    return link.spread(link.members(), Ask.CATCH_UP, _ -> {}, loop.millis() + ControlLink.SPREAD_MILLIS)
-                            .thenAccept(_ -> {});
-                });
-    }
-
-    @Override
     public boolean isReplaced(int id, long seed) {
         return copy.catalog().isReplaced(id, seed);
     }
@@ -245,10 +207,6 @@ public final class LocalDirectory implements Directory {
     @Override
     public Censuses censuses() {
         return censuses;
-    }
-
-    private static ServiceException recoveredElsewhere() {
-        return new ServiceException(Failure.CONFLICT, "another call has been recovering the tenant meanwhile");
     }
 
     TenantEntry require(String name) {

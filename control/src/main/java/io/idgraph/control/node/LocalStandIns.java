@@ -53,15 +53,45 @@ final class LocalStandIns implements StandIns {
     }
 
     @Override
-    public CompletableFuture<Void> open(
-            TenantEntry standIn, int replaces, int partitions, List<KeyEntry> keys, long deadline) {
-        return endings.add(new Change.StandInOpened(standIn.id(), replaces, partitions, keys), deadline)
-                .thenRun(() -> {
-                    TenantRecord named = copy.catalog().tenant(standIn.clientName());
-                    if (named == null || named.entry().id() != standIn.id()) {
-                        throw overtaken(standIn.clientName());
+    public CompletableFuture<TenantEntry> makeBeside(TenantEntry tenant, int home, long deadline) {
+        List<Integer> shards = tenant.wantedShards().stream()
+                .filter(shard -> copy.catalog().group(shard) != null)
+                .toList();
+        var entry = new TenantEntry(
+                Leaps.anyId(loop.random()),
+                tenant.name() + TenantEntry.STAND_IN_SUFFIX,
+                tenant.seed(),
+                tenant.lineage(),
+                home,
+                home,
+                shards.isEmpty() ? List.of(home) : shards);
+        return link.commit(deadline, new Change.StandInMade(new TenantRecord(entry, 1, 0), tenant.id()))
+                .thenApply(_ -> {
+                    if (copy.catalog().tenant(entry.id()) == null) {
+                        throw overtaken(tenant.name());
                     }
+                    return entry;
                 });
+    }
+
+    @Override
+    public CompletableFuture<Void> open(TenantEntry standIn, int partitions, List<KeyEntry> keys, long deadline) {
+        return open(standIn, new Change.StandInOpened(standIn.id(), NO_TENANT, false, partitions, keys), deadline);
+    }
+
+    @Override
+    public CompletableFuture<Void> replace(
+            TenantEntry standIn, int tenant, int partitions, boolean keepsOld, long deadline) {
+        return open(standIn, new Change.StandInOpened(standIn.id(), tenant, keepsOld, partitions, List.of()), deadline);
+    }
+
+    private CompletableFuture<Void> open(TenantEntry standIn, Change.StandInOpened opened, long deadline) {
+        return endings.add(opened, deadline).thenRun(() -> {
+            TenantRecord named = copy.catalog().tenant(standIn.clientName());
+            if (named == null || named.entry().id() != standIn.id()) {
+                throw overtaken(standIn.clientName());
+            }
+        });
     }
 
     @Override

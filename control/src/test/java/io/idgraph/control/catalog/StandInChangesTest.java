@@ -19,7 +19,10 @@ class StandInChangesTest {
 
     @Test
     void aRestoredCopyHasItsSourcesSeedAndALineageOfItsOwn() {
-        apply(new Change.TenantAsked("source", 7, 1, 1), made(50, 0), new Change.StandInOpened(50, 0, 1, List.of(KEY)));
+        apply(
+                new Change.TenantAsked("source", 7, 1, 1),
+                made(50, 0),
+                new Change.StandInOpened(50, 0, false, 1, List.of(KEY)));
 
         assertThat(catalog.tenant("source").entry().lineage()).isEqualTo(SOURCE);
         assertThat(catalog.tenant("shop").entry())
@@ -32,7 +35,10 @@ class StandInChangesTest {
 
     @Test
     void aRestoreNeverTakesTheNameOfATenant() {
-        apply(made(50, 0), new Change.TenantAsked("shop", 8, 1, 1), new Change.StandInOpened(50, 0, 1, List.of(KEY)));
+        apply(
+                made(50, 0),
+                new Change.TenantAsked("shop", 8, 1, 1),
+                new Change.StandInOpened(50, 0, false, 1, List.of(KEY)));
         apply(made(51, 0));
 
         assertThat(catalog.tenant("shop").entry().seed()).isEqualTo(8);
@@ -42,7 +48,7 @@ class StandInChangesTest {
 
     @Test
     void aLaterStandInEndsTheEarlierWhichNoRepeatBringsBack() {
-        apply(made(50, 0), made(51, 0), made(50, 0), new Change.StandInOpened(50, 0, 1, List.of()));
+        apply(made(50, 0), made(51, 0), made(50, 0), new Change.StandInOpened(50, 0, false, 1, List.of()));
 
         assertThat(catalog.tenant("shop")).isNull();
         assertThat(catalog.isReplaced(50, 7)).isTrue();
@@ -51,7 +57,7 @@ class StandInChangesTest {
 
     @Test
     void oneThatHasTheNameCannotBeGivenUp() {
-        apply(made(50, 0), new Change.StandInOpened(50, 0, 1, List.of()), new Change.StandInGivenUp(50));
+        apply(made(50, 0), new Change.StandInOpened(50, 0, false, 1, List.of()), new Change.StandInGivenUp(50));
 
         assertThat(catalog.tenant("shop").entry().id()).isEqualTo(50);
         assertThat(catalog.isReplaced(50, 7)).isFalse();
@@ -59,7 +65,10 @@ class StandInChangesTest {
 
     @Test
     void aRecoveryEndsTheTenantThatItReplaces() {
-        apply(new Change.TenantAsked("shop", 7, 1, 1), made(50, 1), new Change.StandInOpened(50, 1, 1, List.of()));
+        apply(
+                new Change.TenantAsked("shop", 7, 1, 1),
+                made(50, 1),
+                new Change.StandInOpened(50, 1, false, 1, List.of()));
 
         assertThat(catalog.tenant("shop").entry().id()).isEqualTo(50);
         assertThat(catalog.isReplaced(1, 7)).isTrue();

@@ -1,6 +1,5 @@
 package io.idgraph.server.api;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.graph.policy.PolicyChange;
@@ -17,7 +16,6 @@ record TenantCalls(Tenants tenants) {
         return List.of(
                 Route.of(HttpMethod.PUT, Route.TENANT, Access.TENANT_ADMIN, this::put),
                 Route.get(Route.TENANT, Access.READ, this::describe),
-                Route.post(Route.TENANT + "/recover", Access.CLUSTER_ADMIN, this::recover),
                 Route.get(Route.TENANT + "/refusals", Access.READ, this::refusals));
     }
 
@@ -39,27 +37,6 @@ record TenantCalls(Tenants tenants) {
                         call,
                         (service, tenant) -> floors.noting(tenant, service.describe(tenant), TenantInfo::position))
                 .thenApply(info -> tenant(call, info));
-    }
-
-    /** The field is required, so that the caller says what may become of the tenant's data. */
-    private CompletableFuture<Response> recover(Call call) {
-        JsonNode body = JsonBody.read(call, List.of("discard", "policy"));
-        JsonNode discard = body.path("discard");
-        JsonNode policy = body.path("policy");
-        JsonBody.require(
-                policy.isMissingNode()
-                        || (policy.isObject()
-                                && policy.propertyStream()
-                                        .allMatch(field -> PolicyJson.FIELDS.contains(field.getKey()))),
-                "policy must be an object with only the fields " + PolicyJson.FIELDS);
-        PolicyChange policyIfLost = policy.isObject() ? PolicyJson.read(policy) : null;
-        JsonBody.require(discard.isBoolean(), "discard must be true or false");
-        return tenants.onLoop(call, (service, tenant) -> service.recover(tenant, discard.booleanValue(), policyIfLost))
-                .thenApply(progress -> Response.json(json -> {
-                    json.writeBooleanField("done", progress.done());
-                    json.writeNumberField("position", progress.position());
-                    json.writeNumberField("log_end", progress.logEnd());
-                }));
     }
 
     private CompletableFuture<Response> refusals(Call call) {

@@ -1,0 +1,79 @@
+package io.idgraph.cluster.recovery;
+
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.state.CopiedTenant;
+import io.idgraph.cluster.state.FormerHome;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * A tenant's home as a recovery finds it, in office or stopped on its way to another shard.
+ *
+ * @param unearned what a leap has added to its position, while its only entries since are from before the loss
+ * @param repairedBefore see {@code LogSource#repairedBefore}
+ * @param logParts the shards that have its log, oldest first, each with the position at which its part ends
+ * @param epochs for each shard whose records it needs, those from which the home's write sets lead to its position
+ */
+record HomeRemains(
+        int shard,
+        long position,
+        long unearned,
+        int moves,
+        long repairedBefore,
+        List<FormerHome> logParts,
+        Map<Integer, List<Long>> epochs) {
+    static HomeRemains of(Shard shard, int tenant, HomeReplica home) {
+        List<FormerHome> logParts = new ArrayList<>(home.formerHomes());
+        logParts.add(new FormerHome(shard.id(), shard.histories().log().lastPosition(tenant)));
+        Map<Integer, List<Long>> possible = home.epochsPossible();
+        Map<Integer, List<Long>> epochs = new TreeMap<>();
+        new CopiedTenant(home).shards().forEach(slice -> epochs.put(slice, possible.getOrDefault(slice, List.of())));
+        long position = home.rules().position();
+        return new HomeRemains(
+                shard.id(),
+                position,
+                position - home.rank(),
+                home.moves(),
+                home.rules().repairs().earliestSplit(),
+                logParts,
+                epochs);
+    }
+
+    static HomeRemains read(ByteReader in) {
+        var home = new HomeRemains(
+                in.smallVarint(),
+                in.varint(),
+                in.varint(),
+                in.smallVarint(),
+                in.varint(),
+                in.list(FormerHome::read),
+                new TreeMap<>());
+        in.list(item -> home.epochs.put(item.smallVarint(), item.list(ByteReader::varint)) == null);
+        return home;
+    }
+
+    void writeTo(ByteWriter out) {
+        out.varint(shard).varint(position).varint(unearned).varint(moves).varint(repairedBefore);
+        out.list(logParts, FormerHome::writeTo);
+        out.list(
+                epochs.entrySet(),
+                (slice, item) -> item.varint(slice.getKey()).list(slice.getValue(), (epoch, to) -> to.varint(epoch)));
+    }
+
+    /** It lies before the position only if an entry failed halfway. */
+    long logEnd() {
+        return logParts.stream().mapToLong(FormerHome::throughPosition).max().orElseThrow();
+    }
+
+    /** Whether its write sets lead the slice to its position. One that is about to get its first range may be anywhere. */
+    boolean leadsOn(int slice, long epoch) {
+        List<Long> possible = Objects.requireNonNull(epochs.get(slice));
+        return possible.isEmpty() || possible.contains(epoch);
+    }
+}

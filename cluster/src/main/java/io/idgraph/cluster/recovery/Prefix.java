@@ -1,0 +1,68 @@
+package io.idgraph.cluster.recovery;
+
+import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.history.LogSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** An exact prefix of a tenant's log, and what it can be built from. */
+sealed interface Prefix {
+    /** Its last position. */
+    long end();
+
+    /** By which it is longer than another. Entries from before a loss count as they were given out. */
+    long rank();
+
+    /** The log is best, since the tenant then keeps it, and has none of a failed command's causes in its records. */
+    record OfLog(HomeLog log) implements Prefix {
+        @Override
+        public long end() {
+            return log.home().logEnd();
+        }
+
+        @Override
+        public long rank() {
+            return end() - log.home().unearned();
+        }
+    }
+
+    record OfRecords(HomeRemains home) implements Prefix {
+        @Override
+        public long end() {
+            return home.position();
+        }
+
+        @Override
+        public long rank() {
+            return end() - home.unearned();
+        }
+    }
+
+    /** @param tail the home's log, if that goes on from the archived one */
+    record OfArchive(ArchivedTenant archived, @Nullable HomeLog tail) implements Prefix, LogSource {
+        @Override
+        public long end() {
+            return tail == null ? archived.run().end() : tail.home().logEnd();
+        }
+
+        @Override
+        public long rank() {
+            return tail == null
+                    ? end()
+                    : Math.max(archived.run().end(), end() - tail.home().unearned());
+        }
+
+        @Override
+        public CompletableFuture<List<HistoryRecord>> after(long position) {
+            return tail == null || position < archived.run().end()
+                    ? archived.run().after(position)
+                    : tail.after(position);
+        }
+
+        @Override
+        public long repairedBefore() {
+            return tail == null ? archived.run().repairedBefore() : tail.repairedBefore();
+        }
+    }
+}

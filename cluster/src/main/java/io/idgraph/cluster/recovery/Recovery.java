@@ -1,0 +1,252 @@
+package io.idgraph.cluster.recovery;
+
+import io.idgraph.cluster.api.RecoveryProgress;
+import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.history.LogSource;
+import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.cluster.replay.Replay;
+import io.idgraph.cluster.snapshot.Patience;
+import io.idgraph.cluster.snapshot.SnapshotLoader;
+import io.idgraph.cluster.snapshot.SnapshotManifest;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.CopiedSlice;
+import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.control.api.StandIns;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.Verdict;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings back one tenant that is set aside. The longest exact prefix of its log is built as a <em>stand-in</em> with the
+ * same seed, which gives the same positions and profile IDs. That leaps, and takes the name. Nothing is changed until the
+ * plan is known to be one that the operator allows.
+ */
+final class Recovery {
+    private static final long PATIENCE_MILLIS = 30_000;
+    /** The cluster may have to make shards first. */
+    private static final long MAKING_MILLIS = 60_000;
+    /** Nodes count their memory a few times a second, and then tell the leaders. */
+    private static final long FREEING_MILLIS = 3_000;
+
+    private final LeaderContext context;
+    private final Archives archives;
+    private final ScratchFile scratch;
+    private final TenantEntry tenant;
+    private final RecoveryRequest request;
+    private final StandIns standIns;
+    private final Patience patience;
+    private final Replay replay;
+    private @Nullable ArchivedTenant archived;
+    private @Nullable TenantEntry standIn;
+    private long reached;
+    private long end;
+
+    Recovery(
+            LeaderContext context,
+            Archives archives,
+            ScratchFile scratch,
+            TenantEntry tenant,
+            RecoveryRequest request) {
+        this.context = context;
+        this.archives = archives;
+        this.scratch = scratch;
+        this.tenant = tenant;
+        this.request = request;
+        standIns = context.directory().standIns();
+        patience = new Patience(context.loop(), PATIENCE_MILLIS);
+        replay = new Replay(context.loop(), context.groups());
+    }
+
+    RecoveryProgress progress() {
+        return new RecoveryProgress(false, reached, end, null);
+    }
+
+    CompletableFuture<RecoveryProgress> run() {
+        return survey(false)
+                .thenApply(Remains::requireSetAside)
+                .thenCompose(remains -> request.discards() ? discard(remains) : rebuild(remains))
+                .whenComplete((_, thrown) -> {
+                    Optional.ofNullable(archived).ifPresent(ArchivedTenant::close);
+                    if (thrown != null && standIn != null) {
+                        Futures.detach(standIns.giveUp(standIn, context.deadline()));
+                    }
+                });
+    }
+
+    private CompletableFuture<RecoveryProgress> discard(Remains found) {
+        Policy known = policyOf(found);
+        return survey(true).thenCompose(remains -> {
+            Policy policy = Objects.requireNonNullElse(remains.policy(), known);
+            end = remains.furthest();
+            return makeStandIn(1, 0)
+                    .thenCompose(made -> open(made, Math.max(end, furthestOnRecord()), _ -> policy, false));
+        });
+    }
+
+    /** Under the default policy, the events that are sent again could merge strangers. */
+    private Policy policyOf(Remains remains) {
+        Policy known = remains.policy();
+        PolicyChange given = request.policyIfLost();
+        if (known != null) {
+            return known;
+        }
+        String objection = given == null
+                ? "the tenant's policy was lost with its home; give it with the options of tenant create, or over HTTP with the field policy, written as for a PUT"
+                : given.objectionGiven(Policy.DEFAULT);
+        if (objection != null) {
+            throw new ServiceException(Failure.CONFLICT, objection);
+        }
+        return Objects.requireNonNull(given).applyTo(Policy.DEFAULT);
+    }
+
+    private CompletableFuture<RecoveryProgress> rebuild(Remains found) {
+        return planWithArchiveIfNeeded(found)
+                .thenApply(this::prefixOf)
+                .thenCompose(_ -> survey(true))
+                .thenCompose(this::planWithArchiveIfNeeded)
+                .thenCompose(plan -> {
+                    Prefix prefix = prefixOf(plan);
+                    end = prefix.end();
+                    return freeIfAsked(plan.remains())
+                            .thenCompose(_ -> build(prefix, plan.remains()))
+                            .thenCompose(made -> open(made, plan.furthest(), Objects::requireNonNull, !plan.isWhole()));
+                });
+    }
+
+    /** A tenant whose shards lack nothing comes back also while the archive is down. */
+    private CompletableFuture<RecoveryPlan> planWithArchiveIfNeeded(Remains remains) {
+        return plan(remains)
+                .thenCompose(plan -> archived != null || (plan.isWhole() && !request.freesFirst())
+                        ? CompletableFuture.completedFuture(plan)
+                        : ArchivedTenant.find(context, patience, archives, scratch, tenant)
+                                .thenCompose(found -> {
+                                    archived = found.orElse(null);
+                                    return plan(remains);
+                                }));
+    }
+
+    private CompletableFuture<RecoveryPlan> plan(Remains remains) {
+        return patience.with(() -> RecoveryPlan.make(context, tenant, remains, furthestOnRecord(), archived));
+    }
+
+    /** Once the records are freed, the home's log may go too, so the archive must have all by itself. */
+    private Prefix prefixOf(RecoveryPlan plan) {
+        Prefix longest = plan.require(request);
+        if (!request.freesFirst()) {
+            return longest;
+        }
+        if (archived == null || archived.run().end() < plan.furthest()) {
+            throw new ServiceException(
+                    Failure.CONFLICT,
+                    "the old records can be freed first only if the archive has all of the tenant, up to position "
+                            + plan.furthest());
+        }
+        return new Prefix.OfArchive(archived, null);
+    }
+
+    private CompletableFuture<Void> freeIfAsked(Remains remains) {
+        return !request.freesFirst()
+                ? CompletableFuture.completedFuture(null)
+                : Objects.requireNonNull(archived)
+                        .verify(patience)
+                        .thenCompose(
+                                _ -> patience.with(() -> remains.free(context.groups(), tenant, context.deadline())))
+                        .thenCompose(_ -> Futures.sleep(context.loop(), FREEING_MILLIS));
+    }
+
+    private CompletableFuture<TenantEntry> build(Prefix prefix, Remains remains) {
+        int partitions =
+                Optional.ofNullable(remains.policy()).map(Policy::partitions).orElse(1);
+        return switch (prefix) {
+            case Prefix.OfLog(HomeLog log) ->
+                makeStandIn(partitions, remains.bytes()).thenCompose(made -> replay(made, log));
+            case Prefix.OfRecords(HomeRemains home) ->
+                patience.with(() -> standIns.makeBeside(tenant, home.shard(), context.deadline()))
+                        .thenCompose(made -> copy(standIn = made, home));
+            case Prefix.OfArchive source -> {
+                SnapshotManifest snapshot = source.archived().snapshot();
+                yield makeStandIn(
+                                Math.max(partitions, snapshot.head().partitions()),
+                                Math.max(remains.bytes(), snapshot.memoryBytes()))
+                        .thenCompose(made -> new SnapshotLoader(context)
+                                .load(
+                                        source.archived().archive().url(),
+                                        snapshot,
+                                        made,
+                                        share -> reached = (long) (share * snapshot.position()))
+                                .thenCompose(_ -> replay(made, source)));
+            }
+        };
+    }
+
+    private CompletableFuture<TenantEntry> makeStandIn(int shards, long bytes) {
+        var wish = new StandIns.Wish(tenant.name(), tenant.seed(), tenant.lineage(), tenant.id(), shards, bytes);
+        return patience.with(() -> standIns.make(wish, context.loop().millis() + MAKING_MILLIS))
+                .thenApply(made -> standIn = made);
+    }
+
+    private CompletableFuture<TenantEntry> replay(TenantEntry made, LogSource log) {
+        return replay.run(made, log, Long.MAX_VALUE, position -> reached = position)
+                .thenApply(position -> {
+                    end = position;
+                    return made;
+                });
+    }
+
+    private CompletableFuture<TenantEntry> copy(TenantEntry made, HomeRemains home) {
+        ByteWriter call = new TenantRef(made.id(), made.seed())
+                .writeTo(new Address(home.shard(), tenant.id()).request().varint(made.home()));
+        return patience.with(
+                        () -> context.groups().toLeader(home.shard(), Method.COPY_RECORDS, call, context.deadline()))
+                .thenApply(ByteReader::zigzag)
+                .thenCompose(point -> {
+                    if (point == RecordCopy.SPOILT) {
+                        throw new ServiceException(
+                                Failure.CONFLICT, "the tenant's records changed under their copy; try again");
+                    }
+                    if (point == RecordCopy.DONE) {
+                        return CompletableFuture.completedFuture(made);
+                    }
+                    reached = (long) ((double) point / CopiedSlice.COMPLETE * end);
+                    return copy(made, home);
+                });
+    }
+
+    private CompletableFuture<RecoveryProgress> open(
+            TenantEntry made, long furthest, Function<@Nullable Policy, Policy> policy, boolean keepsOld) {
+        long era = Leap.eraOf(Leap.firstPositionAfter(
+                Math.max(furthest, end), context.directory().roughMillis()));
+        return replay.finish(made, era, policy)
+                .thenCompose(last -> patience.with(() -> standIns.replace(
+                                made, tenant.id(), last.policy().partitions(), keepsOld, context.deadline()))
+                        .thenApply(_ -> {
+                            TenantEntry kept = context.directory().cachedTenant(tenant.id());
+                            return new RecoveryProgress(true, last.position(), end, kept == null ? null : kept.name());
+                        }));
+    }
+
+    private CompletableFuture<Remains> survey(boolean stops) {
+        return patience.with(
+                () -> Remains.survey(context.groups(), context.directory(), tenant, stops, context.deadline()));
+    }
+
+    private long furthestOnRecord() {
+        Verdict verdict = context.directory().censuses().verdictOn(tenant.id());
+        return verdict == null ? 0 : verdict.furthest();
+    }
+}
