@@ -36,18 +36,26 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A simulated cluster and its archive, as an operator sees them. */
-abstract class BackupFixture {
+class BackupFixture {
     static final String URL = "/archive";
 
-    final TestCluster cluster = new TestCluster(new NodeSettings(
-            ReplicationSettings.defaults(),
-            ControlSettings.defaults(),
-            ShardSettings.defaults(),
-            Beat.Settings.DEFAULT));
-    final SimulatedStore store = cluster.world.store(URL);
-    final Archives outsider = new Archives(cluster.world.addMachine("outsider").start(), () -> BackupSetting.NONE);
-    final Archive archive = outsider.open(URL);
+    final TestCluster cluster;
+    final SimulatedStore store;
+    final Archives outsider;
+    final Archive archive;
     private long clock;
+
+    BackupFixture() {
+        this(ShardSettings.defaults());
+    }
+
+    BackupFixture(ShardSettings shards) {
+        cluster = new TestCluster(new NodeSettings(
+                ReplicationSettings.defaults(), ControlSettings.defaults(), shards, Beat.Settings.DEFAULT));
+        store = cluster.world.store(URL);
+        outsider = new Archives(cluster.world.addMachine("outsider").start(), () -> BackupSetting.NONE);
+        archive = outsider.open(URL);
+    }
 
     <T> T await(CompletableFuture<T> call) {
         return cluster.world.await(call, CALL_MILLIS);

@@ -149,8 +149,6 @@ public final class BackupCommand {
 
     @Command(name = "status", description = "Show how much of each tenant is in the archive.")
     static final class Status extends OnBackups {
-        private static final String ROW = "%-24s %16s %16s %16s  %-20s %s";
-
         @Option(names = "--json", description = "Print the API's answer.")
         private boolean json;
 
@@ -189,7 +187,7 @@ public final class BackupCommand {
         }
 
         private void row(Object... cells) {
-            terminal.say(ROW.formatted(cells).stripTrailing());
+            terminal.say("%-24s %16s %16s %16s  %-20s %s".formatted(cells).stripTrailing());
         }
 
         private static String cell(@Nullable Object value) {

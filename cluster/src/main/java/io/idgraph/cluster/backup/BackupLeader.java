@@ -126,13 +126,14 @@ final class BackupLeader {
         return jobs.follow("now " + id, job -> {
             var work = new SnapshotJob(context, tenantsNamed(name), job);
             Duty own = dutyAt(url);
-            if (own == null && url == null) {
+            if (own != null) {
+                return work.toOwnArchive(own);
+            }
+            if (url == null) {
                 throw new ServiceException(
                         Failure.CONFLICT, "the cluster writes to no archive; run `idgraph backup set`, or give a URL");
             }
-            return own != null
-                    ? work.toOwnArchive(own)
-                    : work.to(context.archives().open(url));
+            return work.to(context.archives().open(url));
         });
     }
 

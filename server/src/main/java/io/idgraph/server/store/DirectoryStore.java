@@ -83,7 +83,7 @@ record DirectoryStore(Path root) implements BlockingStore {
         } catch (IOException e) {
             throw explain(e);
         } catch (UncheckedIOException e) {
-            throw explain(e.getCause());
+            throw explain(Objects.requireNonNull(e.getCause()));
         }
         return children;
     }
