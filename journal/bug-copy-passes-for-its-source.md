@@ -9,3 +9,5 @@
 - **Still open, with no fix possible.** Take a copy `a'` whose first peer is the source's `b`. If the source's `a` runs and `b` knows it, `a'` is turned away as a duplicate. Otherwise every byte on the disks of `a'` and `b`, and every message between them, is what it would be if `a` had died and been restored alone. There `a'` must join, or a cluster could not get a node back. The two cases differ only in processes that neither has heard from, and to wait for those is to wait for ever in the second.
   A node that the backup lacks is in the same way one that outlived a restore. Backups from before 0.4.0 name no directory. An upgraded node without tenants looks like a member that was down when the first tenant was made, and so do any number of them, since a cluster may have more nodes than they know of. A mark that they drew for themselves would shut such members out for good.
 - **Tests:** `GatekeeperTest.restoredCopiesThatHaveMetKeepOutTheirSource` and `copiesThatAreRestoredOneByOneJoinTheirCluster`. `CopiedClusterTest` has one for each of the three open cases, and they are expected to fail.
+
+**Settled in 0.5.0** by [one identity, one history](one-identity.md). A marked copy cannot join its source, and an unmarked one is an old disk. An upgraded cluster without tenants draws a mark. `RestoreBesideTest`, `IdentityTest.anUpgradedClusterWithoutTenantsIsNotEveryOther`.

@@ -16,3 +16,5 @@
 and in 0 of 6 with cuts of 4 to 9 seconds. It also happened once after a 4-second pause of the node. Nothing was lost. Each peer turns away a different process:
 `NodeIdClaims.contest` gives the ID back only if the verdict against the duplicate has reached the node first. No further fix has been tried.
 `NodeIdClaimsTest.peersThatMetDifferentProcessesDoNotTurnBothAway` shows the two verdicts, and is expected to fail.
+
+**Settled in 0.5.0** by [one identity, one history](one-identity.md). A process that is turned away gives up its proof, waits for a random time and claims again, so one of the two comes back. `GatekeeperTest.ofTwoProcessesThatWereBothTurnedAwayOneComesBack`.

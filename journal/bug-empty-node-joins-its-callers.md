@@ -8,3 +8,5 @@
 - **What stays:** an empty node of the other cluster passes for a seed that has answered, if it has a seed's name or is dialed back. A tester showed that in both runs, with the true seeds down. Comparing addresses was not tried, since one node can have several.
 - **Cost:** an empty node whose seeds are all down or gone no longer joins because members call it. It waits, and logs why. In the restore above it still believes its callers, having nobody else to ask.
 - **Tests:** in `GatekeeperTest`, `anEmptyNodeJoinsItsSeedsAndNotTheirNamesakesThatCallIt` and `callersDecideOnlyOnceASeedHasAnsweredThatIsEmptyToo`. The first fails if callers count as dialed. `norAfterAnEmptyNamesakeHasCalledIt` is expected to fail.
+
+**Settled in 0.5.0** by [one identity, one history](one-identity.md). Only dialed seeds count. `IdentityTest.anEmptyNodeJoinsNoCallerAndNoNodeThatIsNotItsSeed`.

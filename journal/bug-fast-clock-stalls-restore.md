@@ -9,3 +9,5 @@
   It was undone, with its test of a whole cluster, since a wait is better than a loss.
 - **Rejected:** excusing only a disk that has no such run itself. A snapshot from before the fast clock would still be believed.
 - **Tests:** `DiskEvidenceTest.rebootedDisksThatAPeerKnewUnderAFastClockAreNotTakenForOld` is expected to fail. `disksThatGoBackWithTheirNotesAreTakenForOldEvenAfterAFastClock` fails with that attempt.
+
+**Settled in 0.5.0** by [one identity, one history](one-identity.md). Late nodes are of another cluster, and a restore forgets its peers' runs. Two unmarked snapshots that a peer notices rightly wait. `DiskEvidenceTest.rebootedDisksThatAPeerKnewUnderAFastClockAreNotTakenForOldInARestore`.

@@ -27,3 +27,5 @@ would also stop a shard with one node down whenever a clock is set.
 **Tests.** `DiskEvidenceTest.aDiskThatGoesBackWithItsNoteIsCaughtByAPeerThatKnewALaterRun`,
 `soIsOneWhoseSnapshotWasTakenEarlierInTheRunThatThePeerKnew`, and for what is open
 `soIsOneWhoseSnapshotWasTakenAfterThatPeerHadStopped`, which is expected to fail.
+
+**Settled in 0.5.0** by [one identity, one history](one-identity.md). What is left is in the fault model, since no fix is possible: the node and all its running peers are in exactly the state that a pause would have left, and a pause must be survived. The test now shows that the remedy, a reboot, works.

@@ -6,3 +6,5 @@
 - **Fix:** a history that is dated later is kept out only on a sign that its date is wrong: it lies in the future, or ours has been reopened since this node started.
 - **Cost:** a restore under slow clocks is undone again if the clocks have passed the abandoned history's date and the restored nodes have restarted. The two cases then look the same, and this one takes a fault more.
 - **Tests:** in `LostHistoryTest`, `withRightClocksTheLaterRestoreComesInThoughTheEarlierHasStartedFirst` and `andAfterTheClocksHaveBeenPutRight`. `andAfterARestartOnTopOfThat` is expected to fail.
+
+**Settled in 0.5.0** by [one identity, one history](one-identity.md). Each restore has its own ID, so histories are never ranked. `ForkTest.noClockLetsInANodeOfAnAbandonedRestore`.

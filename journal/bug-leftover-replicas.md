@@ -47,3 +47,5 @@ copy there, as the manual says. From 8 seconds on, every shard served with no co
 **Tests.** `LeftoverReplicaTest`, `LateMemberTest`, `LostHistoryTest`, `GatekeeperTest` and the simulator's drills.
 `LeftoverReplicaTest.unmarkedSnapshotsAndNewerNodesThatStartMuchLaterEndWithOneHistory` used to demand that the snapshots serve first. It
 now demands that they never do. `LateMemberTest.fiveOfTheSixServeAfterAPowerLoss` shows the cost, and is expected to fail.
+
+**Settled in 0.5.0** by [one identity, one history](one-identity.md). The wait for every node after a power loss is gone. `LateMemberTest.afterAPowerLossOnlyTheShardsOfAMissingNodeWait`.

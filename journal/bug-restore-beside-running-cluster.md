@@ -8,3 +8,5 @@
   Several snapshots that were not marked as restored, and that went on while the cluster was out of reach, turn away each control leader that calls them. With five real nodes paused meanwhile, three exited once they woke. In one run without the fix all five did. After a cut of 22 seconds all five exited, in both runs of a later tester, and the snapshots served alone. The message advised only emptying the nodes with the newer data, and now names the other way out too.
 - **Still open:** a restore that no control leader reaches in those 5 seconds, because of a cut, a pause or an election, reopens as before, and wins when the sides meet. The call was the only attempt. Afterwards the disks and messages are those of a wanted restore whose newer nodes come late, and these must give way.
 - **Tests:** `RestoreBesideTest.theRestoredNodesGoOnFromTheRunningCluster` failed for all eight cases without the fix. `norWhenARunningNodeRestarts` and `snapshotsThatWentOnOutOfReachTurnAwayNoRunningNode` are expected to fail, and show what is open.
+
+**Settled in 0.5.0** by [one identity, one history](one-identity.md). Unmarked copies wait or catch up, marked ones become another cluster, and unmarked snapshots meet the fork screen. No node exits. `RestoreBesideTest`.

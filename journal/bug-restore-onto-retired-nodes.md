@@ -8,3 +8,5 @@
 - **Why it stays:** successors that start after the reopening see the same disks and messages whether the restore is wanted, and they must give way, or is a mistake, and they must not. Only the operator knows, and emptying them is how to say so. Keeping the backup from reopening at all looks possible, but was not tried. It needs a call to retired addresses every few seconds, for ever, by a handshake that can neither turn the caller away nor list a problem.
 - **Cost:** none, as no code changed.
 - **Tests:** in `RetiredSeedsTest`, three are expected to fail: for successors that start with the restore, that start late, and that meet it through a new node. `aBackupThatRunsBesideTheSuccessorsDoesNotOustThemWhenOneRestarts` passes, and fails with the first attempt.
+
+**Settled in 0.5.0** by [one identity, one history](one-identity.md). Unmarked copies wait, and marked ones become another cluster. `RetiredSeedsTest`.

@@ -15,3 +15,5 @@
 - **No rule can choose the right one.** Take two restores of one backup onto nodes that never meet until both have a control leader. One dates itself an hour after the other. Whether it came later under right clocks, or earlier and the other's clocks were slow, every disk and message is the same, and the first case must end in its favour.
   What is left is to choose neither, and stop both until an operator empties one. That was not tried: three forgotten nodes that are switched on would then stop a sound cluster, under right clocks too.
 - **Tests:** `LostHistoryTest.unlessWrongClocksHaveDatedTheAbandonedHistoryLater`, `evenByANodeThatIsItselfStarting` and `andEvenIfTheBackupListsIt`. `andEvenIfItsOwnHistoryHasAControlLeader` is expected to fail.
+
+**Settled in 0.5.0** by [one identity, one history](one-identity.md). Each restore has its own ID, so histories are never ranked. `ForkTest.noClockLetsInANodeOfAnAbandonedRestore`.

@@ -11,3 +11,5 @@
   since original directories are saved only then, to spare the loop two syncs for each new peer. `mark-restored` on the snapshot ends it.
 - **Cost:** two lists at the end of the `cluster` file. A restored node that is let in by half of its running source [passes for a member](bug-copy-passes-for-its-source.md) with the rest too.
 - **Tests:** `CopiedClusterTest.aNodeMayGoBackToASnapshotFromBeforeItAndAPeerWereMoved`. `aRestoredClusterStillKeepsOutItsSourceWhenOneOfItsNodesIsMoved` and the next three show that restores stay apart. `soItMayIfTheyWereMovedAtOnce` shows the second fix, and `evenIfTheyHadOnlyEverBeenKilled` is expected to fail.
+
+**Settled in 0.5.0** by [one identity, one history](one-identity.md). Directories no longer remember their sources. Nodes that are moved one at a time keep the ID, so any snapshot is an old disk and catches up. One from before a restore must be emptied.

@@ -10,3 +10,5 @@
 - What is lost was written after the backup, which is what a restore gives up.
 - **Tests:** `GrownClusterLossTest.aRestoreWaitsForTheNodesThatItListsAndSoKeepsWhatHasMovedToThem` and the next. `AcceptedLossTest.aSuccessorThatIsDownDuringARestoreKeepsItsWrites` is expected to fail. Those of `ControlLossTest` that restore with listed nodes down now name them as gone.
 - **A test that the wait changed:** `LateSuccessorTest.oneWhoseShardIsListedIsWaitedForAndSaysSo` restores with two listed nodes down, so its control group no longer reopened. It now demands that wait first, names the two as gone, and then makes its old assertions.
+
+**Settled in 0.5.0** by [one identity, one history](one-identity.md). Nothing reopens unasked. A restore waits for every listed node, and one that it does not list keeps its writes in the old cluster. `RestoreTest.nodesThatWereLeftOutAreRefusedAndKeepTheirData`.

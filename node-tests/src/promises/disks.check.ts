@@ -89,10 +89,10 @@ test("three nodes through reboots and snapshots", async (context) => {
     const restores = await Promise.all(nodes.all().map((node) => snapshot(nodes, node)));
     await trial.writeInVain(kept);
     await nodes.crashMachines(...nodes.all());
-    for (const [node, restore] of restores.entries()) {
+    for (const restore of restores) {
       await restore();
-      assert.equal((await idgraph(["mark-restored", "--data", nodes.data(node)])).code, 0);
     }
+    await nodes.markRestored(...nodes.all());
     await nodes.up();
     await trial.readLostPositions();
     trial.resume();

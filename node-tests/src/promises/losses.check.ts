@@ -56,8 +56,9 @@ test("three nodes through old copies, restores and accepted losses", async (cont
     await trial.writeInVain(kept);
     await nodes.kill(0, 1);
     await Promise.all([0, 1].map(wipe));
+    await nodes.markRestored(2);
     trial.resume();
-    await Promise.all([nodes.up(), acceptLoss(nodes, nodes.all(), [])]);
+    await Promise.all([nodes.up(), acceptLoss(nodes, nodes.all(), ["--gone", "node-0,node-1"])]);
     await trial.readLostPositions();
   });
   await trial.step("give up on a node, which then returns with the lost writes", async () => {
@@ -66,15 +67,20 @@ test("three nodes through old copies, restores and accepted losses", async (cont
     await trial.writeInVain(kept);
     await nodes.kill(1);
     await wipe(1);
-    await upWithout(
-      nodes,
-      2,
-      async () => trial.resume(),
-      async () => {
-        await acceptLoss(nodes, [0, 1], ["--gone", "node-2"]);
-        await sleep(3000);
-      },
-    );
+    await nodes.markRestored(0);
+    await nodes.whilePaused(2, async () => {
+      trial.resume();
+      await Promise.all([nodes.up(4), acceptLoss(nodes, [0, 1], ["--gone", "node-1,node-2"])]);
+      await sleep(3000);
+    });
+    await eventually("the old node to be refused", async () => {
+      const status = await idgraph(["status", "--url", nodes.url(0)], { IDGRAPH_KEY: nodes.key });
+      return /node-2 at \S+ has the data of another cluster/.test(status.stdout);
+    });
+    await assertRefusal(nodes, [2]);
+    await nodes.kill(2);
+    await wipe(2);
+    await nodes.up();
     await trial.readLostPositions();
   });
   await trial.step("restore one backup twice", async () => {

@@ -56,11 +56,22 @@ export class Nodes {
   /** Starts the nodes that are not running, and returns once they serve. */
   async up(size = this.size, options: string[] = []): Promise<void> {
     const layout = ["--dir", this.directory, "--port", String(this.ports.base), "--nodes", String(size)];
-    const { code, stderr } = await idgraph(["up", ...layout, "--", ...this.options, ...options]);
+    const { code, stderr } = await idgraph(["up", ...layout, "--keep-keys", "--", ...this.options, ...options]);
     if (code !== 0) {
       throw new Error(`idgraph up failed: ${stderr}`);
     }
     this.size = size;
+  }
+
+  /** Marks the directories of stopped nodes for one restore. */
+  async markRestored(...nodes: number[]): Promise<void> {
+    for (const node of nodes) {
+      const mark = ["mark-restored", "--data", this.data(node), "--token", "word", "--keep-keys"];
+      const { code, stderr } = await idgraph(mark);
+      if (code !== 0) {
+        throw new Error(`idgraph mark-restored failed: ${stderr}`);
+      }
+    }
   }
 
   async down(): Promise<void> {

@@ -294,6 +294,22 @@ class RestoreTest {
         assertRestored(NODES);
     }
 
+    @Test
+    void aDiskThatIsLostBeforeItsBaseIsCopiedTakesASecondMark() {
+        found(1, NODES);
+        List<String> others = NODES.subList(1, NODES.size());
+        cluster.markAndStart(NODES, "word");
+        assertThat(world.runUntil(() -> others.stream().noneMatch(node -> cluster.control(node).identity().isSealed()), 10_000)).isTrue();
+        lose("n0");
+        world.runFor(20_000);
+        assertThat(cluster.ask("n1", Administration::cluster).problems().toString()).contains("mark-restored");
+
+        cluster.markAndStart(others, "word");
+        giveUp("n1", "n0");
+
+        assertRestored(others);
+    }
+
     /** Its plan may have reached none, some or all of the others. If they follow it, they wait for it as for any member. */
     @ParameterizedTest
     @MethodSource("seeds")

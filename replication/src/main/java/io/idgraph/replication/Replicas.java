@@ -47,6 +47,9 @@ public interface Replicas {
     /** The groups of whose logs this disk has any. None until it has been read. */
     List<Integer> copies();
 
+    /** Another process has spoken in this node's name, so every replica holds a roll call, as after a reboot. */
+    void giveUpProof();
+
     /** What this disk has of each group. Null until it has been read, and its states are loaded. */
     @Nullable
     List<Holding> holdings();

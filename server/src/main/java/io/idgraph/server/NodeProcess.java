@@ -1,5 +1,6 @@
 package io.idgraph.server;
 
+import io.idgraph.control.identity.Identity;
 import io.idgraph.cluster.Node;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.NodeInfo;
@@ -48,7 +49,6 @@ public final class NodeProcess implements AutoCloseable {
     private @Nullable FileDisk disk;
     private @Nullable Drain drain;
     private @Nullable HeapWatch heapWatch;
-    private volatile @Nullable String stopReason;
 
     private NodeProcess(NodeOptions options) {
         this.options = options;
@@ -73,6 +73,14 @@ public final class NodeProcess implements AutoCloseable {
         try (SystemLoop loop = new SystemLoop();
                 FileDisk disk = new FileDisk(dataDirectory, loop)) {
             return ReplicaHost.isCopy(disk);
+        }
+    }
+
+    /** The mark of a stopped node's directory, if its restore has yet to go on. */
+    public static @Nullable RestoreMark markOf(Path dataDirectory) throws IOException {
+        try (SystemLoop loop = new SystemLoop();
+                FileDisk disk = new FileDisk(dataDirectory, loop)) {
+            return Identity.markOn(disk);
         }
     }
 
@@ -101,9 +109,6 @@ public final class NodeProcess implements AutoCloseable {
             process.open(credentials);
         } catch (IOException | RuntimeException e) {
             process.close();
-            if (process.stopReason != null) {
-                throw new IOException(process.stopReason, e);
-            }
             throw e;
         }
         LOG.info(
@@ -126,12 +131,9 @@ public final class NodeProcess implements AutoCloseable {
         return listener.requestsInFlight();
     }
 
-    /** Throws if the node had to stop by itself. */
-    public void awaitClose() throws IOException, InterruptedException {
+
+    public void awaitClose() throws InterruptedException {
         closed.await();
-        if (stopReason != null) {
-            throw new IOException(stopReason);
-        }
     }
 
     /** Stops in good order, within the delay or 2 seconds, and at most 8 more. */
@@ -142,13 +144,10 @@ public final class NodeProcess implements AutoCloseable {
         close();
     }
 
+
     /** Stops at once. All that was acknowledged is on disk already, so there is nothing to save. */
     @Override
-    public void close() {
-        close(() -> {});
-    }
-
-    private synchronized void close(Runnable lastWrite) {
+    public synchronized void close() {
         if (closed.getCount() == 0) {
             return;
         }
@@ -157,7 +156,6 @@ public final class NodeProcess implements AutoCloseable {
         }
         listener.close();
         loop.close();
-        lastWrite.run();
         try {
             if (disk != null) {
                 disk.close();
@@ -174,9 +172,12 @@ public final class NodeProcess implements AutoCloseable {
         disk = platformDisk;
         TcpNetwork network =
                 TcpNetwork.start(loop, options.id(), options.peer(), options.advertisedPeer(), credentials);
-        Futures.onSuccess(network.turnedAway(), reason -> stopAsTurnedAway(platformDisk, reason));
         Platform platform = new Platform(loop, network, disk, new Stores(loop));
-        CompletableFuture<Node> starting = CompletableFuture.supplyAsync(() -> newNode(platform), loop);
+        CompletableFuture<Node> starting = CompletableFuture.supplyAsync(() -> {
+Node made = newNode(platform);
+network.onTurnedAway(made.replicas()::giveUpProof);
+return made;
+}, loop);
         Metrics metrics = new Metrics();
         Node node = join(starting);
         drain = new Drain(loop, node, listener);
@@ -209,12 +210,6 @@ public final class NodeProcess implements AutoCloseable {
         listens = true;
     }
 
-    /** Others have gone on in this node's name or without it, so the note may no longer vouch for this disk. */
-    private void stopAsTurnedAway(Disk ownDisk, String reason) {
-        stopReason = reason;
-        LOG.error("Stopping: {}", stopReason);
-        Thread.ofPlatform().name("stop").start(() -> close(() -> ownDisk.note(new byte[Disk.NOTE_BYTES])));
-    }
 
     private Node newNode(Platform platform) {
         NodeInfo self = new NodeInfo(

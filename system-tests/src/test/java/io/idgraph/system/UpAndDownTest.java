@@ -81,9 +81,10 @@ class UpAndDownTest {
                 .endsWith(top.toString());
     }
 
+
     @Test
-    @Timeout(120)
-    void twoLostDisksWaitForAcceptLoss() throws IOException, InterruptedException {
+    @Timeout(180)
+    void twoLostDisksWaitForAMarkAndForAcceptLoss() throws IOException, InterruptedException {
         int port = LocalCluster.onFreePorts(directory, 3).url(0).getPort();
         up("--port=" + port).succeeded();
         LocalCluster cluster = new LocalCluster(directory, port);
@@ -91,27 +92,56 @@ class UpAndDownTest {
         tenant.put(Map.of());
         tenant.send(List.of(Event.link(1, "login:a", "cookie:a")));
         assertThat(acceptLoss("--yes").succeeded().out()).startsWith("No shard is waiting");
+        cluster.down();
         for (int node : List.of(1, 2)) {
-            cluster.kill(node);
             PathUtils.deleteDirectory(cluster.nodeDir(node));
         }
+        cluster.start(0);
         cluster.start(1);
+        awaitStatus("run idgraph mark-restored");
+        cluster.down();
 
-        Run listed = acceptLoss();
-        while (listed.out()
-                        .lines()
-                        .filter(line -> line.endsWith("forgetful: node-1; absent: node-2"))
-                        .count()
-                < 5) {
-            Thread.sleep(200);
-            listed = acceptLoss();
+        for (int node : List.of(0, 1)) {
+            Run.of("mark-restored", "--token=word", "--data=" + cluster.nodeDir(node)).succeeded();
         }
-        assertThat(listed.exitCode()).isEqualTo(Exit.FAILED);
+        for (int node = 0; node < 3; node++) {
+            cluster.start(node);
+        }
+        awaitStatus("the restore waits for node-2.");
+        assertThat(acceptLoss().exitCode()).isEqualTo(Exit.FAILED);
         assertThat(acceptLoss("--yes").err()).contains("named with --gone");
-        assertThat(acceptLoss("--yes", "--gone=node-2").succeeded().out()).contains("Shard 1 reopens");
+        assertThat(acceptLoss("--yes", "--gone=node-2").succeeded().out()).contains("reopens");
 
         assertThat(tenant.resolve("cookie:a").orElseThrow().size()).isEqualTo(2);
         tenant.send(List.of(Event.link(2, "login:a", "cookie:b")));
+        assertThat(tenant.resolve("cookie:b").orElseThrow().size()).isEqualTo(3);
+    }
+
+    @Test
+    @Timeout(180)
+    void upRestoresItsOwnCopiesAndKeepsOutANodeOfTheirSource() throws IOException, InterruptedException {
+        int port = LocalCluster.onFreePorts(directory, 3).url(0).getPort();
+        up("--port=" + port).succeeded();
+        LocalCluster cluster = new LocalCluster(directory, port);
+        Tenant tenant = cluster.client().tenant("kept");
+        tenant.put(Map.of());
+        tenant.send(List.of(Event.link(1, "login:a", "cookie:a")));
+        cluster.down();
+        for (int node = 0; node < 3; node++) {
+            Files.move(cluster.nodeDir(node), directory.resolve("source-" + node));
+            PathUtils.copyDirectory(directory.resolve("source-" + node), cluster.nodeDir(node));
+        }
+
+        assertThat(up().succeeded().err()).contains("go on as a new cluster", "keys resume");
+        tenant.send(List.of(Event.link(2, "login:a", "cookie:b")));
+        assertThat(tenant.info().position()).isGreaterThan(1L << 40);
+
+        cluster.stop(2);
+        PathUtils.deleteDirectory(cluster.nodeDir(2));
+        Files.move(directory.resolve("source-2"), cluster.nodeDir(2));
+        cluster.start(2);
+        awaitStatus("has the data of another cluster");
+        assertThat(cluster.process(2)).isPresent();
         assertThat(tenant.resolve("cookie:b").orElseThrow().size()).isEqualTo(3);
     }
 
@@ -135,11 +165,7 @@ class UpAndDownTest {
         cluster.start(0);
         cluster.start(1);
 
-        while (!run("status")
-                .out()
-                .contains("Start node-2; or, if no disk was restored, run idgraph vouch node-0 node-1")) {
-            Thread.sleep(200);
-        }
+        awaitStatus("Start node-2; or, if no disk was restored, run idgraph vouch node-0 node-1");
         Run declined = acceptLoss("--yes");
         assertThat(declined.out()).contains("Nothing need be lost", "idgraph vouch");
         assertThat(declined.err()).doesNotContain("--gone", "revoked");
@@ -152,7 +178,7 @@ class UpAndDownTest {
 
         cluster.down();
         for (int node = 0; node < 3; node++) {
-            Run.of("mark-restored", "--data=" + cluster.nodeDir(node)).succeeded();
+            Run.of("mark-restored", "--token=word", "--data=" + cluster.nodeDir(node)).succeeded();
         }
         up().succeeded();
         tenant.send(List.of(Event.link(3, "login:a", "cookie:c")));
@@ -182,6 +208,12 @@ class UpAndDownTest {
             assertThat(stranger.isAlive()).isTrue();
         } finally {
             stranger.destroy();
+        }
+    }
+
+    private void awaitStatus(String text) throws InterruptedException {
+        while (!run("status").out().contains(text)) {
+            Thread.sleep(200);
         }
     }
 

@@ -236,24 +236,33 @@ public final class LocalCluster implements AutoCloseable {
         return files != null && Stream.of(files).anyMatch(name -> name.startsWith("log-"));
     }
 
-    /** One copy catches up with the others. More are a restore or a move, and every directory of the cluster is here. */
+
+    /**
+     * One copy catches up with the others. More are a restore or a move, and every directory of the cluster is here. A mark
+     * that some have already, from the operator or from an interrupted run, stands.
+     */
     private boolean markIfCopied() throws IOException {
         if (!IntStream.range(0, size).allMatch(this::isStopped)) {
             return false;
         }
-        List<Path> held = IntStream.range(0, size)
-                .filter(this::hasData)
-                .mapToObj(this::nodeDir)
-                .toList();
-        int copies = 0;
-        for (Path data : held) {
-            copies += NodeProcess.isCopy(data) ? 1 : 0;
+        var mark = new RestoreMark(UUID.randomUUID().toString(), keepsKeys, 0);
+        List<Path> originals = new ArrayList<>();
+        List<Path> copies = new ArrayList<>();
+        int marked = 0;
+        for (Path data : IntStream.range(0, size).filter(this::hasData).mapToObj(this::nodeDir).toList()) {
+            RestoreMark found = NodeProcess.markOf(data);
+            if (found == null) {
+                (NodeProcess.isCopy(data) ? copies : originals).add(data);
+            } else {
+                mark = found;
+                marked++;
+            }
         }
-        if (copies < 2) {
+        if (copies.isEmpty() || copies.size() + marked < 2) {
             return false;
         }
-        var mark = new RestoreMark(UUID.randomUUID().toString(), keepsKeys, 0);
-        for (Path data : held) {
+        // The copies come last, so that one is left to show that this was interrupted.
+        for (Path data : Stream.concat(originals.stream(), copies.stream()).toList()) {
             NodeProcess.markRestored(data, mark);
         }
         return true;

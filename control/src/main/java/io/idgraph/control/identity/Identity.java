@@ -87,6 +87,12 @@ public final class Identity {
         return file.isSealed() ? file.sealedBy(null).save(disk) : CompletableFuture.completedFuture(null);
     }
 
+    /** Null unless the stopped node's directory is sealed. */
+    public static @Nullable RestoreMark markOn(Disk disk) throws IOException {
+        ClusterFile file = ClusterFile.load(disk);
+        return file != null && file.isSealed() ? Objects.requireNonNull(file.seal()).mark() : null;
+    }
+
     public ClusterId cluster() {
         return present == null ? ClusterId.NONE : present.cluster();
     }

@@ -1,5 +1,8 @@
 package io.idgraph.control.node;
 
+import java.util.concurrent.CompletableFuture;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.catalog.NodeEntry;
@@ -94,21 +97,26 @@ public final class Gathering {
                 && (plan == null || !plan.isAwaitedBy(copy.catalog()));
     }
 
-    boolean isSealed() {
-        return identity.isSealed();
-    }
 
     /** A node that answers is not given up. */
     void giveUp(List<String> nodes) {
         identity.giveUp(awaited().stream().filter(nodes::contains).toList());
     }
 
-    StallReport stalls() {
-        return new StallReport(List.of(stall()), List.of());
+
+    /** Whether no peer would answer a survey. */
+    boolean answersForStalls() {
+        return identity.isSealed() || !identity.cluster().isKnown();
+    }
+
+    CompletableFuture<StallReport> stalls() {
+        return identity.seal() == null
+                ? ServiceException.failed(Failure.UNAVAILABLE, "this node has not joined a cluster")
+                : CompletableFuture.completedFuture(new StallReport(List.of(stall()), List.of()));
     }
 
     public List<Problem> problems() {
-        return isSealed() && !stall().isReopening()
+        return identity.isSealed() && !stall().isReopening()
                 ? List.of(new Problem("restore_waits", stall().explanation()))
                 : List.of();
     }
@@ -133,7 +141,7 @@ public final class Gathering {
             whenOver.run();
             return;
         }
-        platform.loop().schedule(isSealed() ? TICK_MILLIS : TICK_MILLIS / 5, () -> tick(whenOver));
+        platform.loop().schedule(identity.isSealed() ? TICK_MILLIS : TICK_MILLIS / 5, () -> tick(whenOver));
         if (identity.seal() != null) {
             Futures.detach(copy.save());
             recipients().forEach(node -> report(node, Kind.REPORT));

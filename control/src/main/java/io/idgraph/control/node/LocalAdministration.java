@@ -257,14 +257,12 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public CompletableFuture<StallReport> stalls() {
-        return gathering.isSealed()
-                ? CompletableFuture.completedFuture(gathering.stalls())
-                : StallSurvey.of(link).thenApply(StallSurvey::report);
+        return gathering.answersForStalls() ? gathering.stalls() : StallSurvey.of(link).thenApply(StallSurvey::report);
     }
 
     @Override
     public CompletableFuture<StallReport> acceptLoss(List<String> gone) {
-        if (gathering.isSealed()) {
+        if (gathering.answersForStalls()) {
             gathering.giveUp(gone);
             return stalls();
         }

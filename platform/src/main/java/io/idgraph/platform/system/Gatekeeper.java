@@ -1,5 +1,6 @@
 package io.idgraph.platform.system;
 
+import java.util.stream.Stream;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.PeerScreen;
@@ -14,23 +15,31 @@ import org.jspecify.annotations.Nullable;
 /** Decides which of the processes that know the cluster secret this node talks to, and remembers why not. */
 final class Gatekeeper {
     private static final int BEATEN_KEPT = 4;
+    private static final long WAIT_MILLIS_MAX = 300_000;
 
     private final Loop loop;
     private final String node;
     private final String address;
-    private final long process;
+    private final Runnable onTurnedAway;
     private final NodeIdClaims claims = new NodeIdClaims();
     private final SequencedSet<Long> beaten = new LinkedHashSet<>();
     private final HandshakeFailures failures = new HandshakeFailures();
-    private final CompletableFuture<String> turnedAway = new CompletableFuture<>();
 
     private @Nullable PeerScreen screen;
+    private long process;
+    private long claimingSinceMillis;
+    private long waitMillis;
 
-    Gatekeeper(Loop loop, String node, String address) {
+    /** Why this process makes no claim to its ID just now. */
+    private @Nullable Problem turnedAway;
+
+    Gatekeeper(Loop loop, String node, String address, PeerTimeouts timeouts, Runnable onTurnedAway) {
+        this.onTurnedAway = onTurnedAway;
+        this.waitMillis = (long) timeouts.claimAgainTicks() * timeouts.tickMillis();
         this.loop = loop;
         this.node = node;
         this.address = address;
-        this.process = loop.random().nextLong(1, Long.MAX_VALUE);
+        claimAfresh();
     }
 
     Hello hello(boolean express) {
@@ -38,10 +47,10 @@ final class Gatekeeper {
                 node,
                 address,
                 process,
-                loop.millis(),
+                loop.millis() - claimingSinceMillis,
                 List.copyOf(beaten),
                 express,
-                screen == null || turnedAway.isDone() ? null : screen.describeSelf());
+                screen == null || turnedAway != null ? null : screen.describeSelf());
     }
 
     void consult(PeerScreen given) {
@@ -53,7 +62,7 @@ final class Gatekeeper {
     }
 
     Verdict judge(Hello peer, Connection connection) {
-        if (screen == null || peer.description() == null) {
+        if (screen == null || turnedAway != null || peer.description() == null) {
             return Verdict.LATER;
         }
         PeerScreen.Objection objection =
@@ -75,18 +84,35 @@ final class Gatekeeper {
         failures.clear(nameOf(peer));
     }
 
+
+
     /** Only the other end knows why. */
     void refusedBy(Hello peer, Verdict verdict) {
         String says = peer.node() + " says that " + verdict.problem().message();
-        if (verdict.kind() == Verdict.Kind.DUPLICATE_NODE) {
-            turnedAway.complete(says);
+        if (verdict.kind() == Verdict.Kind.DUPLICATE_NODE && turnedAway == null) {
+            standBack(new Problem(verdict.problem().kind(), says + ". This one waits, and claims the ID again later"));
         } else if (verdict.kind() == Verdict.Kind.UNWANTED) {
             failed(nameOf(peer), verdict.problem().kind(), says);
         }
     }
 
     List<Problem> problems() {
-        return failures.problems(loop.millis());
+        return Stream.concat(Stream.ofNullable(turnedAway), failures.problems(loop.millis()).stream()).toList();
+    }
+
+    /** Peers decide alone, so its rival may have been turned away too. Chance then brings one back before the other. */
+    private void standBack(Problem why) {
+        turnedAway = why;
+        onTurnedAway.run();
+        loop.schedule(loop.random().nextLong(waitMillis, 2 * waitMillis), this::claimAfresh);
+        waitMillis = Math.min(2 * waitMillis, WAIT_MILLIS_MAX);
+    }
+
+    /** To its peers this is a restart. */
+    private void claimAfresh() {
+        process = loop.random().nextLong(1, Long.MAX_VALUE);
+        claimingSinceMillis = loop.millis();
+        turnedAway = null;
     }
 
     void outlived(String peer, long rival) {
@@ -104,9 +130,6 @@ final class Gatekeeper {
         failures.add(peer, new Problem(kind, message), loop.millis());
     }
 
-    CompletableFuture<String> turnedAway() {
-        return turnedAway;
-    }
 
     static String nameOf(Hello peer) {
         return nameOf(peer.node(), peer.address());

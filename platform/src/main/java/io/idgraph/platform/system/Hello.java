@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Who is at one end of a connection.
  *
  * @param address where it listens
- * @param process drawn at each start
+ * @param process drawn at each start, and after being turned away
  * @param beaten the last processes with its ID that a peer has decided against
  * @param express whether this end dialed the connection for express messages
  * @param description for the peer's screen, or null while this node makes no claim to its ID: it is starting, or was turned away

@@ -49,6 +49,7 @@ public final class TcpNetwork implements Network {
     private final List<Consumer<String>> unreachableListeners = new ArrayList<>();
     private final Connection.Events events = new ConnectionEvents();
     private final AddressSearch search;
+    private Runnable turnedAwayListener = () -> {};
     private long nextWarningMillis;
     private long messagesReceived;
 
@@ -62,7 +63,10 @@ public final class TcpNetwork implements Network {
             throws IOException {
         this.loop = loop;
         this.localNode = node;
-        this.gatekeeper = new Gatekeeper(loop, node, advertised);
+        this.gatekeeper = new Gatekeeper(loop, node, advertised, timeouts, () -> {
+ disconnectAll();
+ turnedAwayListener.run();
+});
         this.secret = credentials.clusterSecret();
         this.timeouts = timeouts;
         this.sockets = new PeerSockets(loop, credentials, tls, timeouts);
@@ -171,9 +175,10 @@ public final class TcpNetwork implements Network {
         return gatekeeper.problems();
     }
 
-    /** Completes, with the reason, if another process keeps this node's ID. It must then stop. */
-    public CompletableFuture<String> turnedAway() {
-        return gatekeeper.turnedAway();
+
+    /** On the loop. It is called whenever a peer says that another process keeps this node's ID. This one then waits. */
+    public void onTurnedAway(Runnable listener) {
+        turnedAwayListener = listener;
     }
 
     int connectionCount() {

@@ -26,8 +26,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class GatekeeperTest {
     private static final int NEVER = 1_000_000;
-    private static final PeerTimeouts PATIENT = new PeerTimeouts(20, 500, NEVER, NEVER, NEVER);
-    private static final PeerTimeouts IMPATIENT = new PeerTimeouts(20, 500, NEVER, 50, NEVER);
+    private static final PeerTimeouts PATIENT = new PeerTimeouts(20, 500, NEVER, NEVER, NEVER, NEVER);
+    private static final PeerTimeouts RETURNING = new PeerTimeouts(20, 500, NEVER, NEVER, NEVER, 10);
+    private static final PeerTimeouts IMPATIENT = new PeerTimeouts(20, 500, NEVER, 50, NEVER, NEVER);
 
     private final List<TestNode> nodes = new ArrayList<>();
     private ClusterCredentials credentials;
@@ -54,13 +55,31 @@ class GatekeeperTest {
         assertReaches(first, a);
         TestNode second = member("b", PATIENT);
 
-        callUntil(second, a, second.network.turnedAway()::isDone);
+        callUntil(second, a, second.turnedAway::isDone);
 
         String clash = "the node ID b: the one at localhost:" + first.port + " keeps it";
-        assertThat(second.network.turnedAway().join()).contains(clash);
+        assertThat(troubleOf(second)).contains(clash);
         assertThat(troubleOf(a)).contains(clash);
         assertReaches(a, first);
-        assertThat(first.network.turnedAway()).isNotDone();
+        assertThat(first.turnedAway).isNotDone();
+    }
+
+    @Test
+    void ofTwoProcessesThatWereBothTurnedAwayOneComesBack() throws Exception {
+        TestNode a = member("a", PATIENT);
+        TestNode c = member("c", PATIENT);
+        TestNode third = member("b", PATIENT);
+        assertReaches(third, c);
+        TestNode real = member("b", RETURNING);
+        assertReaches(real, a);
+        TestNode duplicate = member("b", PATIENT);
+        callUntil(duplicate, a, duplicate.turnedAway::isDone);
+        callUntil(real, c, real.turnedAway::isDone);
+        stop(third);
+
+        assertReaches(real, c);
+        assertReaches(real, a);
+        assertThat(troubleOf(duplicate)).contains("duplicate_node", "waits");
     }
 
     @Test
@@ -70,7 +89,7 @@ class GatekeeperTest {
         assertReaches(real, a);
         TestNode c = member("c", IMPATIENT);
         TestNode duplicate = member("b", PATIENT);
-        callUntil(duplicate, a, duplicate.network.turnedAway()::isDone);
+        callUntil(duplicate, a, duplicate.turnedAway::isDone);
         Semaphore thaw = breakConnection(c, real);
 
         callUntil(duplicate, c, () -> !c.inbox.isEmpty() || duplicate.unreachable.contains("c"));
@@ -96,7 +115,7 @@ class GatekeeperTest {
             real.unreachable.clear();
             callUntil(real, c, () -> real.unreachable.size() > 2);
         }
-        callUntil(duplicate, a, duplicate.network.turnedAway()::isDone);
+        callUntil(duplicate, a, duplicate.turnedAway::isDone);
         stop(duplicate);
 
         assertKeepsItsId(real, c);
@@ -110,7 +129,7 @@ class GatekeeperTest {
 
         assertRefused(unwanted, a, "a says that " + reason, reason);
         assertThat(troubleOf(unwanted)).contains("stranger");
-        assertThat(unwanted.network.turnedAway()).isNotDone();
+        assertThat(unwanted.turnedAway).isNotDone();
 
         a.objects = false;
         assertReaches(unwanted, a);
@@ -155,8 +174,8 @@ class GatekeeperTest {
         replacement.close();
         thaw.release();
 
-        callUntil(silent, a, silent.network.turnedAway()::isDone);
-        assertThat(replacement.network.turnedAway()).isNotDone();
+        callUntil(silent, a, silent.turnedAway::isDone);
+        assertThat(replacement.turnedAway).isNotDone();
     }
 
     @Test
@@ -235,8 +254,8 @@ class GatekeeperTest {
         callUntil(
                 node,
                 peer,
-                () -> !peer.inbox.isEmpty() || node.network.turnedAway().isDone());
-        assertThat(node.network.turnedAway()).isNotDone();
+                () -> !peer.inbox.isEmpty() || node.turnedAway.isDone());
+        assertThat(node.turnedAway).isNotDone();
     }
 
     private static void assertReaches(TestNode caller, TestNode callee) throws InterruptedException {

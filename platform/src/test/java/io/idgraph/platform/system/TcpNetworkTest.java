@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class TcpNetworkTest {
     private static final int NEVER = 1_000_000;
-    private static final PeerTimeouts PATIENT = new PeerTimeouts(20, 500, NEVER, NEVER, NEVER);
+    private static final PeerTimeouts PATIENT = new PeerTimeouts(20, 500, NEVER, NEVER, NEVER, NEVER);
 
     private final List<TestNode> nodes = new ArrayList<>();
     private ClusterCredentials credentials;
@@ -124,7 +124,7 @@ class TcpNetworkTest {
 
     @Test
     void closesAnIdleConnectionQuietlyAndDialsTheAddressItLearned() throws Exception {
-        TestNode a = start("a", new PeerTimeouts(20, 500, NEVER, NEVER, 10));
+        TestNode a = start("a", new PeerTimeouts(20, 500, NEVER, NEVER, 10, NEVER));
         TestNode b = connected(a, "b", PATIENT);
         while (a.get(a.network::connectionCount) + b.get(b.network::connectionCount) > 0) {
             Thread.sleep(10);
@@ -155,7 +155,7 @@ class TcpNetworkTest {
 
     @Test
     void givesUpAConnectionThatSwallowsWhatIsSent() throws Exception {
-        TestNode a = start("a", new PeerTimeouts(20, 500, NEVER, 10, NEVER));
+        TestNode a = start("a", new PeerTimeouts(20, 500, NEVER, 10, NEVER, NEVER));
         TestNode b = connected(a, "b", PATIENT);
         Semaphore thaw = b.freeze();
 
@@ -167,7 +167,7 @@ class TcpNetworkTest {
 
     @Test
     void keepsAConnectionWhosePeerListensButHasNothingToSay() throws Exception {
-        TestNode a = start("a", new PeerTimeouts(20, 500, NEVER, 50, NEVER));
+        TestNode a = start("a", new PeerTimeouts(20, 500, NEVER, 50, NEVER, NEVER));
         connected(a, "b", PATIENT);
 
         Thread.sleep(1_500);
@@ -296,7 +296,7 @@ class TcpNetworkTest {
 
     @Test
     void hangsUpOnACallerThatSaysNothing() throws Exception {
-        TestNode a = start("a", new PeerTimeouts(20, 500, 5, NEVER, NEVER));
+        TestNode a = start("a", new PeerTimeouts(20, 500, 5, NEVER, NEVER, NEVER));
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), a.port)) {
             assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(100);
         }

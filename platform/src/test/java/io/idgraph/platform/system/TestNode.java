@@ -21,6 +21,7 @@ final class TestNode implements AutoCloseable {
     final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     final BlockingQueue<Received> inbox = new LinkedBlockingQueue<>();
     final BlockingQueue<String> unreachable = new LinkedBlockingQueue<>();
+    final CompletableFuture<Void> turnedAway = new CompletableFuture<>();
     final SystemLoop loop = new SystemLoop(failures::add);
     final TcpNetwork network;
     final String name;
@@ -44,6 +45,7 @@ final class TestNode implements AutoCloseable {
             for (Lane lane : Lane.values()) {
                 network.listen(lane, (from, message) -> inbox.add(new Received(from, lane, message)));
             }
+            network.onTurnedAway(() -> turnedAway.complete(null));
             network.onUnreachable(unreachable::add);
             network.consult(new PeerScreen() {
                 @Override

@@ -151,6 +151,12 @@ public final class NodeStore {
         distrust(Trust.OLD);
     }
 
+    /** Every replica must start again. */
+    public void giveUpProof() {
+        beginRun(false, Run.NONE);
+        distrust(Trust.UNPROVEN);
+    }
+
     /** The newest that this node has known of a peer, if any. */
     public Run.Point runOf(String peer) {
         return record.runs.ofPeer(peer);

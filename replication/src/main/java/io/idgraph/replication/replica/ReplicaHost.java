@@ -43,6 +43,7 @@ public final class ReplicaHost implements Replicas {
     private final RunCheck runCheck;
     private final Scrub scrub;
     private @Nullable Member self;
+    private boolean startsWithoutProof;
 
     public ReplicaHost(Platform platform, ReplicationSettings settings, StateMachineFactory machines) {
         this.context = new NodeContext(platform, settings, machines);
@@ -74,6 +75,9 @@ public final class ReplicaHost implements Replicas {
         store.recover(logIsSound -> CheckpointFiles.recover(context.platform().disk(), store, logIsSound), () -> {
             self = new Member(context.self(), store.incarnation());
             store.groups().forEach(group -> replica(group.id()));
+            if (startsWithoutProof) {
+                store.giveUpProof();
+            }
             runCheck.start();
             all().forEach(Replica::start);
             LoadOrder.arrange(replicas.values());
@@ -147,6 +151,16 @@ public final class ReplicaHost implements Replicas {
     @Override
     public List<Integer> copies() {
         return replicas.keySet().stream().filter(id -> store.group(id).hasLog()).toList();
+    }
+
+    @Override
+    public void giveUpProof() {
+        if (self == null) {
+            startsWithoutProof = true;
+        } else {
+            store.giveUpProof();
+            all().forEach(Replica::proofLost);
+        }
     }
 
     @Override
