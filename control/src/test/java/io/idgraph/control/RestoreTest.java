@@ -299,10 +299,16 @@ class RestoreTest {
         found(1, NODES);
         List<String> others = NODES.subList(1, NODES.size());
         cluster.markAndStart(NODES, "word");
-        assertThat(world.runUntil(() -> others.stream().noneMatch(node -> cluster.control(node).identity().isSealed()), 10_000)).isTrue();
+        assertThat(world.runUntil(
+                        () -> others.stream()
+                                .noneMatch(
+                                        node -> cluster.control(node).identity().isSealed()),
+                        10_000))
+                .isTrue();
         lose("n0");
         world.runFor(20_000);
-        assertThat(cluster.ask("n1", Administration::cluster).problems().toString()).contains("mark-restored");
+        assertThat(cluster.ask("n1", Administration::cluster).problems().toString())
+                .contains("mark-restored");
 
         cluster.markAndStart(others, "word");
         giveUp("n1", "n0");

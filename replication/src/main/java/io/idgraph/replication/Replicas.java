@@ -2,7 +2,7 @@ package io.idgraph.replication;
 
 import java.util.Collection;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,7 @@ public interface Replicas {
      * Voids all that this disk has promised, for a restore whose groups go on as given. The node must have talked to no
      * other since its start, and may once the result is complete.
      */
-    CompletableFuture<Void> prepareRestarts(SortedMap<Integer, Restart> restarts);
+    CompletableFuture<Void> prepareRestarts(NavigableMap<Integer, Restart> restarts);
 
     /** The same acceptance for a group of which no copy is left. It is reopened from here with an empty state. */
     void acceptTotalLoss(int id, List<String> members, Collection<String> gone);

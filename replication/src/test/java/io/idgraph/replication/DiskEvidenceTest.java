@@ -13,7 +13,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What shows that a disk went back is kept and used, and what does not is not held against it. */
 class DiskEvidenceTest {
@@ -131,7 +130,6 @@ class DiskEvidenceTest {
 
         assertNoticesThatBWentBackWithItsNote();
     }
-
 
     @Test
     void rebootedDisksThatAPeerKnewUnderAFastClockAreNotTakenForOldInARestore() {

@@ -1,9 +1,9 @@
 package io.idgraph.server;
 
-import io.idgraph.control.identity.Identity;
 import io.idgraph.cluster.Node;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.identity.Identity;
 import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Platform;
@@ -13,7 +13,6 @@ import io.idgraph.platform.system.FileDisk;
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.platform.system.TcpNetwork;
 import io.idgraph.replication.replica.ReplicaHost;
-import io.idgraph.rpc.Futures;
 import io.idgraph.server.api.Api;
 import io.idgraph.server.api.Metrics;
 import io.idgraph.server.api.Rehearsal;
@@ -131,7 +130,6 @@ public final class NodeProcess implements AutoCloseable {
         return listener.requestsInFlight();
     }
 
-
     public void awaitClose() throws InterruptedException {
         closed.await();
     }
@@ -143,7 +141,6 @@ public final class NodeProcess implements AutoCloseable {
         }
         close();
     }
-
 
     /** Stops at once. All that was acknowledged is on disk already, so there is nothing to save. */
     @Override
@@ -173,11 +170,13 @@ public final class NodeProcess implements AutoCloseable {
         TcpNetwork network =
                 TcpNetwork.start(loop, options.id(), options.peer(), options.advertisedPeer(), credentials);
         Platform platform = new Platform(loop, network, disk, new Stores(loop));
-        CompletableFuture<Node> starting = CompletableFuture.supplyAsync(() -> {
-Node made = newNode(platform);
-network.onTurnedAway(made.replicas()::giveUpProof);
-return made;
-}, loop);
+        CompletableFuture<Node> starting = CompletableFuture.supplyAsync(
+                () -> {
+                    Node made = newNode(platform);
+                    network.onTurnedAway(made.replicas()::giveUpProof);
+                    return made;
+                },
+                loop);
         Metrics metrics = new Metrics();
         Node node = join(starting);
         drain = new Drain(loop, node, listener);
@@ -209,7 +208,6 @@ return made;
         listener.bind(options.http(), tls, new Api(backend, metrics));
         listens = true;
     }
-
 
     private Node newNode(Platform platform) {
         NodeInfo self = new NodeInfo(

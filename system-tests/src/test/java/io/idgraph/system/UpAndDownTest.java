@@ -81,7 +81,6 @@ class UpAndDownTest {
                 .endsWith(top.toString());
     }
 
-
     @Test
     @Timeout(180)
     void twoLostDisksWaitForAMarkAndForAcceptLoss() throws IOException, InterruptedException {
@@ -102,7 +101,8 @@ class UpAndDownTest {
         cluster.down();
 
         for (int node : List.of(0, 1)) {
-            Run.of("mark-restored", "--token=word", "--data=" + cluster.nodeDir(node)).succeeded();
+            Run.of("mark-restored", "--token=word", "--data=" + cluster.nodeDir(node))
+                    .succeeded();
         }
         for (int node = 0; node < 3; node++) {
             cluster.start(node);
@@ -178,7 +178,8 @@ class UpAndDownTest {
 
         cluster.down();
         for (int node = 0; node < 3; node++) {
-            Run.of("mark-restored", "--token=word", "--data=" + cluster.nodeDir(node)).succeeded();
+            Run.of("mark-restored", "--token=word", "--data=" + cluster.nodeDir(node))
+                    .succeeded();
         }
         up().succeeded();
         tenant.send(List.of(Event.link(3, "login:a", "cookie:c")));

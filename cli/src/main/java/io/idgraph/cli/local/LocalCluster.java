@@ -236,7 +236,6 @@ public final class LocalCluster implements AutoCloseable {
         return files != null && Stream.of(files).anyMatch(name -> name.startsWith("log-"));
     }
 
-
     /**
      * One copy catches up with the others. More are a restore or a move, and every directory of the cluster is here. A mark
      * that some have already, from the operator or from an interrupted run, stands.
@@ -249,7 +248,10 @@ public final class LocalCluster implements AutoCloseable {
         List<Path> originals = new ArrayList<>();
         List<Path> copies = new ArrayList<>();
         int marked = 0;
-        for (Path data : IntStream.range(0, size).filter(this::hasData).mapToObj(this::nodeDir).toList()) {
+        for (Path data : IntStream.range(0, size)
+                .filter(this::hasData)
+                .mapToObj(this::nodeDir)
+                .toList()) {
             RestoreMark found = NodeProcess.markOf(data);
             if (found == null) {
                 (NodeProcess.isCopy(data) ? copies : originals).add(data);

@@ -90,7 +90,9 @@ public final class Identity {
     /** Null unless the stopped node's directory is sealed. */
     public static @Nullable RestoreMark markOn(Disk disk) throws IOException {
         ClusterFile file = ClusterFile.load(disk);
-        return file != null && file.isSealed() ? Objects.requireNonNull(file.seal()).mark() : null;
+        return file != null && file.isSealed()
+                ? Objects.requireNonNull(file.seal()).mark()
+                : null;
     }
 
     public ClusterId cluster() {

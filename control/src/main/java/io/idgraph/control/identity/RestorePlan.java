@@ -7,7 +7,7 @@ import io.idgraph.replication.Restart;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +24,8 @@ public record RestorePlan(
         int generation,
         int era,
         boolean keepsKeys,
-        SortedMap<String, Participant> participants,
-        SortedMap<Integer, List<String>> groups) {
+        NavigableMap<String, Participant> participants,
+        NavigableMap<Integer, List<String>> groups) {
 
     /** A node of the plan, by the number of its {@link Seal}. */
     public record Participant(long seal, String address) {}

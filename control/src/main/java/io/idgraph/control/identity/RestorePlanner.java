@@ -9,20 +9,24 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Makes a {@link RestorePlan} from the reports of at least three sealed nodes. */
 public final class RestorePlanner {
-    private final SortedMap<String, SealReport> reports;
+    private static final Comparator<Holding> BEST_FIRST = Comparator.comparing(
+                    (Holding log) -> new EntryId(log.term(), log.index()))
+            .reversed();
+
+    private final NavigableMap<String, SealReport> reports;
     private final Catalog catalog;
-    private final SortedMap<Integer, SortedMap<String, Holding>> holders = new TreeMap<>();
+    private final NavigableMap<Integer, NavigableMap<String, Holding>> holders = new TreeMap<>();
     private final Map<String, Integer> replicaCounts = new HashMap<>();
 
-    /** @param catalog the newest copy of the directory on any of them */
-    public RestorePlanner(SortedMap<String, SealReport> reports, Catalog catalog) {
+    /** The catalog is the newest copy of the directory on any of them. */
+    public RestorePlanner(NavigableMap<String, SealReport> reports, Catalog catalog) {
         this.reports = reports;
         this.catalog = catalog;
         holdersOf(ShardEntry.CONTROL_GROUP);
@@ -34,10 +38,10 @@ public final class RestorePlanner {
     }
 
     public RestorePlan plan(RandomGenerator random) {
-        SortedMap<String, RestorePlan.Participant> participants = new TreeMap<>();
+        NavigableMap<String, RestorePlan.Participant> participants = new TreeMap<>();
         reports.forEach((node, report) ->
                 participants.put(node, new RestorePlan.Participant(report.seal().number(), report.address())));
-        SortedMap<Integer, List<String>> groups = new TreeMap<>();
+        NavigableMap<Integer, List<String>> groups = new TreeMap<>();
         holders.forEach((group, logs) -> groups.put(group, membersOf(group, logs)));
         boolean keepsKeys = reports.values().stream()
                 .allMatch(report -> report.seal().mark().keepsKeys());
@@ -71,16 +75,15 @@ public final class RestorePlanner {
     }
 
     /** The best logs first. Then the group's other members, and last the nodes that have been given the least. */
-    private List<String> membersOf(int group, SortedMap<String, Holding> logs) {
-        List<String> bestFirst = logs.keySet().stream()
-                .sorted(Comparator.comparing((String node) -> new EntryId(
-                                logs.get(node).term(), logs.get(node).index()))
-                        .reversed())
+    private List<String> membersOf(int group, NavigableMap<String, Holding> logs) {
+        List<Map.Entry<String, Holding>> ranked = logs.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(BEST_FIRST))
                 .toList();
+        List<String> bestFirst = ranked.stream().map(Map.Entry::getKey).toList();
         ShardEntry listed = catalog.group(group);
-        List<String> former = bestFirst.isEmpty()
+        List<String> former = ranked.isEmpty()
                 ? (listed == null ? List.of() : listed.replicas())
-                : logs.get(bestFirst.getFirst()).members();
+                : ranked.getFirst().getValue().members();
         List<String> members = Stream.of(
                         bestFirst.stream().limit(1),
                         bestFirst.stream().filter(former::contains),
@@ -95,7 +98,7 @@ public final class RestorePlanner {
         return members;
     }
 
-    private SortedMap<String, Holding> holdersOf(int group) {
+    private NavigableMap<String, Holding> holdersOf(int group) {
         return holders.computeIfAbsent(group, _ -> new TreeMap<>());
     }
 }

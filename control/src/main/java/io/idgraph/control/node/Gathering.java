@@ -1,8 +1,5 @@
 package io.idgraph.control.node;
 
-import java.util.concurrent.CompletableFuture;
-import io.idgraph.rpc.Failure;
-import io.idgraph.rpc.ServiceException;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.catalog.NodeEntry;
@@ -19,15 +16,18 @@ import io.idgraph.platform.Problem;
 import io.idgraph.replication.Replicas;
 import io.idgraph.replication.Restart;
 import io.idgraph.replication.Stall;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,7 @@ public final class Gathering {
     private final List<String> seeds;
     private final Identity identity;
     private final CatalogCopy copy;
-    private final SortedMap<String, Heard> heard = new TreeMap<>();
+    private final NavigableMap<String, Heard> heard = new TreeMap<>();
     private @Nullable Replicas replicas;
     private long lastIncompleteMillis;
     private boolean isFollowing;
@@ -81,7 +81,7 @@ public final class Gathering {
         }
     }
 
-    /** @param whenOver runs once this node has the directory of its present cluster, which is usually at once */
+    /** Calls back once this node has the directory of its present cluster, which is usually at once. */
     public void start(Replicas started, Runnable whenOver) {
         replicas = started;
         lastIncompleteMillis = platform.loop().millis();
@@ -97,12 +97,10 @@ public final class Gathering {
                 && (plan == null || !plan.isAwaitedBy(copy.catalog()));
     }
 
-
     /** A node that answers is not given up. */
     void giveUp(List<String> nodes) {
         identity.giveUp(awaited().stream().filter(nodes::contains).toList());
     }
-
 
     /** Whether no peer would answer a survey. */
     boolean answersForStalls() {
@@ -213,16 +211,17 @@ public final class Gathering {
                 .add(ownReport()::writeTo)
                 .strings(chair().equals(self.id()) ? awaited() : List.of());
         Heard known = heard.get(node);
-        boolean isBehind = kind == Kind.ANSWER
+        if (kind == Kind.ANSWER
                 && known != null
-                && known.report().directoryVersion() < copy.catalog().version();
-        send(
-                node,
-                isBehind
-                        ? out.bool(true)
-                                .raw(Update.write(copy.catalog(), known.report().directoryVersion())
-                                        .toBytes())
-                        : out.bool(false));
+                && known.report().directoryVersion() < copy.catalog().version()) {
+            send(
+                    node,
+                    out.bool(true)
+                            .raw(Update.write(copy.catalog(), known.report().directoryVersion())
+                                    .toBytes()));
+        } else {
+            send(node, out.bool(false));
+        }
     }
 
     private SealReport ownReport() {
@@ -246,7 +245,7 @@ public final class Gathering {
                 || now - lastIncompleteMillis < UNLISTED_WAIT_MILLIS) {
             return;
         }
-        SortedMap<String, SealReport> reports = new TreeMap<>(Map.of(self.id(), own));
+        NavigableMap<String, SealReport> reports = new TreeMap<>(Map.of(self.id(), own));
         present()
                 .forEach(node -> reports.put(
                         node, Objects.requireNonNull(heard.get(node)).report()));
@@ -268,7 +267,7 @@ public final class Gathering {
         }
         isFollowing = true;
         learnAddresses(plan);
-        SortedMap<Integer, Restart> restarts = new TreeMap<>();
+        NavigableMap<Integer, Restart> restarts = new TreeMap<>();
         if (plan.names(self.id(), Objects.requireNonNull(identity.seal()))) {
             plan.groups().keySet().forEach(group -> restarts.put(group, plan.restartOf(group)));
         }

@@ -257,7 +257,9 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public CompletableFuture<StallReport> stalls() {
-        return gathering.answersForStalls() ? gathering.stalls() : StallSurvey.of(link).thenApply(StallSurvey::report);
+        return gathering.answersForStalls()
+                ? gathering.stalls()
+                : StallSurvey.of(link).thenApply(StallSurvey::report);
     }
 
     @Override

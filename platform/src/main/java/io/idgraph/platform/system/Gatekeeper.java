@@ -1,6 +1,5 @@
 package io.idgraph.platform.system;
 
-import java.util.stream.Stream;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.PeerScreen;
@@ -9,7 +8,7 @@ import io.idgraph.wire.ByteReader;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which of the processes that know the cluster secret this node talks to, and remembers why not. */
@@ -84,8 +83,6 @@ final class Gatekeeper {
         failures.clear(nameOf(peer));
     }
 
-
-
     /** Only the other end knows why. */
     void refusedBy(Hello peer, Verdict verdict) {
         String says = peer.node() + " says that " + verdict.problem().message();
@@ -97,7 +94,8 @@ final class Gatekeeper {
     }
 
     List<Problem> problems() {
-        return Stream.concat(Stream.ofNullable(turnedAway), failures.problems(loop.millis()).stream()).toList();
+        return Stream.concat(Stream.ofNullable(turnedAway), failures.problems(loop.millis()).stream())
+                .toList();
     }
 
     /** Peers decide alone, so its rival may have been turned away too. Chance then brings one back before the other. */
@@ -129,7 +127,6 @@ final class Gatekeeper {
     void failed(String peer, String kind, String message) {
         failures.add(peer, new Problem(kind, message), loop.millis());
     }
-
 
     static String nameOf(Hello peer) {
         return nameOf(peer.node(), peer.address());

@@ -7,6 +7,7 @@ package io.idgraph.platform.system;
  * @param silenceTicks how long sent bytes may go without any sign of life
  * @param claimAgainTicks how long a process that was turned away as a duplicate first waits, at least
  */
-record PeerTimeouts(int tickMillis, int connectTicks, int handshakeTicks, int silenceTicks, int idleTicks, int claimAgainTicks) {
+record PeerTimeouts(
+        int tickMillis, int connectTicks, int handshakeTicks, int silenceTicks, int idleTicks, int claimAgainTicks) {
     static final PeerTimeouts DEFAULT = new PeerTimeouts(500, 3, 20, 8, 240, 10);
 }

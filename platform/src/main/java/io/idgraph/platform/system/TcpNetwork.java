@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,9 +63,9 @@ public final class TcpNetwork implements Network {
         this.loop = loop;
         this.localNode = node;
         this.gatekeeper = new Gatekeeper(loop, node, advertised, timeouts, () -> {
- disconnectAll();
- turnedAwayListener.run();
-});
+            disconnectAll();
+            turnedAwayListener.run();
+        });
         this.secret = credentials.clusterSecret();
         this.timeouts = timeouts;
         this.sockets = new PeerSockets(loop, credentials, tls, timeouts);
@@ -174,7 +173,6 @@ public final class TcpNetwork implements Network {
     public List<Problem> problems() {
         return gatekeeper.problems();
     }
-
 
     /** On the loop. It is called whenever a peer says that another process keeps this node's ID. This one then waits. */
     public void onTurnedAway(Runnable listener) {

@@ -251,10 +251,7 @@ class GatekeeperTest {
 
     private static void assertKeepsItsId(TestNode node, TestNode peer) throws InterruptedException {
         peer.run(peer.inbox::clear);
-        callUntil(
-                node,
-                peer,
-                () -> !peer.inbox.isEmpty() || node.turnedAway.isDone());
+        callUntil(node, peer, () -> !peer.inbox.isEmpty() || node.turnedAway.isDone());
         assertThat(node.turnedAway).isNotDone();
     }
 

@@ -27,8 +27,8 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -173,7 +173,7 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
-    public CompletableFuture<Void> prepareRestarts(SortedMap<Integer, Restart> restarts) {
+    public CompletableFuture<Void> prepareRestarts(NavigableMap<Integer, Restart> restarts) {
         store.forgetRunsOfPeers();
         List<Integer> held = copies();
         restarts.forEach((id, restart) -> {
