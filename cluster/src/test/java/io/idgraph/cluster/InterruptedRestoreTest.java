@@ -1,0 +1,137 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.RestoreFixture.history;
+import static io.idgraph.cluster.RestoreFixture.one;
+import static io.idgraph.cluster.TestCluster.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.api.JobProgress;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.rpc.Failure;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Snapshots and restores while nodes, the store or the caller fail. */
+class InterruptedRestoreTest {
+    private final RestoreFixture source = new RestoreFixture();
+    private final TenantEntry shop = source.tenant("shop", 3);
+
+    InterruptedRestoreTest() {
+        source.cluster.write("n1", shop, history(0, 400));
+    }
+
+    @Test
+    void aSnapshotThatLosesANodeStartsAgain() {
+        source.store().setDelayMillisMax(1_000);
+        String victim = source.cluster.leaderOfHome(shop);
+        CompletableFuture<JobProgress> taken = source.beginLoneSnapshot(victim.equals("n1") ? "n2" : "n1", shop);
+        source.cluster.world.runUntil(
+                () -> source.store().names().stream().anyMatch(name -> name.contains("/tenants/")), 60_000);
+        source.cluster.world.machine(victim).kill();
+        source.cluster.startStopped();
+        source.cluster.write("n0", shop, history(400, 450));
+
+        assertThat(source.cluster.world.await(taken, 120_000).failures()).isEmpty();
+        source.store().setDelayMillisMax(20);
+        assertThat(source.export(source.restore(one("shop", "copy", 0)))).isEqualTo(source.export(shop));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aRestoreOutlastsOtherNodesRestartsAndAFlakyStore(int seed) {
+        source.loneSnapshot(shop);
+        RestoreFixture target = source.elsewhere();
+        target.store().setDelayMillisMax(400);
+        var random = new Random(seed);
+
+        String id = target.begin("n0", one("shop", null, 1 + seed));
+        int faults = 0;
+        for (;
+                !target.cluster
+                        .call("n0", service -> service.restoreProgress(id, 0))
+                        .done();
+                faults++) {
+            target.store().setFailureRate(faults > 3 ? 0.1 : 0);
+            target.cluster.world.runFor(random.nextInt(500));
+            target.cluster.world.machine("n" + (1 + random.nextInt(2))).kill();
+            target.cluster.startStopped();
+        }
+
+        assertThat(faults).isGreaterThan(3);
+        assertThat(target.export(target.find("shop"))).isEqualTo(source.export(shop));
+    }
+
+    @Test
+    void oneWhoseNodeDiesLeavesNothingBehind() {
+        RestoreFixture target = halfRestored();
+        target.cluster.world.machine("n2").kill();
+        target.cluster.startStopped();
+        assertThat(target.cluster.failureOf("n0", service -> service.putTenant("shop", PolicyChange.NONE)))
+                .isEqualTo(Failure.UNAVAILABLE);
+
+        target.cluster.world.runFor(60_000);
+        assertThat(target.tenantsInMemory()).isEmpty();
+        assertThat(target.export(target.tenant("shop", 1))).isEmpty();
+    }
+
+    @Test
+    void oneThatNobodyAsksAfterLeavesNothingBehind() {
+        RestoreFixture target = halfRestored();
+        target.store().setDelayMillisMax(40_000);
+
+        target.cluster.world.runFor(200_000);
+        assertThat(target.exists("shop")).isFalse();
+        assertThat(target.tenantsInMemory()).isEmpty();
+    }
+
+    @Test
+    void aSecondRunTakesOverFromOneThatIsStillGoing() {
+        RestoreFixture target = halfRestored();
+        TenantEntry copy = target.restore(one("shop", null, 2));
+        target.cluster.write("n0", copy, link(1, "login:late", "cookie:late"));
+
+        target.cluster.world.runFor(90_000);
+        assertThat(target.find("shop").id()).isEqualTo(copy.id());
+        assertThat(target.export(copy)).containsAll(source.export(shop));
+        assertThat(target.tenantsInMemory()).containsExactly(copy.id());
+    }
+
+    @Test
+    void aClusterWithoutRoomSaysSoAndFreesWhatItHadTaken() {
+        source.loneSnapshot(shop);
+        RestoreFixture target = source.elsewhere(new TestCluster(TestCluster.TINY, 20 << 10));
+        target.store().setDelayMillisMax(1_000);
+
+        assertThat(target.failureOf(one("shop", null, 0))).contains("no room");
+        target.cluster.world.runFor(20_000);
+        assertThat(target.tenantsInMemory()).isEmpty();
+    }
+
+    @Test
+    void aTenantThatIsTooLargeForOneShardGetsMore() {
+        TenantEntry whole = source.tenant("whole", 1);
+        source.cluster.write("n1", whole, history(0, 400));
+        long bytes = source.loneSnapshot(whole).memoryBytes();
+        RestoreFixture target = source.elsewhere(new TestCluster(TestCluster.TINY, 5 * bytes / 2, 6));
+
+        TenantEntry copy = target.restore(one("whole", null, 0));
+        assertThat(target.describe(copy).shards()).hasSizeGreaterThan(1);
+        assertThat(target.describe(copy).policy())
+                .isEqualTo(source.describe(whole).policy());
+        assertThat(target.export(copy)).isEqualTo(source.export(whole));
+    }
+
+    private RestoreFixture halfRestored() {
+        source.loneSnapshot(shop);
+        RestoreFixture target = source.elsewhere();
+        target.store().setDelayMillisMax(1_000);
+        target.begin("n2", one("shop", null, 0));
+        assertThat(target.cluster.world.runUntil(() -> !target.tenantsInMemory().isEmpty(), 50_000))
+                .isTrue();
+        return target;
+    }
+}
