@@ -20,3 +20,11 @@ The simulator ends every run with a comparison, so each seed also checks that th
 
 **What stays outside.** A bit that flips in a request before its entry gets a checksum reaches all replicas alike, and no comparison can see it. Between a flip and the walk, that replica's answers are believed.
 Closing either would take three nodes parsing every request and voting on every answer. The fault model therefore asks for ECC memory.
+
+**Speed of a walk that is asked for.** Three nodes on a busy machine, with 5 million identifiers in 2,400 tenants:
+
+| Form | Time |
+|---|---|
+| 4 ranges a round, each topped up to its size | 35 and 47 s |
+| 32 ranges a round, and four times as many of the small records | Ended as `incomplete` in both runs. The cause was not logged then |
+| The same, without topping up. Each step of that read a whole segment, which was 58% of the samples | 7.9 and 8.9 s |

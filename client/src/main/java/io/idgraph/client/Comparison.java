@@ -5,6 +5,8 @@ import java.util.List;
 /** How far the replicas of each shard have been compared. */
 public record Comparison(List<Shard> shards) {
     /**
+     * One shard's progress.
+     *
      * @param state {@code running}, {@code equal}, {@code different} or {@code incomplete}
      * @param nodes those that differed, or gave no digest
      */

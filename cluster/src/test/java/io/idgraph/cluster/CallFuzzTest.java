@@ -184,6 +184,9 @@ class CallFuzzTest {
                 new ByteWriter().u8(2).string("job").optionalString("/lone").optionalString("spread"));
         add(Method.CHECK_ARCHIVE, new ByteWriter().string("/archive").i64(1));
         add(Method.SURVEY_LOGS, new ByteWriter().varint(tenant.home()).i64(1));
+        for (Method method : List.of(Method.COMPARE_REPLICAS, Method.ASK_DIGEST, Method.REBUILD_REPLICA)) {
+            add(method, new ByteWriter().varint(tenant.home()).i64(1));
+        }
         add(Method.NAME_LEADER, new ByteWriter().varint(tenant.home()));
         add(Method.READ_EXCLUSIVELY, home.request().add(resolve::writeTo));
         add(

@@ -37,6 +37,13 @@ class EverydayCommandsTest {
     }
 
     @Test
+    void comparesReplicas() {
+        run("tenant create compared").succeeded();
+
+        assertThat(run("compare").succeeded().out()).containsPattern("replicas of (\\d+) of \\1 shards are equal");
+    }
+
+    @Test
     void createsATenantAndChangesItsPolicy() throws IOException {
         run("tenant create policy --limit email=2 --phone-region DE").succeeded();
         run("tenant policy policy --limit phone=none --weak-types= --auto-repair false")

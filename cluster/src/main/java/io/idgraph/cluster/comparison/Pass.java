@@ -18,13 +18,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A leader's one walk over all of its shard's records. It ends at the first round in which the replicas are not equal. */
 final class Pass {
+    private static final Logger LOG = LoggerFactory.getLogger(Pass.class);
+
     /** A whole tenant in one range is small, so a round takes many of those, and few others. */
     private static final int SMALL_TENANTS_PER_RANGE = 16;
 
-    private static final int RANGES_PER_ROUND = 4;
+    private static final int RANGES_PER_ROUND = 32;
+    private static final int RANGES_PER_GENTLE_ROUND = 4;
     private static final long GENTLE_PAUSE_MILLIS = 2_000;
     private static final long ANSWER_MILLIS = 10_000;
     private static final long POLL_MILLIS_MAX = 200;
@@ -59,6 +64,7 @@ final class Pass {
         }
         Futures.whenDone(Futures.attempt(this::compareSome), (found, thrown) -> {
             if (thrown != null) {
+                LOG.info("Gave up comparing the replicas of shard {}: {}", shard.id(), thrown.toString());
                 result.complete(outcome(State.INCOMPLETE, List.of()));
             } else if (found.state() != State.EQUAL) {
                 result.complete(found);
@@ -88,7 +94,7 @@ final class Pass {
 
     private List<CompletableFuture<?>> proposeSome(long round) {
         List<CompletableFuture<?>> commands = new ArrayList<>();
-        int room = RANGES_PER_ROUND * SMALL_TENANTS_PER_RANGE;
+        int room = (isGentle ? RANGES_PER_GENTLE_ROUND : RANGES_PER_ROUND) * SMALL_TENANTS_PER_RANGE;
         while (room > 0 && nextTenant < tenants.length) {
             TenantReplica tenant = shard.tenant(tenants[nextTenant]);
             long end = tenant == null ? Keys.END : Digests.endOfRange(tenant, nextKey);

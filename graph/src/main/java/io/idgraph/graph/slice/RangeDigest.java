@@ -6,6 +6,8 @@ import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.EnumSet;
+import java.util.Set;
 
 /**
  * A checksum of a range of keys that depends only on the records, and not on how a replica's tables have laid them out.
@@ -14,8 +16,10 @@ import io.idgraph.wire.ByteWriter;
 public final class RangeDigest {
     private static final Hasher64 HASH = Hashing.komihash5_0();
 
-    /** An index entry is a few bytes, and any other record may be far more. */
-    private static final int INDEX_ENTRIES_PER_RECORD = 4;
+    /** The records of these tables are a few bytes each. Any other may be far larger. */
+    private static final Set<Table> SMALL = EnumSet.of(Table.INDEX, Table.IDS, Table.LOOKUP);
+
+    private static final int SMALL_PER_RECORD = 4;
 
     private final ByteWriter records = new ByteWriter();
     private long sum;
@@ -26,10 +30,11 @@ public final class RangeDigest {
         long end = Keys.END;
         var entries = new Entries();
         for (Table table : Table.values()) {
-            int wanted = table == Table.INDEX ? INDEX_ENTRIES_PER_RECORD * recordsEach : recordsEach;
+            int wanted = SMALL.contains(table) ? SMALL_PER_RECORD * recordsEach : recordsEach;
             long cursor = from;
-            for (entries.clear(); cursor < end && entries.size() < wanted; ) {
-                cursor = slice.store.collect(table, cursor, end, wanted - entries.size(), entries);
+            // Each step reads a whole segment, so a range that is half full is not topped up.
+            for (entries.clear(); cursor < end && 2 * entries.size() < wanted; ) {
+                cursor = slice.store.collect(table, cursor, end, wanted, entries);
             }
             end = cursor;
         }
