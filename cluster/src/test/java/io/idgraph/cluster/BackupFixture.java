@@ -53,7 +53,7 @@ class BackupFixture {
         cluster = new TestCluster(new NodeSettings(
                 ReplicationSettings.defaults(), ControlSettings.defaults(), shards, Beat.Settings.DEFAULT));
         store = cluster.world.store(URL);
-        outsider = new Archives(cluster.world.addMachine("outsider").start(), () -> BackupSetting.NONE);
+        outsider = new Archives(cluster.world.addMachine("operator").start(), () -> BackupSetting.NONE);
         archive = outsider.open(URL);
     }
 

@@ -25,8 +25,12 @@ final class Job {
         results.add(new JobProgress.Result(tenant, position));
     }
 
-    void failed(String tenant, String cause) {
+    void skipped() {
         finished++;
+    }
+
+    void failed(String tenant, String cause) {
+        skipped();
         fail(tenant + ": " + cause);
     }
 

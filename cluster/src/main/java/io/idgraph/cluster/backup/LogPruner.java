@@ -8,6 +8,7 @@ import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.rpc.Futures;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,6 +18,7 @@ final class LogPruner {
     private static final long STEP_MILLIS = Duration.ofMinutes(30).toMillis();
 
     private static final long RETRY_MILLIS = 60_000;
+    private static final int SHARDS_AT_ONCE = 8;
 
     private final BackupContext context;
     private final Archive archive;
@@ -62,15 +64,19 @@ final class LogPruner {
     private CompletableFuture<Void> pruneLogs(long oldestSnapshot) {
         long before = oldestSnapshot - LogObjectName.CLOCK_MARGIN_MILLIS;
         return LogObjectName.shards(archive, cluster)
-                .thenCompose(shards -> Sweep.over(
-                        shards,
-                        shard -> LogObjectName.list(archive, cluster, shard)
-                                .thenCompose(names -> Sweep.over(
-                                        names.stream()
-                                                .filter(name -> name.millis() < before)
-                                                .toList(),
-                                        2,
-                                        name -> archive.delete(name.text())))));
+                .thenCompose(shards -> Sweep.over(shards, SHARDS_AT_ONCE, shard -> pruneLog(shard, before)));
+    }
+
+    /** Strictly from the start, since a hole that an interrupted pass left would pass for damage. */
+    private CompletableFuture<Void> pruneLog(int shard, long beforeMillis) {
+        return LogObjectName.list(archive, cluster, shard)
+                .thenCompose(names -> Sweep.over(
+                        names.stream()
+                                .sorted(Comparator.comparingLong(LogObjectName::sequence))
+                                .takeWhile(name -> name.millis() < beforeMillis)
+                                .toList(),
+                        1,
+                        name -> archive.delete(name.text())));
     }
 
     private CompletableFuture<Void> pruneGone(Retention retention) {

@@ -127,6 +127,9 @@ final class TenantBackup {
     }
 
     CompletableFuture<SavedSnapshot> take() {
+        if (listing == null) {
+            return list().thenCompose(_ -> take());
+        }
         var id = SnapshotId.begin(
                 cluster,
                 tenant.lineage().id(),

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -65,7 +66,7 @@ final class VerifyJob {
     }
 
     private void notePromise(BackupStatus.Tenant tenant) {
-        if (tenant.archivedTo() != null) {
+        if (tenant.archivedTo() != null && tenant.position() != null) {
             promised.put(tenant.name(), tenant.archivedTo());
         }
     }
@@ -82,8 +83,7 @@ final class VerifyJob {
 
     private void harmed(Register.Tenant tenant, String flaw) {
         harmed.add(tenant.lineage().id());
-        flaws.add(tenant.name() + ": " + flaw);
-        job.failed(tenant.name(), flaw);
+        found(tenant.name() + ": " + flaw);
     }
 
     private final class OneCluster {
@@ -114,6 +114,7 @@ final class VerifyJob {
             return archive.snapshots(cluster, tenant.lineage().id()).thenCompose(listing -> {
                 List<SavedSnapshot> saved = listing.saved();
                 if (saved.isEmpty() && promised.containsKey(tenant.name())) {
+                    job.skipped();
                     harmed(tenant, archive.damaged("the snapshots are missing").getMessage());
                 } else if (saved.isEmpty()) {
                     job.failed(tenant.name(), "it has no snapshot yet");
@@ -134,6 +135,7 @@ final class VerifyJob {
                 return archive.snapshots(cluster, tenant.lineage().id()).thenAccept(listing -> {
                     boolean wasPruned = !listing.saved().contains(snapshot);
                     if (isNewest && !wasPruned) {
+                        job.skipped();
                         harmed(tenant, flaw.get());
                     } else if (!wasPruned) {
                         found(tenant.name() + ": " + flaw.get());
@@ -154,16 +156,15 @@ final class VerifyJob {
         }
 
         private void judge(Register.Tenant tenant, ArchivedRun run) {
-            long wanted = promised.getOrDefault(tenant.name(), 0L);
-            String flaw = run.flaw();
-            if (flaw == null && run.end() < wanted) {
-                flaw = archive.damaged("the log is missing up to position " + wanted)
+            job.finished(tenant.name(), run.end());
+            Long wanted = promised.get(tenant.name());
+            if (wanted != null && run.end() < wanted) {
+                String lack = archive.damaged("the log is missing up to position " + wanted)
                         .getMessage();
-            }
-            if (flaw == null) {
-                job.finished(tenant.name(), run.end());
-            } else {
-                harmed(tenant, flaw + "; a restore reaches only position " + run.end());
+                harmed(tenant, Objects.requireNonNullElse(run.flaw(), lack));
+            } else if (run.flaw() != null && !(wanted != null && run.highest() > run.end())) {
+                // Past what was promised, a gap may only mean that one shard has been quicker than another.
+                harmed(tenant, run.flaw());
             }
         }
 
