@@ -9,7 +9,9 @@ public enum Op {
     RELEASE(2),
     RETRY(2),
     BLOCK(1),
-    UNBLOCK(1);
+    UNBLOCK(1),
+    /** Only repair sends it. */
+    PART(1);
 
     private final int fewestIdentifiers;
     private final String text = name().toLowerCase(Locale.ROOT);

@@ -36,7 +36,16 @@ public enum Edition {
     },
     /** Of release 0.3.0, in which a held pair keeps no doubt or confirmation, and releases and unblocks ignore time. */
     SECOND,
-    CURRENT;
+    /** Of release 0.4.0, in which a browser may join any two things, and a block leaves waits and reservations. */
+    THIRD,
+    FOURTH;
+
+    /** The edition under which new events are logged. */
+    public static final Edition CURRENT = FOURTH;
+
+    public final boolean isAtLeast(Edition other) {
+        return compareTo(other) >= 0;
+    }
 
     /** What the identifier counts as. */
     public Kind kindOf(byte[] packed, int offset) {

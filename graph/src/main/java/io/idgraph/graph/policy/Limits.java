@@ -30,7 +30,7 @@ public final class Limits {
     public Limits(Policy policy) {
         edition = policy.edition();
         confirmsEmails = policy.confirmEmails() && edition != Edition.FIRST;
-        matchesHashes = edition == Edition.CURRENT && !policy.hashedEmails();
+        matchesHashes = edition.isAtLeast(Edition.THIRD) && !policy.hashedEmails();
         maxSize = policy.maxProfileSize();
         typeLimits = policy.limits().entrySet().stream()
                 .map(limit -> new TypeLimit(kindNamed(limit.getKey(), policy), limit.getKey(), limit.getValue()))
@@ -43,7 +43,8 @@ public final class Limits {
 
     /** Where an address and its hash are one identifier, no result may depend on which of the two has come. */
     private static Kind kindNamed(String type, Policy policy) {
-        boolean isEmail = policy.edition() == Edition.CURRENT && policy.hashedEmails() && type.equals(Kind.EMAIL_HASH);
+        boolean isEmail =
+                policy.edition().isAtLeast(Edition.THIRD) && policy.hashedEmails() && type.equals(Kind.EMAIL_HASH);
         return isEmail ? Kind.EMAIL : Kind.of(type);
     }
 

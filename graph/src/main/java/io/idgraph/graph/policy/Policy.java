@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param upgradedAt when the tenant left the first edition of the rules, or 0 if it was never under it
  * @param editionSince when the tenant came under its present edition, or 0 if it was made under it
+ * @param timesKeptSince when it came under the third edition or a later one, which date blocks and retractions, or 0
  */
 public record Policy(
         int maxProfileSize,
@@ -26,7 +27,9 @@ public record Policy(
         boolean hashedEmails,
         Edition edition,
         long upgradedAt,
-        long editionSince) {
+        long editionSince,
+        long timesKeptSince,
+        WeakJoins weakJoins) {
 
     public static final Policy DEFAULT = defaultOf(Edition.CURRENT);
 
@@ -52,7 +55,9 @@ public record Policy(
                 emailRules,
                 edition,
                 0,
-                0);
+                0,
+                0,
+                WeakJoins.FIRST);
     }
 
     public Spelling spelling() {
@@ -71,7 +76,9 @@ public record Policy(
         boolean hashed = hasEdition && in.bool();
         Edition edition = hasEdition ? in.constant(Edition.values()) : Edition.FIRST;
         long upgradedAt = hasEdition ? in.zigzag() : 0;
-        long since = edition == Edition.CURRENT ? in.zigzag() : upgradedAt;
+        long since = edition.isAtLeast(Edition.THIRD) ? in.zigzag() : upgradedAt;
+        long timesKeptSince = edition.isAtLeast(Edition.FOURTH) ? in.zigzag() : edition == Edition.THIRD ? since : 0;
+        WeakJoins weakJoins = edition.isAtLeast(Edition.FOURTH) ? in.constant(WeakJoins.values()) : WeakJoins.FIRST;
         return new Policy(
                 maxProfileSize,
                 limits,
@@ -83,7 +90,9 @@ public record Policy(
                 hashed,
                 edition,
                 upgradedAt,
-                since);
+                since,
+                timesKeptSince,
+                weakJoins);
     }
 
     public void writeTo(ByteWriter out) {
@@ -92,8 +101,11 @@ public record Policy(
         out.strings(weakTypes);
         out.bool(autoRepair).optionalString(phoneRegion).varint(partitions);
         out.bool(confirmEmails).bool(hashedEmails).constant(edition).zigzag(upgradedAt);
-        if (edition == Edition.CURRENT) {
+        if (edition.isAtLeast(Edition.THIRD)) {
             out.zigzag(editionSince);
+        }
+        if (edition.isAtLeast(Edition.FOURTH)) {
+            out.zigzag(timesKeptSince).constant(weakJoins);
         }
     }
 

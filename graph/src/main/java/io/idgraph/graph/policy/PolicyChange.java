@@ -32,7 +32,8 @@ public record PolicyChange(
         @Nullable Boolean confirmEmails,
         @Nullable Boolean hashedEmails,
         Edition writtenUnder,
-        @Nullable Long upgradeAt) {
+        @Nullable Long upgradeAt,
+        @Nullable WeakJoins weakJoins) {
 
     public static final PolicyChange NONE = new PolicyChange(null, null, null, null, null, null);
     public static final String NO_REGION = "";
@@ -46,6 +47,8 @@ public record PolicyChange(
 
     /** Comes first, where the first edition has a 0 or a 1. */
     private static final int HAS_EDITION = 2;
+    /** Takes its place in a change that ends with that field. */
+    private static final int HAS_WEAK_JOINS = 3;
 
     public PolicyChange {
         checkRange("max_profile_size", maxProfileSize, PROFILE_SIZE_MAX);
@@ -69,7 +72,18 @@ public record PolicyChange(
             @Nullable Boolean autoRepair,
             @Nullable String phoneRegion,
             @Nullable Integer partitions) {
-        this(maxProfileSize, limits, weakTypes, autoRepair, phoneRegion, partitions, null, null, Edition.CURRENT, null);
+        this(
+                maxProfileSize,
+                limits,
+                weakTypes,
+                autoRepair,
+                phoneRegion,
+                partitions,
+                null,
+                null,
+                Edition.CURRENT,
+                null,
+                null);
     }
 
     public static PolicyChange upgrade(long nowMillis) {
@@ -90,9 +104,39 @@ public record PolicyChange(
         return with(confirmEmails, hashedEmails, Edition.SECOND, upgradeAt);
     }
 
+    /** This change as release 0.4.0 would have logged it. */
+    public PolicyChange underThirdEdition() {
+        return with(confirmEmails, hashedEmails, Edition.THIRD, upgradeAt);
+    }
+
     private PolicyChange with(@Nullable Boolean confirm, @Nullable Boolean hashed, Edition edition, @Nullable Long at) {
         return new PolicyChange(
-                maxProfileSize, limits, weakTypes, autoRepair, phoneRegion, partitions, confirm, hashed, edition, at);
+                maxProfileSize,
+                limits,
+                weakTypes,
+                autoRepair,
+                phoneRegion,
+                partitions,
+                confirm,
+                hashed,
+                edition,
+                at,
+                weakJoins);
+    }
+
+    public PolicyChange withWeakJoins(@Nullable WeakJoins joins) {
+        return new PolicyChange(
+                maxProfileSize,
+                limits,
+                weakTypes,
+                autoRepair,
+                phoneRegion,
+                partitions,
+                confirmEmails,
+                hashedEmails,
+                writtenUnder,
+                upgradeAt,
+                joins);
     }
 
     /** Why this change does not fit that policy, in words for the user, or null if it does. */
@@ -120,11 +164,16 @@ public record PolicyChange(
                 hashedEmails == null ? old.hashedEmails() : hashedEmails,
                 upgradeAt == null ? old.edition() : writtenUnder,
                 upgradeAt == null || old.edition() != Edition.FIRST ? old.upgradedAt() : upgradeAt,
-                upgradeAt == null ? old.editionSince() : upgradeAt);
+                upgradeAt == null ? old.editionSince() : upgradeAt,
+                upgradeAt != null && !old.edition().isAtLeast(Edition.THIRD) && writtenUnder.isAtLeast(Edition.THIRD)
+                        ? upgradeAt
+                        : old.timesKeptSince(),
+                weakJoins == null ? old.weakJoins() : weakJoins);
     }
 
     public static PolicyChange read(ByteReader in) {
-        boolean hasEdition = in.skipIf(HAS_EDITION);
+        boolean hasWeakJoins = in.skipIf(HAS_WEAK_JOINS);
+        boolean hasEdition = hasWeakJoins || in.skipIf(HAS_EDITION);
         try {
             return new PolicyChange(
                     in.optional(ByteReader::smallVarint),
@@ -136,14 +185,15 @@ public record PolicyChange(
                     hasEdition ? in.optional(ByteReader::bool) : null,
                     hasEdition ? in.optional(ByteReader::bool) : null,
                     hasEdition ? in.constant(Edition.values()) : Edition.FIRST,
-                    hasEdition ? in.optional(ByteReader::zigzag) : null);
+                    hasEdition ? in.optional(ByteReader::zigzag) : null,
+                    hasWeakJoins ? in.constant(WeakJoins.values()) : null);
         } catch (IllegalArgumentException badValue) {
             throw new MalformedException(String.valueOf(badValue.getMessage()));
         }
     }
 
     public void writeTo(ByteWriter out) {
-        out.u8(HAS_EDITION)
+        out.u8(weakJoins == null ? HAS_EDITION : HAS_WEAK_JOINS)
                 .optional(maxProfileSize, (size, to) -> to.varint(size))
                 .optional(limits, PolicyChange::writeLimits)
                 .optional(weakTypes, (types, to) -> to.strings(types))
@@ -154,6 +204,9 @@ public record PolicyChange(
                 .optional(hashedEmails, (on, to) -> to.bool(on))
                 .constant(writtenUnder)
                 .optional(upgradeAt, (time, to) -> to.zigzag(time));
+        if (weakJoins != null) {
+            out.constant(weakJoins);
+        }
     }
 
     private static void writeLimits(Map<String, @Nullable Integer> limits, ByteWriter out) {

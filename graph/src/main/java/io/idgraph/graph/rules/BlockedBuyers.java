@@ -87,7 +87,7 @@ final class BlockedBuyers {
     private boolean isEmailForLogin(End email, End login) {
         return email.kind == Kind.EMAIL
                 && login.kind == Kind.LOGIN
-                && home.edition() == Edition.CURRENT
+                && home.edition() == Edition.THIRD
                 && home.limits().confirmsEmails();
     }
 }

@@ -69,7 +69,7 @@ final class Cutter {
     void block(long ts) {
         steps.repeat(workspace.endCount(), i -> {
             End end = workspace.end(i);
-            if (home.edition() == Edition.CURRENT) {
+            if (home.edition() == Edition.THIRD) {
                 home.blocklist().block(end.identifier(), home.position(), ts);
             } else {
                 home.blocklist().block(end.identifier());
@@ -108,7 +108,7 @@ final class Cutter {
 
     /** An unlink without a date is only known to be as new as the mark. */
     private PairRecord dated(PairRecord retracted, long ts, long lastRetraction) {
-        return home.edition() == Edition.CURRENT && Marks.isDate(ts)
+        return home.edition() == Edition.THIRD && Marks.isDate(ts)
                 ? retracted.withRetractionAt(Math.max(ts, lastRetraction))
                 : retracted;
     }
@@ -120,7 +120,7 @@ final class Cutter {
         Neighbours neighbours = edges.neighbours();
         LooseEnds loose = looseEndsOf(blocked);
         loose.add(blocked.member);
-        PersonalTies ties = home.edition() == Edition.CURRENT ? new PersonalTies(blocked, home.limits(), work) : null;
+        PersonalTies ties = home.edition() == Edition.THIRD ? new PersonalTies(blocked, home.limits(), work) : null;
         if (ties != null && ties.mayBeOnePersons()) {
             home.blocklist().takeForACustomers(blocked.identifier());
         }

@@ -80,7 +80,7 @@ final class HubWatch {
 
     private long millisOfPartners(End end) {
         long seen = end.profile().seen(end.member);
-        long start = home.edition() == Edition.CURRENT ? startOfPartners(end) : startInSecondEdition(end);
+        long start = home.edition() == Edition.THIRD ? startOfPartners(end) : startInSecondEdition(end);
         return seen - Math.min(seen, start);
     }
 
@@ -135,7 +135,7 @@ final class HubWatch {
     /** The first edition did not count hashes as emails, but it listed those that it held. */
     private long unlinkedPeople(UnlinkedPairs unlinked, Kind kind) {
         boolean mayLackHashes = kind == Kind.EMAIL
-                && home.edition() == Edition.CURRENT
+                && home.edition() == Edition.THIRD
                 && home.policy().editionSince() != 0;
         List<Identifier> held = mayLackHashes ? unlinked.heldPartners() : null;
         long listed = held == null

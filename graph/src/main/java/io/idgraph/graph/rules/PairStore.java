@@ -67,7 +67,7 @@ final class PairStore {
                 (to.partedAPerson() ? 1 : 0) - (from.partedAPerson() ? 1 : 0),
                 (to.reserves() ? 1 : 0) - (from.reserves() ? 1 : 0),
                 home.edition() == Edition.SECOND ? to.mark() : Marks.NONE,
-                home.edition() == Edition.CURRENT ? Math.max(from.mark(), to.mark()) : Marks.NONE);
+                home.edition() == Edition.THIRD ? Math.max(from.mark(), to.mark()) : Marks.NONE);
         tell(a, b, change);
         tell(b, a, change);
     }

@@ -176,6 +176,7 @@ public final class Rules {
             case LINK, RELEASE, RETRY -> linker(decision).apply(event);
             case UNLINK -> cutter(decision).unlink(event.ts());
             case BLOCK -> cutter(decision).block(event.ts());
+            case PART -> throw new UnsupportedOperationException();
             case UNBLOCK -> unblock(decision.workspace(), event);
         }
     }

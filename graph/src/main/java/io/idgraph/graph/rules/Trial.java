@@ -38,7 +38,7 @@ final class Trial {
      * event that this one stamped is newer than all of them, even if it then had to wait for the upgrade.
      */
     static long upgradeTimeFor(EventCursor event, Home home) {
-        long since = home.edition() == Edition.CURRENT ? home.policy().editionSince() : 0;
+        long since = home.edition() == Edition.THIRD ? home.policy().editionSince() : 0;
         return event.is(Flags.RECEIVED) ? Math.min(since, event.ts()) : since;
     }
 
@@ -46,7 +46,7 @@ final class Trial {
     boolean isDue(EventCursor event, End a, End b, PairRecord pair) {
         return switch (event.op()) {
             case RETRY -> pair.isHeld();
-            case RELEASE -> !isCurrent() || event.ts() >= pair.releasableFrom(upgradeTimeFor(event, home));
+            case RELEASE -> !isThird() || event.ts() >= pair.releasableFrom(upgradeTimeFor(event, home));
             default -> bringsNews(event, pair) && !(pair.isStored() && ignoredTimes.include(event.ts(), a, b));
         };
     }
@@ -84,7 +84,7 @@ final class Trial {
 
     /** The record of a pair that the event has tried and held. */
     PairRecord held(EventCursor event, End a, End b, PairRecord before, HoldReason reason, long mark) {
-        if (!isCurrent()) {
+        if (!isThird()) {
             return PairRecord.held(reason, mark, before.wasLinked());
         }
         long block =
@@ -108,7 +108,7 @@ final class Trial {
 
     /** A confirmed link counts even if a plain one with the same time, or a later one, has come before it. */
     private boolean isLateConfirmation(EventCursor link, PairRecord pair) {
-        return isCurrent()
+        return isThird()
                 && link.is(Flags.CONFIRMED)
                 && pair.isHeld()
                 && pair.trust() != Trust.CONFIRMED
@@ -118,11 +118,11 @@ final class Trial {
     }
 
     private boolean lacksConfirmation(EventCursor event, End a, End b, PairRecord before) {
-        boolean isRetry = event.op() == Op.RETRY && isCurrent();
+        boolean isRetry = event.op() == Op.RETRY && isThird();
         // A retry brings no news, so a doubt stands even if the first email has gone meanwhile.
         boolean inDoubt = isSecondEmail(a, b)
                 || isSecondEmail(b, a)
-                || (event.op() == Op.LINK && isCurrent() && (isKeptFromALogin(a, b) || isKeptFromALogin(b, a)))
+                || (event.op() == Op.LINK && isThird() && (isKeptFromALogin(a, b) || isKeptFromALogin(b, a)))
                 || (isRetry && wasInDoubt(before) && home.limits().confirmsEmails());
         return inDoubt && !isConfirmed(event, before) && !(isRetry && before.wasLinked());
     }
@@ -179,13 +179,13 @@ final class Trial {
 
     /** A gift is sent once, but a person's own address comes again another day. */
     private boolean comesAnotherDay(EventCursor link, PairRecord before) {
-        boolean daysAreKnown = !isCurrent() || (Marks.isDate(before.mark()) && !link.is(Flags.UNSURE));
+        boolean daysAreKnown = !isThird() || (Marks.isDate(before.mark()) && !link.is(Flags.UNSURE));
         return before.isHeld() && daysAreKnown && day(before.mark()) < day(link.ts()) && !namesACrowd();
     }
 
     /** Among many strangers' emails, as at a till, some come again another day too. */
     private boolean namesACrowd() {
-        for (int i = 0; isCurrent() && i < workspace.endCount(); i++) {
+        for (int i = 0; isThird() && i < workspace.endCount(); i++) {
             End end = workspace.end(i);
             UnlinkedPairs unlinked = end.profile().holds().of(end.member);
             long doubted = unlinked == null ? 0 : unlinked.doubtedEmails();
@@ -222,7 +222,7 @@ final class Trial {
         return end.isBlockedIn(home);
     }
 
-    private boolean isCurrent() {
-        return home.edition() == Edition.CURRENT;
+    private boolean isThird() {
+        return home.edition() == Edition.THIRD;
     }
 }

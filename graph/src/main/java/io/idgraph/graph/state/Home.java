@@ -130,7 +130,7 @@ public final class Home implements AutoCloseable {
         Policy after = change.applyTo(before);
         boolean namesAny = counters.identifiers > 0 || blocklist.size() > 0 || !earlyRetractions.isEmpty();
         // A change that an earlier release accepted must be accepted again when its log is replayed.
-        boolean regionIsFixed = change.writtenUnder() == Edition.CURRENT ? namesAny : counters.identifiers > 0;
+        boolean regionIsFixed = change.writtenUnder().isAtLeast(Edition.THIRD) ? namesAny : counters.identifiers > 0;
         if (regionIsFixed && !Objects.equals(after.phoneRegion(), before.phoneRegion())) {
             return "phone_region cannot change once the tenant has identifiers, blocks or retractions";
         }

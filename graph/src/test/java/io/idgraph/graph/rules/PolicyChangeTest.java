@@ -7,6 +7,7 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashMap;
@@ -39,7 +40,9 @@ class PolicyChangeTest {
                         true,
                         Edition.CURRENT,
                         0,
-                        0));
+                        0,
+                        0,
+                        WeakJoins.FIRST));
     }
 
     @Test
