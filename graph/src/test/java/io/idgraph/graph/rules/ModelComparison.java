@@ -11,6 +11,7 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.WholeResolution;
@@ -30,6 +31,7 @@ import io.idgraph.testkit.model.Outcome;
 import io.idgraph.testkit.model.Pair;
 import io.idgraph.testkit.model.Profile;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -71,16 +73,8 @@ final class ModelComparison {
         limits.putAll(policy.limits());
         List<String> weakTypes = List.copyOf(new TreeSet<>(policy.weakTypes()));
         var change = new PolicyChange(policy.maxProfileSize(), limits, weakTypes, policy.autoRepair(), null, null);
-        if (policy.firstRules()) {
-            change = change.underFirstEdition();
-        } else {
-            if (model.policy().firstRules()) {
-                change(PolicyChange.upgrade(1));
-                model.dateUpgrade(1);
-            }
-            change = change.withEmails(policy.confirmEmails(), policy.hashedEmails());
-        }
-        change(change);
+        change(change.withEmails(policy.confirmEmails(), policy.hashedEmails())
+                .withWeakJoins(WeakJoins.valueOf(policy.weakJoins().name())));
         model.apply(tenant.home.position(), policy);
     }
 
@@ -108,6 +102,41 @@ final class ModelComparison {
             seen.merge("TWINS", 1, Integer::sum);
         }
         assertThat(changes.toBytes()).isEqualTo(unbroken.apply(batch).changes());
+    }
+
+    void applyRepairsOfModel() {
+        for (List<Event> step = model.nextRepairs(); !step.isEmpty(); step = model.nextRepairs()) {
+            apply(step);
+        }
+    }
+
+    /** Lets each side repair by itself, and returns the entries, which must be the same. */
+    List<Event> repair() {
+        long position = tenant.home.position();
+        List<String> made = tenant.repair().stream()
+                .map(event -> event.op() + " " + sorted(event.identifiers()))
+                .toList();
+        unbroken.repair();
+        List<Event> expected = new ArrayList<>();
+        for (List<Event> step = model.nextRepairs(); !step.isEmpty(); step = model.nextRepairs()) {
+            for (Event entry : step) {
+                model.apply(++position, entry);
+                expected.add(entry);
+            }
+        }
+        assertThat(made)
+                .as("repair after %d", position - expected.size())
+                .isEqualTo(expected.stream()
+                        .map(event -> event.op() + " " + sorted(event.identifiers()))
+                        .toList());
+        if (!made.isEmpty()) {
+            learnIdsOfRepair();
+        }
+        return expected;
+    }
+
+    private void learnIdsOfRepair() {
+        tenant.export().forEach(profile -> learnId(profile.members().getFirst(), profile.id()));
     }
 
     void moveGiantLine(int size) {

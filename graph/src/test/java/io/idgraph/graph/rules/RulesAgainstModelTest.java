@@ -11,9 +11,10 @@ import io.idgraph.testkit.model.Event;
 import io.idgraph.testkit.model.Identifiers;
 import io.idgraph.testkit.model.Op;
 import io.idgraph.testkit.model.Policy;
+import io.idgraph.testkit.model.WeakJoins;
+import io.idgraph.testkit.traffic.Households;
 import io.idgraph.testkit.traffic.TinyWorld;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -27,11 +28,6 @@ import org.junit.jupiter.api.Test;
 class RulesAgainstModelTest {
     private static final int SEEDS = Integer.getInteger("idgraph.seeds", 60);
     private static final long[] ODD_TIMES = {0, -1, Long.MIN_VALUE + 1, -(1L << 47), (1L << 47) - 1, Long.MAX_VALUE};
-    private static final List<String> AT_HOME = Stream.of(
-                    "login:", "email:x@", "phone:+1415555012", "crm:", "device:", "cookie:")
-            .flatMap(type -> Stream.of(type + "1", type + "2", type + "3"))
-            .map(name -> name.startsWith("email:") ? name + ".example.com" : name)
-            .toList();
 
     private Memory memory;
     private Random random;
@@ -44,9 +40,9 @@ class RulesAgainstModelTest {
             TinyWorld world = new TinyWorld(seed, 0, 6 + random.nextInt(30));
             for (int batch = 0; batch < 40; batch++) {
                 if (batch % 10 == 0) {
-                    // One tenant in four comes from an earlier release, and is upgraded halfway.
-                    Policy policy = anyPolicy().withEmails(random.nextInt(4) > 0, seed % 4 != 3);
-                    comparison.setPolicy(seed % 4 == 3 && batch < 20 ? policy.underFirstRules() : policy);
+                    comparison.setPolicy(anyPolicy()
+                            .withEmails(random.nextInt(4) > 0, seed % 4 != 3)
+                            .withWeakJoins(WeakJoins.values()[random.nextInt(WeakJoins.values().length)]));
                 }
                 if (seed % 2 == 1 && batch % 10 == 5) {
                     comparison.moveGiantLine(1 + batch / 20);
@@ -70,25 +66,45 @@ class RulesAgainstModelTest {
                 .contains("TWINS", "RESPELT");
     }
 
-    /** Few of each type, and a block of a login or an email now and then, so that pieces wait and pairs reserve. */
+    /** The model's repair gives the retries and parts, at once in some logs and late in others. */
     @Test
-    void householdsAroundBlocks() {
-        for (int seed = 0; seed < SEEDS * 10; seed++) {
+    void householdsAroundIntroductionsAndBlocks() {
+        for (int seed = 0; seed < SEEDS * 20; seed++) {
             ModelComparison comparison = start(seed, 4);
-            comparison.setPolicy(Policy.DEFAULT.withEmails(seed % 5 > 0, seed % 7 > 0));
-            List<Event> links = new ArrayList<>();
-            for (int step = 1; step < 40; step++) {
-                Event event = anyEventAtHome(links, step);
-                comparison.apply(List.of(event));
-                if (event.op() == Op.LINK) {
-                    links.add(event);
+            Households households = new Households(seed, seed % 3 == 0);
+            for (int step = 0; step < 60; step++) {
+                if (step == 0 || random.nextInt(150) == 0) {
+                    Policy policy = households.anyPolicy();
+                    comparison.setPolicy(policy.withEmails(policy.confirmEmails(), seed % 7 > 0));
                 }
-                if (random.nextInt(20) == 0) {
+                comparison.apply(List.of(households.next()));
+                if (random.nextInt(1 + seed % 4) == 0) {
+                    comparison.applyRepairsOfModel();
+                }
+                if (random.nextInt(30) == 0) {
                     comparison.restart();
                 }
             }
             finish(comparison);
         }
+    }
+
+    @Test
+    void repairMakesTheModelsEntriesInItsOrder() {
+        Set<Op> seen = new TreeSet<>();
+        for (int seed = 0; seed < SEEDS * 20; seed++) {
+            ModelComparison comparison = start(seed, 4);
+            Households households = new Households(seed, false);
+            Policy policy = households.anyPolicy();
+            // The model's repair blocks nobody for the mere number of partners.
+            comparison.setPolicy(policy.maxProfileSize() < Policy.DEFAULT.maxProfileSize() ? Policy.DEFAULT : policy);
+            for (int step = 0; step < 60; step++) {
+                comparison.apply(List.of(households.next()));
+                comparison.repair().forEach(entry -> seen.add(entry.op()));
+            }
+            finish(comparison);
+        }
+        assertThat(seen).containsExactlyInAnyOrder(Op.BLOCK, Op.PART, Op.RETRY);
     }
 
     @Test
@@ -183,23 +199,6 @@ class RulesAgainstModelTest {
                 .flatMap(List::stream)
                 .toList();
         return new Event(op, "e" + ts, ts - random.nextInt(40), identifiers);
-    }
-
-    private Event anyEventAtHome(List<Event> links, int step) {
-        List<Op> ops = List.of(Op.BLOCK, Op.BLOCK, Op.UNBLOCK, Op.RETRY, Op.RETRY, Op.RETRY, Op.UNLINK, Op.RELEASE);
-        Op op = step < 5 || random.nextBoolean() ? Op.LINK : ops.get(random.nextInt(ops.size()));
-        List<String> named = op == Op.LINK
-                ? random.ints(0, AT_HOME.size())
-                        .distinct()
-                        .limit(2 + random.nextInt(4) / 3)
-                        .mapToObj(AT_HOME::get)
-                        .map(name ->
-                                name.startsWith("email:") && random.nextInt(4) == 0 ? Identifiers.hashed(name) : name)
-                        .toList()
-                : links.get(random.nextInt(links.size())).identifiers();
-        boolean namesOne = (op == Op.BLOCK || op == Op.UNBLOCK) && random.nextInt(4) > 0;
-        return new Event(
-                op, "e" + step, step, namesOne ? List.of(Collections.min(named, Identifiers.STRONGEST_FIRST)) : named);
     }
 
     private ModelComparison start(int seed, int collidingBits) {

@@ -2,6 +2,7 @@ package io.idgraph.simulator.traffic;
 
 import io.idgraph.simulated.World;
 import io.idgraph.testkit.model.Policy;
+import io.idgraph.testkit.model.WeakJoins;
 import io.idgraph.testkit.traffic.TinyWorld;
 import java.util.List;
 
@@ -15,6 +16,8 @@ import java.util.List;
 public record TenantPlan(String name, int partitions, boolean spreads, int width, int ballast, boolean autoRepair) {
     private static final int LARGE = 90;
     private static final int GIANT = 1_100;
+    private static final List<WeakJoins> JOINS =
+            List.of(WeakJoins.NONE, WeakJoins.FIRST, WeakJoins.FIRST, WeakJoins.ANY);
 
     public static TenantPlan draw(World world, String name) {
         return new TenantPlan(
@@ -28,6 +31,7 @@ public record TenantPlan(String name, int partitions, boolean spreads, int width
 
     Policy policy(int extraRoom) {
         Policy tiny = TinyWorld.POLICY;
-        return new Policy(tiny.maxProfileSize() + ballast + extraRoom, tiny.limits(), tiny.weakTypes(), autoRepair);
+        return new Policy(tiny.maxProfileSize() + ballast + extraRoom, tiny.limits(), tiny.weakTypes(), autoRepair)
+                .withWeakJoins(JOINS.get((partitions + extraRoom) % JOINS.size()));
     }
 }

@@ -19,6 +19,7 @@ import io.idgraph.testkit.model.Outcome;
 import io.idgraph.testkit.model.Pair;
 import io.idgraph.testkit.model.Policy;
 import io.idgraph.testkit.model.Status;
+import io.idgraph.testkit.model.WeakJoins;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,7 +49,9 @@ final class Translation {
         limits.putAll(policy.limits());
         List<String> weakTypes = policy.weakTypes().stream().sorted().toList();
         return new PolicyChange(policy.maxProfileSize(), limits, weakTypes, policy.autoRepair(), null, partitions)
-                .withEmails(policy.confirmEmails(), null);
+                .withEmails(policy.confirmEmails(), null)
+                .withWeakJoins(io.idgraph.graph.policy.WeakJoins.valueOf(
+                        policy.weakJoins().name()));
     }
 
     static List<Identifier> identifiers(List<String> texts) {
@@ -108,7 +111,8 @@ final class Translation {
                                 policy.limits(),
                                 Set.copyOf(policy.weakTypes()),
                                 policy.autoRepair())
-                        .withEmails(policy.confirmEmails(), policy.hashedEmails());
+                        .withEmails(policy.confirmEmails(), policy.hashedEmails())
+                        .withWeakJoins(WeakJoins.valueOf(policy.weakJoins().name()));
         };
         return new io.idgraph.testkit.history.LogEntry(logged.position(), entry);
     }

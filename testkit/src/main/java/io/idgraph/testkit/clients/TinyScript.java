@@ -2,6 +2,7 @@ package io.idgraph.testkit.clients;
 
 import io.idgraph.testkit.model.Event;
 import io.idgraph.testkit.model.Policy;
+import io.idgraph.testkit.model.WeakJoins;
 import io.idgraph.testkit.traffic.TinyWorld;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ public record TinyScript(long seed) implements Script {
         return List.of(
                 TinyWorld.POLICY,
                 new Policy(12, Map.of("login", 2), Set.of("device"), true),
+                new Policy(12, TinyWorld.POLICY.limits(), TinyWorld.POLICY.weakTypes(), true),
+                TinyWorld.POLICY.withWeakJoins(WeakJoins.ANY),
+                TinyWorld.POLICY.withWeakJoins(WeakJoins.NONE),
                 Policy.cappedAt(IDENTIFIERS),
                 Policy.cappedAt(2));
     }

@@ -13,6 +13,7 @@ import io.idgraph.testkit.model.Outcome;
 import io.idgraph.testkit.model.Pair;
 import io.idgraph.testkit.model.Policy;
 import io.idgraph.testkit.model.Status;
+import io.idgraph.testkit.model.WeakJoins;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -131,7 +132,7 @@ public final class Answers {
                 json.required("auto_repair").asBoolean(),
                 json.path("confirm_emails").asBoolean(),
                 json.path("hashed_emails").asBoolean(),
-                !json.has("confirm_emails"));
+                constant(WeakJoins.class, json.path("weak_joins").asText("first")));
     }
 
     private static Result result(JsonNode json) {

@@ -99,6 +99,7 @@ public final class Json {
                 .put("partitions", partitions);
         if (!policy.equals(Policy.DEFAULT)) { // So that earlier releases can be measured under the default.
             body.put("confirm_emails", policy.confirmEmails());
+            body.put("weak_joins", policy.weakJoins().name().toLowerCase(Locale.ROOT));
         }
         // A limit that goes unmentioned would stay.
         ObjectNode limits = body.putObject("limits");

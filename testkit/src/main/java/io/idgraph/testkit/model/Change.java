@@ -13,7 +13,7 @@ public record Change<I>(long position, Kind kind, Set<I> from, Set<I> to, Map<St
         this(position, kind, from, to, moved, Set.of());
     }
 
-    /** How many profiles became how many. */
+    /** A profile that only gains members has grown. One that loses its ID has merged, if only into a new one. */
     public enum Kind {
         CREATED,
         GROWN,

@@ -54,7 +54,7 @@ public record Event(Op op, @Nullable String id, long ts, List<String> identifier
 
     /** Whether automatic repair made it. */
     public boolean isAutomatic() {
-        return (op == Op.BLOCK || op == Op.RETRY) && id != null && id.startsWith("auto-");
+        return (op == Op.BLOCK || op == Op.PART || op == Op.RETRY) && id != null && id.startsWith("auto-");
     }
 
     public Event withoutTs() {

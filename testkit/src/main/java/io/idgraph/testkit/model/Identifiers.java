@@ -10,10 +10,11 @@ import java.util.HexFormat;
 
 /** The types and the order of identifiers, which are strings of the form {@code type:value}. */
 public final class Identifiers {
-    public static final Comparator<String> STRONGEST_FIRST = strongestFirst(false);
+    static final Comparator<String> BY_BYTES = (a, b) -> Arrays.compareUnsigned(a.getBytes(UTF_8), b.getBytes(UTF_8));
 
-    private static final int PHONE = 2;
-    private static final int OTHER = 3;
+    public static final Comparator<String> STRONGEST_FIRST = Comparator.comparingInt(Identifiers::rank)
+            .thenComparing(Identifiers::typeOf)
+            .thenComparing(BY_BYTES);
 
     private Identifiers() {}
 
@@ -34,36 +35,25 @@ public final class Identifiers {
         }
     }
 
-    /** The type that it counts as. Under the first rules, that is its own. */
-    static String kindOf(String identifier, boolean firstRules) {
-        String type = typeOf(identifier);
-        return switch (firstRules ? "" : type) {
+    /** The type that it counts as. Of the vendors' types that the system knows, these are the ones that tests use. */
+    static String kindOfType(String type) {
+        return switch (type) {
             case "email_sha256" -> "email";
             case "phone_sha256" -> "phone";
+            case "ga_client_id" -> "cookie";
+            case "idfa" -> "device";
             default -> type;
         };
     }
 
-    /** Phones, devices and cookies own a profile only when it has nothing else, whatever the policy. */
-    static boolean ownsOnlyAsLastResort(String identifier, boolean firstRules) {
-        int rank = rank(identifier, firstRules);
-        return rank == PHONE || rank > OTHER;
-    }
-
-    static Comparator<String> strongestFirst(boolean firstRules) {
-        return Comparator.comparingInt((String identifier) -> rank(identifier, firstRules))
-                .thenComparing(Identifiers::typeOf)
-                .thenComparing((a, b) -> Arrays.compareUnsigned(a.getBytes(UTF_8), b.getBytes(UTF_8)));
-    }
-
-    private static int rank(String identifier, boolean firstRules) {
-        return switch (kindOf(identifier, firstRules)) {
+    static int rank(String identifier) {
+        return switch (typeOf(identifier)) {
             case "login" -> 0;
-            case "email" -> 1;
-            case "phone" -> PHONE;
-            case "device" -> OTHER + 1;
-            case "cookie" -> OTHER + 2;
-            default -> OTHER;
+            case "email", "email_sha256" -> 1;
+            case "phone", "phone_sha256" -> 2;
+            case "device" -> 4;
+            case "cookie" -> 5;
+            default -> 3;
         };
     }
 }

@@ -2,6 +2,7 @@ package io.idgraph.testkit.model;
 
 import io.idgraph.testkit.model.Change.Kind;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,78 +10,74 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.ToLongFunction;
 
-/**
- * Notes where identifiers were before one event, to sum the event up as changes. An event merges or splits, never both.
- */
+/** Notes where members were before one event, to sum the event up as changes. An event merges or splits, never both. */
 final class NetEffect {
     private static final long NO_ID = 0;
 
-    private final Map<String, Long> formerIds = new LinkedHashMap<>();
-    private final Map<String, String> replacedHashes = new HashMap<>();
+    private final Map<Member, Long> formerIds = new LinkedHashMap<>();
+    private final Map<Member, String> replacedHashes = new HashMap<>();
     private long firstNewId = Long.MAX_VALUE;
     private boolean split;
 
-    void created(String identifier, long id) {
-        formerIds.put(identifier, NO_ID);
-        firstNewId = Math.min(firstNewId, id);
+    void created(Member member) {
+        formerIds.put(member, NO_ID);
+        firstNewId = Math.min(firstNewId, member.profile.id);
     }
 
-    void respelt(String hash, String address, long id) {
-        formerIds.put(address, id);
-        replacedHashes.put(address, hash);
+    /** Call it while the member still has its old name. */
+    void respelt(Member member) {
+        formerIds.putIfAbsent(member, member.profile.id);
+        replacedHashes.put(member, member.name);
     }
 
-    void mergedAway(List<String> members, long formerId) {
+    void leave(Collection<Member> members, long formerId) {
         members.forEach(member -> formerIds.putIfAbsent(member, formerId));
     }
 
-    void splitOff(Set<String> members, long formerId) {
-        members.forEach(member -> formerIds.put(member, formerId));
+    void splitOff(Collection<Member> members, long formerId) {
+        leave(members, formerId);
         split = true;
     }
 
-    List<Change<Long>> changes(long position, ToLongFunction<String> currentId) {
+    List<Change<Long>> changes(long position) {
         // The ID that lasts through a change is the old one in a split and the resulting one otherwise.
-        var movedByLastingId = new TreeMap<Long, Map<String, Long>>();
-        formerIds.forEach((identifier, formerId) -> {
-            long id = currentId.applyAsLong(identifier);
-            movedByLastingId
-                    .computeIfAbsent(split ? formerId : id, _ -> new HashMap<>())
-                    .put(identifier, id);
-        });
+        var movedByLastingId = new TreeMap<Long, List<Member>>();
+        formerIds.forEach((member, formerId) -> movedByLastingId
+                .computeIfAbsent(split ? formerId : member.profile.id, _ -> new ArrayList<>())
+                .add(member));
         var changes = new ArrayList<Change<Long>>();
         movedByLastingId.forEach((id, moved) -> changes.add(change(position, id, moved)));
         return changes;
     }
 
-    private Change<Long> change(long position, long lastingId, Map<String, Long> moved) {
+    private Change<Long> change(long position, long lastingId, List<Member> members) {
         var from = new TreeSet<Long>();
-        moved.keySet().forEach(identifier -> from.add(formerIds.getOrDefault(identifier, NO_ID)));
+        var moved = new HashMap<String, Long>();
+        var removed = new TreeSet<String>();
+        for (Member member : members) {
+            from.add(formerIds.getOrDefault(member, NO_ID));
+            moved.put(member.name, member.profile.id);
+            if (replacedHashes.containsKey(member)) {
+                removed.add(replacedHashes.get(member));
+            }
+        }
         from.remove(NO_ID);
         if (lastingId < firstNewId) {
             from.add(lastingId);
         }
         var to = new TreeSet<>(moved.values());
         to.add(lastingId);
-        var removed = new TreeSet<String>();
-        replacedHashes.forEach((address, hash) -> {
-            if (moved.containsKey(address)) {
-                removed.add(hash);
-            }
-        });
-        return new Change<>(position, kind(from.size()), from, to, moved, removed);
+        return new Change<>(position, kind(from, to), from, to, moved, removed);
     }
 
-    private Kind kind(int profilesBefore) {
+    private Kind kind(Set<Long> from, Set<Long> to) {
         if (split) {
             return Kind.SPLIT;
         }
-        return switch (profilesBefore) {
-            case 0 -> Kind.CREATED;
-            case 1 -> Kind.GROWN;
-            default -> Kind.MERGED;
-        };
+        if (from.isEmpty()) {
+            return Kind.CREATED;
+        }
+        return from.equals(to) ? Kind.GROWN : Kind.MERGED;
     }
 }

@@ -7,5 +7,7 @@ public enum Op {
     RELEASE,
     RETRY,
     BLOCK,
-    UNBLOCK
+    UNBLOCK,
+    /** Only automatic repair sends it. */
+    PART
 }

@@ -1,21 +1,37 @@
 package io.idgraph.testkit.model;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A live view of one connected component. It is valid until the model takes its next event. */
 public final class Profile {
-    final long id;
-    final List<String> members = new ArrayList<>(2);
-    private final Map<String, Integer> countsByType = new HashMap<>(4);
-    String owner;
+    final List<Member> all = new ArrayList<>(2);
+    long id;
     long version;
     int linkedPairs;
+    Member owner;
 
-    Profile(long id, String owner, long version) {
+    /** Its owner before the event under way, or null if that event made it. */
+    @Nullable
+    Member heir;
+
+    @Nullable
+    Member oldestLogin;
+
+    @Nullable
+    Member oldestEmail;
+
+    private final Map<String, Integer> countsByType = new HashMap<>(4);
+
+    /** It may also have pairs that are no longer cut. */
+    private final List<Claim> cuts = new ArrayList<>();
+
+    Profile(long id, Member owner, long version) {
         this.id = id;
         this.owner = owner;
         this.version = version;
@@ -32,22 +48,51 @@ public final class Profile {
 
     /** In no particular order. */
     public List<String> members() {
-        return Collections.unmodifiableList(members);
+        return new AbstractList<>() {
+            @Override
+            public String get(int index) {
+                return all.get(index).name;
+            }
+
+            @Override
+            public int size() {
+                return all.size();
+            }
+        };
     }
 
+    /** A hash counts as an email or a phone too. */
     int count(String type) {
-        return countsByType.getOrDefault(type, 0);
+        boolean hashesCount = type.equals("email") || type.equals("phone");
+        return countsByType.getOrDefault(type, 0) + (hashesCount ? countsByType.getOrDefault(type + "_sha256", 0) : 0);
     }
 
-    void rename(String hash, String address) {
-        members.remove(hash);
-        countsByType.merge(Identifiers.typeOf(hash), -1, Integer::sum);
-        add(address);
-        owner = owner.equals(hash) ? address : owner;
+    Stream<String> types() {
+        return countsByType.keySet().stream();
     }
 
-    void add(String identifier) {
-        members.add(identifier);
-        countsByType.merge(Identifiers.typeOf(identifier).intern(), 1, Integer::sum);
+    List<Claim> cuts() {
+        cuts.removeIf(claim -> !claim.cut);
+        return cuts;
+    }
+
+    void add(Member member) {
+        all.add(member);
+        member.profile = this;
+        countsByType.merge(Identifiers.typeOf(member.key).intern(), 1, Integer::sum);
+        if (Member.OWNER_FIRST.compare(member, owner) < 0) {
+            owner = member;
+        }
+        if (member.is("login") && (oldestLogin == null || member.birth < oldestLogin.birth)) {
+            oldestLogin = member;
+        }
+        if (member.is("email") && (oldestEmail == null || member.birth < oldestEmail.birth)) {
+            oldestEmail = member;
+        }
+        for (Claim claim : member.claims.values()) {
+            if (claim.cut) {
+                cuts.add(claim);
+            }
+        }
     }
 }

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,64 +13,48 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The linked pairs and their components, with owners, IDs, redirects and versions. It judges nothing. */
+/** The members and the components of their linked pairs, with owners, IDs, redirects and versions. It judges nothing. */
 final class Profiles {
-    private static final class Vertex {
-        String name;
-        final long age;
-        final List<String> neighbours = new ArrayList<>(2);
-        Profile profile;
-
-        Vertex(String name, long age, Profile profile) {
-            this.name = name;
-            this.age = age;
-            this.profile = profile;
-        }
-    }
-
-    private final Map<String, Vertex> vertices = new HashMap<>();
+    private final Map<String, Member> membersByKey = new HashMap<>();
     private final Map<Long, Profile> live = new HashMap<>();
-    private final Map<Long, Vertex> ownersWhenMergedAway = new HashMap<>();
-    private final Comparator<String> ownerFirst =
-            Comparator.comparing(this::ownsOnlyAsLastResort).thenComparingLong(name -> vertex(name).age);
-    private boolean firstRules;
+    private final Map<Long, Member> ownersOfRetiredIds = new HashMap<>();
     private long nextId = 1;
 
     private long position;
-    private long firstIdOfEvent;
     private NetEffect effect = new NetEffect();
-
-    void follow(Policy policy) {
-        if (firstRules != policy.firstRules()) {
-            firstRules = policy.firstRules();
-            live.values().forEach(profile -> profile.owner = Collections.min(profile.members, ownerFirst));
-        }
-    }
 
     void beginEvent(long eventPosition) {
         position = eventPosition;
-        firstIdOfEvent = nextId;
         effect = new NetEffect();
     }
 
+    /** An ID follows its owner, so a new owner gets a new one. Only a browser passes its ID on. */
+    void settleIds(List<Member> named) {
+        for (Member member : named) {
+            Profile profile = member.profile;
+            Member heir = profile.heir;
+            if (heir != null && !heir.equals(profile.owner) && !heir.isBrowser()) {
+                retire(profile);
+                profile.id = nextId++;
+                live.put(profile.id, profile);
+            }
+            profile.heir = profile.owner;
+        }
+    }
+
     List<Change<Long>> changesOfEvent() {
-        return effect.changes(position, name -> of(name).id);
+        return effect.changes(position);
     }
 
     @Nullable
-    Profile find(String identifier) {
-        Vertex vertex = vertices.get(identifier);
-        return vertex == null ? null : vertex.profile;
+    Member find(String key) {
+        return membersByKey.get(key);
     }
 
     @Nullable
     Profile findById(long id) {
-        Vertex owner = ownersWhenMergedAway.get(id);
+        Member owner = ownersOfRetiredIds.get(id);
         return owner == null ? live.get(id) : owner.profile;
-    }
-
-    Profile of(String identifier) {
-        return vertex(identifier).profile;
     }
 
     Collection<Profile> all() {
@@ -79,135 +62,121 @@ final class Profiles {
     }
 
     int identifierCount() {
-        return vertices.size();
+        return membersByKey.size();
     }
 
-    List<String> neighbours(String identifier) {
-        return vertices.containsKey(identifier) ? List.copyOf(vertex(identifier).neighbours) : List.of();
-    }
-
-    void createIfNew(String identifier) {
-        if (vertices.containsKey(identifier)) {
-            return;
+    /** Creates the member, or gives one that was known by its hash its address. */
+    Member see(String key, String name) {
+        Member member = membersByKey.get(key);
+        if (member == null) {
+            member = new Member(key, name, membersByKey.size(), nextId++, position);
+            member.profile.add(member);
+            membersByKey.put(key, member);
+            live.put(member.profile.id, member.profile);
+            effect.created(member);
+        } else if (!member.name.equals(name)) {
+            effect.respelt(member);
+            member.name = name;
+            member.profile.version = position;
         }
-        var profile = new Profile(nextId++, identifier, position);
-        profile.add(identifier);
-        live.put(profile.id, profile);
-        vertices.put(identifier, new Vertex(identifier, vertices.size(), profile));
-        effect.created(identifier, profile.id);
+        return member;
     }
 
-    /** Gives a member that was known by its hash its address. */
-    void renameIfKnown(String hash, String address) {
-        Vertex vertex = vertices.remove(hash);
-        if (vertex != null) {
-            vertex.name = address;
-            vertices.put(address, vertex);
-            vertex.neighbours.forEach(other -> Collections.replaceAll(vertex(other).neighbours, hash, address));
-            vertex.profile.rename(hash, address);
-            vertex.profile.version = position;
-            effect.respelt(hash, address, vertex.profile.id);
-        }
-    }
-
-    void connect(Pair pair) {
-        // One copy of each name spares the flood fill from comparing them letter by letter.
-        vertex(pair.stronger()).neighbours.add(vertex(pair.weaker()).name);
-        vertex(pair.weaker()).neighbours.add(vertex(pair.stronger()).name);
-        Profile a = of(pair.stronger());
-        Profile b = of(pair.weaker());
+    void connect(Claim claim) {
+        Profile a = claim.first.profile;
+        Profile b = claim.second.profile;
+        claim.linked = true;
         a.linkedPairs++;
         if (a.id == b.id) {
             return;
         }
-        if (survives(a, b)) {
-            merge(a, b);
-        } else {
-            merge(b, a);
-        }
+        boolean aSurvives =
+                a.heir == null || b.heir == null ? b.heir == null : Member.OWNER_FIRST.compare(a.heir, b.heir) < 0;
+        merge(aSurvives ? a : b, aSurvives ? b : a);
     }
 
-    /** Removes the pairs, then works out from nothing what is left of each profile that lost one. */
-    void disconnect(List<Pair> pairs) {
+    /**
+     * Takes the links away, then works out from nothing what is left of each profile that lost one. Returns the members
+     * of those that split.
+     */
+    List<Member> disconnect(Collection<Claim> links) {
         var damaged = new LinkedHashSet<Profile>();
-        for (Pair pair : pairs) {
-            vertex(pair.stronger()).neighbours.remove(pair.weaker());
-            vertex(pair.weaker()).neighbours.remove(pair.stronger());
-            damaged.add(of(pair.stronger()));
+        for (Claim link : links) {
+            link.linked = false;
+            damaged.add(link.first.profile);
         }
-        damaged.forEach(this::rebuild);
+        var split = new ArrayList<Member>();
+        for (Profile old : damaged) {
+            rebuild(old);
+            if (old.owner.profile.all.size() < old.all.size()) {
+                split.addAll(old.all);
+            }
+        }
+        return split;
     }
 
     /** Flood fill: everything that linked pairs lead to, with its distance in pairs. */
-    Map<String, Integer> reachableFrom(String start) {
-        var distances = new LinkedHashMap<String, Integer>();
+    static Map<Member, Integer> reachableFrom(Member start) {
+        var distances = new LinkedHashMap<Member, Integer>();
         distances.put(start, 0);
         var frontier = new ArrayDeque<>(List.of(start));
-        for (String next = frontier.poll(); next != null; next = frontier.poll()) {
+        for (Member next = frontier.poll(); next != null; next = frontier.poll()) {
             int distance = distances.getOrDefault(next, 0) + 1;
-            for (String neighbour : vertex(next).neighbours) {
-                if (distances.putIfAbsent(neighbour, distance) == null) {
+            next.claims.forEach((neighbour, claim) -> {
+                if (claim.linked && distances.putIfAbsent(neighbour, distance) == null) {
                     frontier.add(neighbour);
                 }
-            }
+            });
         }
         return distances;
     }
 
-    private boolean ownsOnlyAsLastResort(String identifier) {
-        return Identifiers.ownsOnlyAsLastResort(identifier, firstRules);
-    }
-
-    private boolean survives(Profile a, Profile b) {
-        boolean aIsNewborn = a.id >= firstIdOfEvent;
-        boolean bIsNewborn = b.id >= firstIdOfEvent;
-        return aIsNewborn == bIsNewborn ? ownerFirst.compare(a.owner, b.owner) < 0 : bIsNewborn;
-    }
-
     private void merge(Profile survivor, Profile absorbed) {
-        effect.mergedAway(absorbed.members, absorbed.id);
-        for (String member : absorbed.members) {
-            survivor.add(member);
-            vertex(member).profile = survivor;
-        }
-        if (ownerFirst.compare(absorbed.owner, survivor.owner) < 0) {
-            survivor.owner = absorbed.owner;
-        }
+        boolean wasMatched = hasLoginAndEmail(survivor);
+        retire(absorbed);
+        absorbed.all.forEach(survivor::add);
         survivor.linkedPairs += absorbed.linkedPairs;
         survivor.version = position;
-        live.remove(absorbed.id);
+        if (hasLoginAndEmail(survivor)) {
+            for (Member member : wasMatched ? absorbed.all : survivor.all) {
+                if (member.match == null && member.isLoginOrEmail()) {
+                    member.match = member.is("login") ? survivor.oldestEmail : survivor.oldestLogin;
+                }
+            }
+        }
+    }
+
+    private static boolean hasLoginAndEmail(Profile profile) {
+        return profile.oldestLogin != null && profile.oldestEmail != null;
+    }
+
+    private void retire(Profile profile) {
+        live.remove(profile.id);
         // Nobody can have seen the ID of a profile that lasted less than one event.
-        if (absorbed.id < firstIdOfEvent) {
-            ownersWhenMergedAway.put(absorbed.id, vertex(absorbed.owner));
+        if (profile.heir != null) {
+            ownersOfRetiredIds.put(profile.id, profile.heir);
+            effect.leave(profile.all, profile.id);
         }
     }
 
     private void rebuild(Profile old) {
-        Set<String> kept = reachableFrom(old.owner).keySet();
-        install(old.id, kept, kept.size() == old.members.size() ? old.version : position);
-        for (String member : old.members) {
-            if (kept.contains(member) || of(member).id != old.id) {
-                continue;
+        Set<Member> kept = reachableFrom(old.owner).keySet();
+        install(old.id, kept, kept.size() == old.all.size() ? old.version : position);
+        for (Member member : old.all) {
+            if (Objects.equals(member.profile, old)) {
+                Set<Member> piece = reachableFrom(member).keySet();
+                install(nextId++, piece, position);
+                effect.splitOff(piece, old.id);
             }
-            Set<String> piece = reachableFrom(member).keySet();
-            install(nextId++, piece, position);
-            effect.splitOff(piece, old.id);
         }
     }
 
-    private void install(long id, Set<String> members, long version) {
-        var profile = new Profile(id, members.stream().min(ownerFirst).orElseThrow(), version);
-        int pairEnds = 0;
-        for (String member : members) {
-            profile.add(member);
-            vertex(member).profile = profile;
-            pairEnds += vertex(member).neighbours.size();
-        }
-        profile.linkedPairs = pairEnds / 2;
+    private void install(long id, Set<Member> members, long version) {
+        var profile = new Profile(id, Collections.min(members, Member.OWNER_FIRST), version);
+        members.forEach(profile::add);
+        profile.heir = profile.owner;
+        profile.linkedPairs =
+                members.stream().mapToInt(member -> member.links().size()).sum() / 2;
         live.put(id, profile);
-    }
-
-    private Vertex vertex(String identifier) {
-        return Objects.requireNonNull(vertices.get(identifier), identifier);
     }
 }

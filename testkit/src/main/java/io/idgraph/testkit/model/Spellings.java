@@ -30,10 +30,6 @@ final class Spellings {
         return addresses.getOrDefault(key, key);
     }
 
-    Pair shown(Pair pair) {
-        return Pair.of(shown(pair.stronger()), shown(pair.weaker()));
-    }
-
     /** Returns whether this is an address that was not known. */
     boolean learn(String identifier) {
         String key = key(identifier);

@@ -1,0 +1,69 @@
+package io.idgraph.testkit.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A pair that is linked or held. */
+final class Claim {
+    final Member first;
+    final Member second;
+    long mark;
+
+    /** Null while it is linked, and before its first try. */
+    @Nullable
+    HoldReason reason;
+
+    boolean linked;
+    boolean confirmed;
+    boolean doubted;
+
+    /** By a block, and not linked since. */
+    boolean cut;
+
+    /** Cut, and its two profiles are still the ones that the block left. */
+    boolean intact;
+
+    /** It rests on an introduction. */
+    boolean provisional;
+
+    Claim(Member first, Member second, long mark) {
+        this.first = first;
+        this.second = second;
+        this.mark = mark;
+    }
+
+    List<Member> ends() {
+        return List.of(first, second);
+    }
+
+    Pair shown() {
+        return Pair.of(first.name, second.name);
+    }
+
+    boolean isLinked() {
+        return linked;
+    }
+
+    boolean isHeld() {
+        return reason != null;
+    }
+
+    boolean isApart() {
+        return first.profile.id != second.profile.id;
+    }
+
+    boolean hasContestedEnd() {
+        return first.contested || second.contested;
+    }
+
+    /** Whether it comes back as it was before the block. */
+    boolean returns() {
+        return intact && !(provisional && hasContestedEnd());
+    }
+
+    Level level(Policy policy) {
+        Level one = first.level(policy);
+        Level other = second.level(policy);
+        return one.isAbove(other) ? other : one;
+    }
+}

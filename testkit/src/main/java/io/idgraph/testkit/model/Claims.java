@@ -1,0 +1,213 @@
+package io.idgraph.testkit.model;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What each op does to one pair. */
+final class Claims {
+    private static final long DAY_MILLIS = 86_400_000;
+    private static final long FIRST_DATE = 100_000_000_000L;
+
+    /**
+     * It outlives a later link.
+     *
+     * @param counted whether the pair once stood, so that its ends have counted each other
+     */
+    private record Retraction(long mark, long date, boolean counted) {
+        static final Retraction NONE = new Retraction(Long.MIN_VALUE, Long.MIN_VALUE, false);
+    }
+
+    private final Map<Pair, Retraction> retractions = new HashMap<>();
+    private final Set<Claim> held = new HashSet<>();
+    private final Profiles profiles;
+    private final Blocks blocks;
+    private final Repair repair;
+    private Holds holds = new Holds(Policy.DEFAULT);
+
+    Claims(Profiles profiles, Blocks blocks, Repair repair) {
+        this.profiles = profiles;
+        this.blocks = blocks;
+        this.repair = repair;
+    }
+
+    void follow(Policy policy) {
+        holds = new Holds(policy);
+    }
+
+    Set<Claim> held() {
+        return held;
+    }
+
+    @Nullable
+    Claim find(Pair keys) {
+        Member first = profiles.find(keys.stronger());
+        return first == null ? null : first.claims.get(profiles.find(keys.weaker()));
+    }
+
+    void link(Pair keys, Event link, Member subject) {
+        if (link.ts() <= retractionOf(keys).mark()) {
+            return;
+        }
+        Claim claim = find(keys);
+        if (claim == null) {
+            claim = claimOf(keys, Long.MIN_VALUE);
+            claim.doubted = !link.confirmed() && holds.isDoubtful(claim, subject);
+            store(keys, claim);
+        }
+        boolean vouches = link.confirmed() && (claim.doubted || !claim.confirmed);
+        if (link.ts() <= claim.mark && !vouches) {
+            return;
+        }
+        boolean isAnotherDay = claim.mark >= FIRST_DATE && link.ts() / DAY_MILLIS > claim.mark / DAY_MILLIS;
+        if (!claim.confirmed && (vouches || isAnotherDay)) {
+            claim.confirmed = true;
+            repair.suspect(claim);
+        }
+        claim.doubted &= !vouches;
+        claim.mark = Math.max(claim.mark, link.ts());
+        if (!claim.linked) {
+            attempt(claim, false);
+        }
+    }
+
+    void release(Pair keys, long ts) {
+        Retraction retraction = retractionOf(keys);
+        if (ts < retraction.date()) {
+            return;
+        }
+        Claim claim = find(keys);
+        if (claim == null) {
+            claim = claimOf(keys, retraction.mark());
+            store(keys, claim);
+        }
+        claim.mark = Math.max(claim.mark, ts);
+        claim.confirmed = true;
+        claim.doubted = false;
+        claim.provisional = false;
+        repair.suspect(claim);
+        if (!claim.linked) {
+            attempt(claim, true);
+        }
+    }
+
+    void retry(Pair keys) {
+        Claim claim = find(keys);
+        if (claim != null && claim.isHeld()) {
+            attempt(claim, false);
+        }
+    }
+
+    /** Returns the pair if it was linked. The caller disconnects it. */
+    Stream<Claim> retract(Pair keys, long ts) {
+        Retraction last = retractionOf(keys);
+        Claim claim = find(keys);
+        long mark = Math.max(ts, claim == null ? last.mark() : claim.mark);
+        long date = Math.max(last.date(), ts < FIRST_DATE ? mark : ts);
+        retractions.put(keys, new Retraction(mark, date, last.counted() || claim != null));
+        if (claim == null) {
+            return Stream.empty();
+        }
+        claim.first.claims.remove(claim.second);
+        claim.second.claims.remove(claim.first);
+        claim.cut = false;
+        held.remove(claim);
+        return Stream.of(claim).filter(Claim::isLinked);
+    }
+
+    /** The caller disconnects them. */
+    void cut(Collection<Claim> links) {
+        for (Claim link : links) {
+            link.cut = true;
+            link.intact = true;
+            hold(link, HoldReason.BLOCKED);
+        }
+    }
+
+    void hold(Claim claim, HoldReason reason) {
+        claim.reason = reason;
+        claim.provisional &= claim.intact;
+        held.add(claim);
+    }
+
+    private Retraction retractionOf(Pair keys) {
+        return retractions.getOrDefault(keys, Retraction.NONE);
+    }
+
+    private Claim claimOf(Pair keys, long mark) {
+        return new Claim(
+                Objects.requireNonNull(profiles.find(keys.stronger())),
+                Objects.requireNonNull(profiles.find(keys.weaker())),
+                mark);
+    }
+
+    private void store(Pair keys, Claim claim) {
+        boolean counted = retractionOf(keys).counted();
+        for (List<Member> ends : List.of(claim.ends(), claim.ends().reversed())) {
+            Member end = ends.getFirst();
+            Member partner = ends.getLast();
+            end.claims.put(partner, claim);
+            if (!counted) {
+                end.countPartner(partner);
+            }
+            end.contested |= !claim.doubted
+                    && (partner.isLoginOrEmail() || partner.is("phone"))
+                    && end.everPairedWith(partner.kind) > 1
+                    && end.level(holds.policy()) != Level.STRONG;
+        }
+        repair.suspect(claim);
+    }
+
+    private void attempt(Claim claim, boolean released) {
+        HoldReason reason = blocks.hasAnEndOf(claim) ? HoldReason.BLOCKED : holds.barrier(claim);
+        if (reason == null && !released) {
+            reason = holds.objection(claim);
+        }
+        if (reason != null) {
+            hold(claim, reason);
+        } else if (claim.returns() && !released) {
+            join(claim);
+        } else {
+            linkAnew(claim, released);
+        }
+    }
+
+    private void linkAnew(Claim claim, boolean released) {
+        if (claim.isApart()) {
+            disturb(claim.first.profile, claim.second.profile);
+            disturb(claim.second.profile, claim.first.profile);
+        }
+        boolean introduces = !released && claim.isApart() && holds.isShared(claim);
+        claim.provisional = introduces || (!released && holds.isInsideAnIntroduction(claim));
+        join(claim);
+        if (introduces) {
+            Objects.requireNonNull(claim.first.profile.oldestLogin).introduced = true;
+            Objects.requireNonNull(claim.first.profile.oldestEmail).introduced = true;
+        } else if (claim.second.equals(claim.first.match) && claim.first.equals(claim.second.match)) {
+            claim.ends().forEach(end -> end.introduced = false);
+        }
+    }
+
+    private void disturb(Profile profile, Profile gained) {
+        if (holds.disturbs(gained)) {
+            for (Claim cut : profile.cuts()) {
+                cut.intact = false;
+                cut.provisional = false;
+            }
+        }
+    }
+
+    private void join(Claim claim) {
+        held.remove(claim);
+        claim.reason = null;
+        claim.cut = false;
+        claim.intact = false;
+        profiles.connect(claim);
+    }
+}

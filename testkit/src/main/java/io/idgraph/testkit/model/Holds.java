@@ -1,0 +1,188 @@
+package io.idgraph.testkit.model;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A policy's reasons to hold a pair of which neither end is blocked. It changes nothing. */
+record Holds(Policy policy) {
+    private static final int PAIRS_PER_MEMBER = 8;
+    private static final int EMAILS_MATCHED_MAX = 64;
+
+    /** What holds even a released pair. */
+    @Nullable
+    HoldReason barrier(Claim claim) {
+        Profile a = claim.first.profile;
+        Profile b = claim.second.profile;
+        if (claim.isApart() && a.all.size() + b.all.size() > policy.maxProfileSize()) {
+            return HoldReason.PROFILE_SIZE;
+        }
+        int links = a.linkedPairs + (claim.isApart() ? b.linkedPairs : 0);
+        return links >= PAIRS_PER_MEMBER * policy.maxProfileSize() ? HoldReason.EDGE_LIMIT : null;
+    }
+
+    /** What a release overrides. */
+    @Nullable
+    HoldReason objection(Claim claim) {
+        if (claim.returns()) {
+            return null;
+        }
+        if (!claim.isApart()) {
+            return claim.hasContestedEnd() && isInsideAnIntroduction(claim) ? HoldReason.SHARED : null;
+        }
+        for (var limit : policy.limits().entrySet()) {
+            if (together(claim, policy.meaning(limit.getKey())) > limit.getValue()) {
+                return HoldReason.TYPE_LIMIT;
+            }
+        }
+        if (isShared(claim) && !mayIntroduce(claim)) {
+            return HoldReason.SHARED;
+        }
+        if (!policy.confirmEmails() || claim.confirmed || claim.cut) {
+            return null;
+        }
+        boolean bringsASecond =
+                claim.ends().stream().anyMatch(end -> end.isEmailOrPhone() && together(claim, end.kind) > 0);
+        return claim.doubted || bringsASecond ? HoldReason.UNCONFIRMED : null;
+    }
+
+    /** For a pair between two profiles. */
+    boolean isShared(Claim claim) {
+        Level level = claim.level(policy);
+        if (level == Level.STRONG) {
+            return false;
+        }
+        if (policy.weakJoins() == WeakJoins.ANY) {
+            return together(claim, "login") > 0 || together(claim, "email") > 0;
+        }
+        Profile a = claim.first.profile;
+        Profile b = claim.second.profile;
+        return hasAbove(typesBeside(a, b), level) && hasAbove(typesBeside(b, a), level);
+    }
+
+    boolean isInsideAnIntroduction(Claim claim) {
+        Profile profile = claim.first.profile;
+        return !claim.isApart()
+                && profile.owner.is("login")
+                && profile.owner.introduced
+                && profile.oldestEmail != null
+                && claim.level(policy) != Level.STRONG;
+    }
+
+    /** Whether a profile that gains this one may thereby become somebody else's. */
+    boolean disturbs(Profile gained) {
+        return hasAbove(gained.types(), Level.BROWSER) || !gained.cuts().isEmpty();
+    }
+
+    /** For a new pair of a plain link. The subject is that link's first identifier. */
+    boolean isDoubtful(Claim claim, Member subject) {
+        if (!policy.confirmEmails() || !subject.isLoginOrEmail()) {
+            return false;
+        }
+        List<Member> unknown =
+                claim.ends().stream().filter(end -> !knows(subject, end)).toList();
+        if (unknown.size() != 1 || !unknown.getFirst().isEmailOrPhone()) {
+            return false;
+        }
+        Member stranger = unknown.getFirst();
+        boolean isASecond = withPartners(subject).anyMatch(each -> each.is(stranger.kind) && knows(subject, each));
+        if (!stranger.is("email")) {
+            return isASecond;
+        }
+        return (isASecond && !hasOtherSpelling(subject, stranger))
+                || isIntroducedElsewhere(subject, stranger)
+                || isIntroducedElsewhere(stranger, subject);
+    }
+
+    private boolean hasOtherSpelling(Member subject, Member email) {
+        return !policy.hashedEmails()
+                && withPartners(subject)
+                        .filter(each -> each.equals(subject) || Objects.requireNonNull(subject.claims.get(each)).linked)
+                        .anyMatch(each -> each.is("email") && asHash(each).equals(asHash(email)));
+    }
+
+    private static Stream<Member> withPartners(Member member) {
+        return Stream.concat(Stream.of(member), member.claims.keySet().stream());
+    }
+
+    private static boolean knows(Member subject, Member other) {
+        Claim tie = subject.claims.get(other);
+        return subject.equals(other) || (tie != null && (tie.linked || tie.cut));
+    }
+
+    private static boolean isIntroducedElsewhere(Member one, Member other) {
+        return one.introduced && !other.equals(one.match);
+    }
+
+    private boolean mayIntroduce(Claim claim) {
+        if (policy.weakJoins() != WeakJoins.FIRST || !claim.first.isLoginOrEmail()) {
+            return false;
+        }
+        Member one = onlyPerson(claim.first.profile);
+        Member other = onlyPerson(claim.second.profile);
+        return one != null
+                && other != null
+                && !one.is(other.kind)
+                && Stream.of("login", "email", "phone").allMatch(kind -> claim.second.everPairedWith(kind) < 2)
+                && isFreeFor(one, other)
+                && isFreeFor(other, one);
+    }
+
+    private static @Nullable Member onlyPerson(Profile profile) {
+        if (profile.count("login") + profile.count("email") != 1) {
+            return null;
+        }
+        return profile.oldestLogin != null ? profile.oldestLogin : profile.oldestEmail;
+    }
+
+    private static boolean isFreeFor(Member one, Member other) {
+        return one.everPairedWith("login") + one.everPairedWith("email") == 0
+                && (one.match == null || one.match.equals(other));
+    }
+
+    private boolean hasAbove(Stream<String> types, Level level) {
+        return types.anyMatch(type -> Level.of(type, policy).isAbove(level));
+    }
+
+    /** The types of a profile, without its emails if the other has them all in some spelling. */
+    private Stream<String> typesBeside(Profile profile, Profile other) {
+        boolean covered = matchesHashes(profile, other) && emailsOf(other).containsAll(emailsOf(profile));
+        return profile.types()
+                .filter(type -> !(covered && Identifiers.kindOfType(type).equals("email")));
+    }
+
+    /** How many of a type the two profiles have, or 0 unless each has one that the other lacks. */
+    private int together(Claim claim, String type) {
+        Profile a = claim.first.profile;
+        Profile b = claim.second.profile;
+        if (a.count(type) == 0 || b.count(type) == 0) {
+            return 0;
+        }
+        if (!type.equals("email") || !matchesHashes(a, b)) {
+            return a.count(type) + b.count(type);
+        }
+        Set<String> all = emailsOf(a);
+        all.addAll(emailsOf(b));
+        return all.equals(emailsOf(a)) || all.equals(emailsOf(b)) ? 0 : all.size();
+    }
+
+    private boolean matchesHashes(Profile a, Profile b) {
+        return !policy.hashedEmails()
+                && Stream.of(a, b).map(each -> each.count("email")).allMatch(n -> n > 0 && n <= EMAILS_MATCHED_MAX);
+    }
+
+    private static Set<String> emailsOf(Profile profile) {
+        return profile.all.stream()
+                .filter(member -> member.is("email"))
+                .map(Holds::asHash)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    private static String asHash(Member email) {
+        return email.key.startsWith("email:") ? Identifiers.hashed(email.key) : email.key;
+    }
+}

@@ -1,0 +1,94 @@
+package io.idgraph.testkit.model;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A stored identifier. */
+final class Member {
+    static final Comparator<Member> OLDEST_FIRST = Comparator.comparingLong(member -> member.birth);
+    static final Comparator<Member> OWNER_FIRST =
+            Comparator.comparingInt(Member::ownerClass).thenComparing(OLDEST_FIRST);
+
+    private static final int BROWSERS = 3;
+
+    /** The same text for each of its spellings. */
+    final String key;
+
+    final String kind;
+    final long birth;
+
+    /** Its linked and held pairs, by their other ends. */
+    final Map<Member, Claim> claims = LinkedHashMap.newLinkedHashMap(1);
+
+    /** As answers spell it. */
+    String name;
+
+    Profile profile;
+
+    /** For a login, the first email that shared its profile, and the reverse. */
+    @Nullable
+    Member match;
+
+    boolean introduced;
+    boolean contested;
+
+    private final Map<String, Integer> everPaired = HashMap.newHashMap(1);
+
+    Member(String key, String name, long birth, long profileId, long version) {
+        this.key = key;
+        this.name = name;
+        this.birth = birth;
+        kind = Identifiers.kindOfType(Identifiers.typeOf(key)).intern();
+        profile = new Profile(profileId, this, version);
+    }
+
+    boolean is(String wanted) {
+        return kind.equals(wanted);
+    }
+
+    boolean isLoginOrEmail() {
+        return is("login") || is("email");
+    }
+
+    boolean isEmailOrPhone() {
+        return is("email") || is("phone");
+    }
+
+    /** Whatever the policy's weak types are. */
+    boolean isBrowser() {
+        return ownerClass() == BROWSERS;
+    }
+
+    Level level(Policy policy) {
+        return Level.of(Identifiers.typeOf(key), policy);
+    }
+
+    int everPairedWith(String partnerKind) {
+        return everPaired.getOrDefault(partnerKind, 0);
+    }
+
+    int everPaired() {
+        return everPaired.values().stream().mapToInt(Integer::intValue).sum();
+    }
+
+    void countPartner(Member partner) {
+        everPaired.merge(partner.kind, 1, Integer::sum);
+    }
+
+    List<Claim> links() {
+        return claims.values().stream().filter(Claim::isLinked).toList();
+    }
+
+    private int ownerClass() {
+        return switch (kind) {
+            case "login" -> 0;
+            case "phone" -> 2;
+            case "device", "cookie" -> BROWSERS;
+            default -> 1;
+        };
+    }
+}
