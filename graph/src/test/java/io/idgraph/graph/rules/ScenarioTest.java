@@ -7,6 +7,8 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.testkit.model.Identifiers;
@@ -19,58 +21,143 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Plays the tables in {@code src/test/scenarios}. A row is an event, its result, and the profiles and redirects after
- * it; a blank last cell means no change. {@code L1} stands for {@code login:l1}, and likewise Email, Phone, Device and
- * Cookie. {@code #E1} is the hash of {@code E1}, and {@code confirm} is a confirmed link.
- * An event's text is its ID, so the same text again is a redelivery. IDs are numbered as they first appear.
+ * Plays the tables in {@code src/test/scenarios}. Each begins with {@code == title}, on a new tenant. {@code L1} stands
+ * for {@code login:l1}, and likewise Email, Phone, Device, Cookie and K, a loyalty card. {@code #E1} is a hash.
+ *
+ * <p>A row is an event and its result, with the entries of repair after semicolons. A third cell has all profiles and
+ * redirects, numbered as they first appear, or is blank if they are unchanged. {@code confirm} is a confirmed link, and
+ * {@code C1..9} makes nine events, of which the last shows its result. An event's text is its ID. Without {@code ts=}
+ * it is later than the row before.
+ *
+ * <p>Other rows set a policy field, begin the next {@code day}, {@code note} a profile's ID, or {@code expect} facts:
+ * {@code L1=E1} are together, {@code L1/E1} are apart, and {@code noted=E1} is where that ID leads.
  */
 class ScenarioTest {
     private static final Map<Character, String> TYPES =
-            Map.of('L', "login", 'E', "email", 'P', "phone", 'D', "device", 'C', "cookie");
+            Map.of('L', "login", 'E', "email", 'P', "phone", 'K', "loyalty", 'D', "device", 'C', "cookie");
+    private static final Pattern RANGE = Pattern.compile("(\\d+)\\.\\.(\\d+)");
+    private static final long DAY_MILLIS = 86_400_000;
+    private static final int REPAIRS_NAMED_MAX = 4;
 
     private final LocalTenant tenant = new LocalTenant();
     private final Map<String, String> namesByText = new HashMap<>();
     private final List<String> ids = new ArrayList<>();
+    private long now = 20_000 * DAY_MILLIS;
+    private String noted;
 
-    static List<Path> scenarios() throws IOException {
+    static List<Named<List<String>>> scenarios() throws IOException {
+        List<Named<List<String>>> scenarios = new ArrayList<>();
         try (Stream<Path> files = Files.list(Path.of("src/test/scenarios"))) {
-            return files.sorted().toList();
+            for (Path file : files.sorted().toList()) {
+                for (String row : Files.readAllLines(file)) {
+                    if (row.startsWith("== ")) {
+                        scenarios.add(Named.of(file.getFileName() + " " + row, new ArrayList<>()));
+                    } else if (!row.isBlank() && !row.startsWith("# ")) {
+                        scenarios.getLast().getPayload().add(row);
+                    }
+                }
+            }
         }
+        return scenarios;
     }
 
     @ParameterizedTest
     @MethodSource("scenarios")
-    void play(Path scenario) throws IOException {
+    void play(List<String> rows) {
         String state = "";
-        for (String row : Files.readAllLines(scenario)) {
-            if (!row.isBlank() && !row.startsWith("# ")) {
-                String[] cells = row.split("\\s*\\|\\s*", -1);
+        for (String row : rows) {
+            String[] cells = row.split("\\s*\\|\\s*", -1);
+            if (cells.length == 1) {
+                direct(List.of(row.split(" +")));
+                continue;
+            }
+            assertThat(run(cells[0])).as("%s in %s", row, rows).isEqualTo(cells[1]);
+            if (cells.length == 3) {
                 state = cells[2].isEmpty() ? state : cells[2];
-                assertThat(run(cells[0]) + " | " + state()).as(row).isEqualTo(cells[1] + " | " + state);
+                assertThat(state()).as(row).isEqualTo(state);
             }
         }
     }
 
+    private void direct(List<String> words) {
+        String value = words.getLast();
+        switch (words.getFirst()) {
+            case "day" -> now += DAY_MILLIS;
+            case "note" -> noted = idOf(value);
+            case "expect" -> words.subList(1, words.size()).forEach(this::expect);
+            default ->
+                assertThat(tenant.home.changePolicy(policy(words.getFirst(), value)))
+                        .isTrue();
+        }
+    }
+
+    private static PolicyChange policy(String field, String value) {
+        return switch (field) {
+            case "max_profile_size" -> LocalTenant.maxProfileSize(Integer.parseInt(value));
+            case "phone_limit" ->
+                new PolicyChange(null, Map.of("phone", Integer.valueOf(value)), null, null, null, null);
+            case "auto_repair" -> new PolicyChange(null, null, null, Boolean.valueOf(value), null, null);
+            case "weak_joins" -> PolicyChange.NONE.withWeakJoins(WeakJoins.valueOf(value.toUpperCase(Locale.ROOT)));
+            default -> throw new IllegalArgumentException(field);
+        };
+    }
+
+    private void expect(String fact) {
+        assertThat(Stream.of(fact.split("[=/]")).map(this::idOf).distinct())
+                .as(fact)
+                .hasSize(fact.contains("/") ? 2 : 1);
+    }
+
+    private String idOf(String name) {
+        return name.equals("noted")
+                ? tenant.read(reads -> reads.profile(noted, false)).profile().id()
+                : tenant.resolve(identifier(name)).id();
+    }
+
     private String run(String text) {
+        Matcher range = RANGE.matcher(text);
+        List<String> events = range.find()
+                ? IntStream.rangeClosed(Integer.parseInt(range.group(1)), Integer.parseInt(range.group(2)))
+                        .mapToObj(number -> text.replace(range.group(), String.valueOf(number)))
+                        .toList()
+                : List.of(text);
+        String result = "";
+        List<Event> repairs = new ArrayList<>();
+        for (String event : events) {
+            result = send(event);
+            repairs.addAll(tenant.repair());
+        }
+        return result + describe(repairs);
+    }
+
+    private String describe(List<Event> repairs) {
+        if (repairs.isEmpty()) {
+            return "";
+        }
+        Op op = repairs.getFirst().op();
+        List<String> run = repairs.stream()
+                .takeWhile(entry -> entry.op() == op)
+                .map(entry -> names(entry.identifiers(), "-"))
+                .toList();
+        return "; " + op.text() + " " + (run.size() > REPAIRS_NAMED_MAX ? run.size() + " times" : String.join(" ", run))
+                + describe(repairs.subList(run.size(), repairs.size()));
+    }
+
+    private String send(String text) {
         List<String> words = new ArrayList<>(List.of(text.split(" +")));
         String verb = words.removeFirst();
-        if (verb.equals("max_profile_size")) {
-            tenant.home.changePolicy(LocalTenant.maxProfileSize(Integer.parseInt(words.getFirst())));
-            return "applied";
-        }
-        if (verb.equals("repair")) {
-            return tenant.repair().stream()
-                    .map(event -> event.op().text() + " " + names(event.identifiers(), "-"))
-                    .collect(joining(", "));
-        }
         long ts = words.getFirst().startsWith("ts=")
                 ? Long.parseLong(words.removeFirst().substring(3))
-                : 0;
+                : ++now;
         String[] identifiers = words.stream().map(this::identifier).toArray(String[]::new);
         boolean confirmed = verb.equals("confirm");
         Op op = confirmed ? Op.LINK : Op.valueOf(verb.toUpperCase(Locale.ROOT));
