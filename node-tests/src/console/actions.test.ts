@@ -90,6 +90,56 @@ test("a failure that leaves an action in doubt is shown only once it has expired
   assert.ok(performance.now() - began > 7000);
 });
 
+test("an action that got no clear answer says that it may have been saved, until one comes", async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", [...ADA, ["login:bob", "device:tablet"]], MANUAL);
+  await tab.lookUp("login:bob");
+  const request = await begin(tab, "Release login:bob and device:tablet");
+  await request.fetch();
+  await request.fulfill({ status: 503, json: { error: "unavailable" } });
+  await tab.sees("It may have been saved");
+  assert.equal((await resolve(tenant, "login:bob")).size, 5);
+
+  await tab.page.route(EVENTS_URL, (route) => route.fulfill({ status: 429, json: { error: "overloaded" } }));
+  await tab.page.getByRole("dialog").getByRole("button", { name: "Release" }).click();
+  await tab.sees("The tenant is overloaded");
+  await tab.sees("It may have been saved");
+});
+
+test("a retraction can be undone at once, or later from the Path page", async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", [...ADA, ["login:bob", "device:tablet"]]);
+  const pair = "login:bob and device:tablet";
+  await tab.lookUp("login:bob");
+  await tab.act(`Release ${pair}`);
+  await tab.confirm(`Retract ${pair}`);
+  await tab.page
+    .getByRole("dialog")
+    .getByRole("button", { name: `Release ${pair}` })
+    .click();
+  await tab.page.getByRole("dialog").last().getByRole("button", { name: "Release" }).click();
+  await tab.sees("They are in one profile");
+  await tab.page.getByRole("button", { name: "Close" }).last().click();
+  await tab.navigate(() => tab.page.getByRole("button", { name: "Close" }).first().click());
+
+  await tab.act(`Retract ${pair}`);
+  assert.equal((await resolve(tenant, "login:bob")).size, 1);
+  await tab.open("Path");
+  await tab.page.getByLabel("From").fill("login:bob");
+  await tab.navigate(() => tab.enter("To", "device:tablet"));
+  assert.match(await tab.act(`Release ${pair}`), /^Linked/);
+  assert.equal((await resolve(tenant, "login:bob")).size, 5);
+});
+
+test("with automatic repair an unblock offers no rejoin, and needs none", { timeout: 120_000 }, async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", ADA);
+  await send(tenant, event("block", "device:tablet"));
+  await tab.lookUp("device:tablet");
+  await tab.confirm("Unblock device:tablet");
+  assert.equal(await tab.page.getByRole("button", { name: "Rejoin all" }).count(), 0);
+  while ((await resolve(tenant, "device:tablet")).size < 4) {
+    await sleep(50, null, { signal: context.signal });
+  }
+});
+
 test("Rejoin all says so when the identifier has been blocked again", async (context) => {
   const { tenant, tab } = await withLinks(context, "admin", ADA, MANUAL);
   await send(tenant, event("block", "device:tablet"), event("unblock", "device:tablet"));

@@ -191,6 +191,19 @@ test("the filter on links ignores spaces around its text", async (context) => {
   await tab.lookUp("login:ada");
   await tab.page.getByLabel("Filter links").fill(" cookie:c19 ");
   assert.equal((await tab.rows("Links")).length, 1);
+  await tab.page.getByLabel("Filter links").fill("cookie:c20");
+  await tab.sees("No link matches");
+});
+
+test("the overview gives the remedy when most of a type's pairs are held as shared", async (context) => {
+  const visits = Array.from({ length: 200 }, (_, index) => [
+    [`login:u${index}`, `cookie:c${index}`],
+    [`phone:+14155550${100 + index}`, `cookie:c${index}`],
+  ]);
+  const { tab } = await withLinks(context, "read", visits.flat());
+  await tab.sees("Many links are being held");
+  assert.match(await tab.page.getByRole("status").innerText(), /phone.*weak_joins/);
+  assert.match(await tab.card("Policy").innerText(), /Weak joins\s+first/);
 });
 
 test("a link's Path ends with that link", async (context) => {
@@ -342,6 +355,8 @@ test("large and dense profiles stay legible, and long lists come in pages", asyn
   assert.equal((await tab.rows("Links")).length, 50);
   await tab.page.getByLabel("Filter links").fill("c123");
   assert.ok((await tab.rows("Links")).every((row) => row.includes("cookie:c123")));
+  await tab.page.getByLabel("Filter links").fill("no such text");
+  await tab.sees("No match among those listed");
 
   await tab.lookUp(clique[0] ?? "");
   assert.equal(await tab.overlaps(), 0);

@@ -1,11 +1,11 @@
 import { reload } from "./address.js";
-import { isAboutKey } from "./api.js";
+import { isAboutKey, leavesDoubt } from "./api.js";
 import { html, setChildren } from "./dom.js";
 import { outcomeOf } from "./outcomes.js";
-import { leftByBlock, rejoin } from "./rejoin.js";
+import { leftByBlock, needsRejoin, rejoin } from "./rejoin.js";
 import { visible } from "./text.js";
 import { identifierLabel } from "./view.js";
-import { announce, button, errorNotice, hint } from "./widgets.js";
+import { announce, button, errorNotice, hint, row } from "./widgets.js";
 
 /**
  * @import { Hold, Op } from "./api.js"
@@ -42,7 +42,8 @@ const ACTIONS = {
   unblock: {
     verb: "Unblock",
     question: "Unblock this identifier?",
-    effect: "It can be linked again, and is never again blocked automatically. You can then rejoin its held pairs.",
+    effect:
+      "It is never again blocked automatically. Automatic repair tries its held pairs, or else you can rejoin them.",
   },
   rejoin: {
     verb: "Rejoin all",
@@ -96,10 +97,19 @@ export function confirmAction(view, op, identifiers, { afterwards = reload, ts }
       op === "unblock" &&
       result.status !== "refused" &&
       !(await view.tenant.isBlocked(first)) &&
-      (await leftByBlock(view.tenant, first)).length > 0;
+      (await needsRejoin(view.tenant, await view.tenant.allHeld(first)));
     // Automatic repair may join a piece to another profile at any time after the split.
-    return [op === "unlink" ? await keptCurrent(read) : await read(), mayRejoin && rejoinButton(view, first)];
+    if (op === "unlink" && result.status !== "refused") {
+      return [await keptCurrent(read), undoOfRetraction(view, identifiers)];
+    }
+    return [await read(), mayRejoin && rejoinButton(view, first)];
   });
+}
+
+/** A retracted pair is listed nowhere. @param {View} view @param {string[]} pair */
+function undoOfRetraction(view, pair) {
+  const advice = hint("A release links the two, now or later from the Path page.");
+  return row(advice, actionButton(view, "release", pair, { afterwards: () => {} }));
 }
 
 /** A notice that is read again for as long as it is shown. @param {() => Promise<Element>} read */
@@ -142,6 +152,7 @@ function ask(view, { verb, question, effect }, identifiers, afterwards, act) {
   );
   let sent = false;
   let sending = false;
+  let inDoubt = false;
   let closesWithPage = false;
 
   async function send() {
@@ -152,7 +163,9 @@ function ask(view, { verb, question, effect }, identifiers, afterwards, act) {
       setChildren(outcome, ...(await act(eventId)));
       confirm.remove();
     } catch (error) {
-      const advice = isAboutKey(error) ? "Sign out, and sign in with another key." : "It is safe to send this again.";
+      inDoubt ||= leavesDoubt(error);
+      const next = isAboutKey(error) ? "Sign out, and sign in with another key." : "It is safe to send this again.";
+      const advice = inDoubt ? `It may have been saved, and may take effect once the cluster answers. ${next}` : next;
       setChildren(outcome, errorNotice(error, advice));
     }
     sending = false;

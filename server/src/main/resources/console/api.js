@@ -17,7 +17,7 @@
  * @typedef {{nodes: ClusterNode[], shards: Shard[], problems: Problem[], control: Group}} Cluster
  * @typedef {{position: number, identifiers: number, profiles: number, held: number, shards: number[],
  *   max_profile_size: number, limits: Record<string, number>, weak_types: string[], auto_repair: boolean,
- *   confirm_emails: boolean, hashed_emails: boolean,
+ *   confirm_emails: boolean, hashed_emails: boolean, weak_joins: string, notices: {message: string}[],
  *   phone_region: string | null}} Tenant
  */
 
@@ -38,6 +38,11 @@ export class ApiError extends Error {
 /** @param {unknown} error */
 export function isAboutKey(error) {
   return error instanceof ApiError && ["unauthorized", "forbidden"].includes(error.code);
+}
+
+/** Whether a write that failed so may have been saved. @param {unknown} error */
+export function leavesDoubt(error) {
+  return error instanceof ApiError && ["no_answer", "unavailable"].includes(error.code);
 }
 
 /** The HTTP API of the node that served this page. */
@@ -213,7 +218,7 @@ export class TenantApi {
       const { results } = await this.#api.call(`${this.#path}/events${query}`, events);
       return results;
     } catch (error) {
-      if (error instanceof ApiError && ["no_answer", "unavailable"].includes(error.code)) {
+      if (leavesDoubt(error)) {
         await new Promise((resolve) => setTimeout(resolve, expiry - performance.now()));
       }
       throw error;

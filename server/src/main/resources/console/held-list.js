@@ -1,5 +1,6 @@
 import { actionButton, rejoinButton } from "./actions.js";
 import { html, setChildren } from "./dom.js";
+import { needsRejoin } from "./rejoin.js";
 import { table } from "./tables.js";
 import { count, HELD_BECAUSE, heldBecause, number, passesFilter, time } from "./text.js";
 import { button, errorNotice, hint, input, row } from "./widgets.js";
@@ -87,7 +88,7 @@ export function heldList(view, identifier, isBlocked) {
         .map((hold) => (lifted.has(hold) ? { ...hold, reason: "unblocked" } : hold))
         .sort((a, b) => (b.ts ?? 0) - (a.ts ?? 0));
       isWhole = found.isWhole;
-      const mayRejoin = identifier && !isBlocked && holds.some((hold) => hold.by_last_block);
+      const mayRejoin = identifier && !isBlocked && (await needsRejoin(view.tenant, holds));
       setChildren(offer, mayRejoin && rejoinButton(view, identifier));
       setChildren(problem);
       show();

@@ -2,7 +2,7 @@ import { actionButton } from "./actions.js";
 import { html } from "./dom.js";
 import { table } from "./tables.js";
 import { number } from "./text.js";
-import { badge, card, facts, hint, row } from "./widgets.js";
+import { badge, card, facts, hint, notice, row } from "./widgets.js";
 
 /**
  * @import { Hub, Tenant } from "./api.js"
@@ -13,6 +13,7 @@ import { badge, card, facts, hint, row } from "./widgets.js";
 export async function overviewPage(view) {
   const [tenant, hotspots] = await Promise.all([view.tenant.summary(), view.tenant.hotspots()]);
   return [
+    ...tenant.notices.map(({ message }) => notice("warning", "Many links are being held", message)),
     facts({
       Identifiers: number(tenant.identifiers),
       Profiles: number(tenant.profiles),
@@ -74,6 +75,7 @@ function policy(tenant) {
     "Confirm emails": tenant.confirm_emails ? "on" : "off",
     "Hashed emails": tenant.hashed_emails ? "on" : "off",
     "Weak types": tenant.weak_types.join(", ") || "none",
+    "Weak joins": tenant.weak_joins,
     "Automatic repair": tenant.auto_repair ? "on" : "off",
     "Phone region": tenant.phone_region ?? "none",
   };

@@ -2,7 +2,7 @@ import { actionButton } from "./actions.js";
 import { go } from "./address.js";
 import { html } from "./dom.js";
 import { count, time } from "./text.js";
-import { card, field, form, hint, input, loading, notice } from "./widgets.js";
+import { card, field, form, hint, input, loading, notice, row } from "./widgets.js";
 
 /** @import { View } from "./view.js" */
 
@@ -44,12 +44,19 @@ async function chain(view, from, to, via) {
   const toLink = via ? await chainToLink(view, from, via, to) : undefined;
   const { path, links, as_of } = toLink ?? (await view.tenant.explain(from, to));
   if (path === null) {
+    const ends = [];
     for (const end of [from, to]) {
-      if ((await view.tenant.spelling(end)) === undefined) {
+      const spelt = await view.tenant.spelling(end);
+      if (spelt === undefined) {
         return [notice("bad", "No such identifier", view.link(end))];
       }
+      ends.push(spelt);
     }
-    return [notice("neutral", "Not the same person", `No chain of links joins these two, as of position ${as_of}.`)];
+    const release = actionButton(view, "release", ends);
+    return [
+      notice("neutral", "Not the same person", `No chain of links joins these two, as of position ${as_of}.`),
+      release && row(hint("If they are one person, a release links them, even after a retraction."), release),
+    ];
   }
   const steps = path.map((identifier, index) => {
     const next = links[index];

@@ -85,9 +85,14 @@ function links(view, identifier, profile) {
   const filter = input({ type: "search", required: false, "aria-label": "Filter links", placeholder: "Filter" });
   const list = html("div");
 
+  const noMatch = profile.truncated
+    ? "No match among those listed. Look it up to see its own links."
+    : "No link matches.";
+  const ifEmpty = profile.links.length > 0 ? noMatch : "No links.";
+
   function showMatches() {
     const matches = profile.links.filter(({ pair }) => passesFilter(pair, filter.value));
-    setChildren(list, pagedTable(columns, pagesOf(matches), "No links."));
+    setChildren(list, pagedTable(columns, pagesOf(matches), ifEmpty));
   }
 
   filter.addEventListener("input", showMatches);

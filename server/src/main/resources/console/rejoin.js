@@ -1,11 +1,13 @@
 // The same steps as `idgraph unblock --rejoin` takes after the unblock.
 
-import { count, number } from "./text.js";
+import { count, number, splitIdentifier } from "./text.js";
 import { notice } from "./widgets.js";
 
 /** @import { Event, Hold, Link, TenantApi } from "./api.js" */
 
 const EVENTS_PER_REQUEST = 1000;
+/** The empty one stands for the tenant's own types. */
+const RANKS = ["login", "email", "", "phone", "device", "cookie"];
 
 /**
  * The pairs that the identifier's last block was holding. Those that it cut go first, so that whoever provoked the
@@ -19,15 +21,21 @@ export async function leftByBlock(tenant, identifier) {
     .sort(
       (a, b) =>
         Number(b.was_linked) - Number(a.was_linked) ||
-        weakness(a.pair[0]) - weakness(b.pair[0]) ||
         weakness(a.pair[1]) - weakness(b.pair[1]) ||
+        weakness(a.pair[0]) - weakness(b.pair[0]) ||
         (a.ts ?? 0) - (b.ts ?? 0),
     );
 }
 
-/** Logins and emails go first, since a weak end could not join them. @param {string} end */
+/** Strong pairs go first, since a weak one could not join what they join. @param {string} end */
 function weakness(end) {
-  return end.startsWith("login:") ? 0 : /^email(_sha256)?:/.test(end) ? 1 : 2;
+  const rank = RANKS.indexOf(splitIdentifier(end).type.replace(/_sha256$/, ""));
+  return rank < 0 ? RANKS.indexOf("") : rank;
+}
+
+/** Automatic repair needs no help. @param {TenantApi} tenant @param {Hold[]} holds */
+export async function needsRejoin(tenant, holds) {
+  return holds.some((hold) => hold.by_last_block) && !(await tenant.summary()).auto_repair;
 }
 
 /** @param {TenantApi} tenant @param {string} identifier @param {Hold[]} holds @param {string} id */

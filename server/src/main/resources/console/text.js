@@ -82,9 +82,9 @@ export const HELD_BECAUSE = {
   unblocked: "A block held it, and has been lifted",
   profile_size: "The profile would have too many identifiers",
   edge_limit: "The profile would have too many links",
-  unconfirmed: "A second email, which may be a friend's: nobody has confirmed it",
+  unconfirmed: "A second email or phone, which may be a friend's: nobody has confirmed it",
   type_limit: "The profile would have too many of one type",
-  shared: "A weak identifier would join two known people",
+  shared: "Only a weak identifier ties the two, and people share those",
 };
 
 /** @param {string} reason */

@@ -6,5 +6,17 @@ import java.util.List;
  * A tenant's size and place.
  *
  * @param home the ID of the shard that orders its log
+ * @param weakJoins that field of its policy: {@code none}, {@code first} or {@code any}
  */
-public record TenantInfo(long position, long identifiers, long profiles, long held, String home, List<String> shards) {}
+public record TenantInfo(
+        long position,
+        long identifiers,
+        long profiles,
+        long held,
+        String home,
+        List<String> shards,
+        String weakJoins,
+        List<Notice> notices) {
+    /** A sign that the policy does not suit the events of some type. The message gives the remedy. */
+    public record Notice(String kind, String type, String message) {}
+}

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Keys;
 import io.idgraph.client.Request;
+import io.idgraph.client.Tenant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -141,7 +142,7 @@ class EverydayCommandsTest {
 
     @Test
     void aRejoinOnlyRetriesSoItUndoesNoRetractionAndBringsBackWhatALinkLeavesOut() throws IOException {
-        SharedCluster.newTenant("odd", Map.of());
+        SharedCluster.newTenant("odd", Map.of("auto_repair", false));
         status("release -t odd login:ada cookie:%22quoted%22");
         status("block -t odd login:ada");
 
@@ -154,7 +155,7 @@ class EverydayCommandsTest {
 
     @Test
     void aRejoinLeavesAloneWhatAnotherBlockCut() throws IOException {
-        SharedCluster.newTenant("parted", Map.of());
+        SharedCluster.newTenant("parted", Map.of("auto_repair", false));
         String ticket = "unblock -t parted --rejoin --id ticket device:tablet";
         status("link -t parted login:ada device:tablet");
         status("block -t parted device:tablet");
@@ -168,6 +169,17 @@ class EverydayCommandsTest {
 
         assertThat(run("resolve -t parted login:ada").json().get("size").asInt())
                 .isOne();
+    }
+
+    @Test
+    void weakJoinsIsSetByAnOptionAndShownByTheClient() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("joins", Map.of());
+
+        run("tenant policy joins --weak-joins any").succeeded();
+
+        assertThat(tenant.put(Map.of()).weakJoins()).isEqualTo("any");
+        assertThat(tenant.put(Map.of()).notices()).isEmpty();
+        assertThat(run("tenant policy joins --weak-joins all").err()).contains("weak_joins must be");
     }
 
     @Test

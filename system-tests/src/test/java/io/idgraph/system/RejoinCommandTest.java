@@ -2,6 +2,7 @@ package io.idgraph.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.idgraph.cli.terminal.Exit;
@@ -64,8 +65,22 @@ class RejoinCommandTest {
         assertThat(sizeOfAnn("cut-short")).isOne();
     }
 
+    @Test
+    void leavesTheRejoinToAutomaticRepair() throws IOException {
+        Tenant tenant = withAnnBlocked("automatic");
+        tenant.put(Map.of("auto_repair", true));
+
+        Run run = run("unblock -t automatic --rejoin login:ann").succeeded();
+
+        assertThat(run.err()).contains("--rejoin is not needed");
+        long position = run.json().get("position").asLong();
+        JsonNode next = tenant.call(Request.get("log").with("after", position).waiting(Duration.ofSeconds(30)));
+        assertThat(next.at("/events/0/id").asText()).startsWith("auto-retry-");
+        assertThat(sizeOfAnn("automatic")).isEqualTo(2);
+    }
+
     private static Tenant withAnnBlocked(String name) {
-        Tenant tenant = SharedCluster.newTenant(name, Map.of());
+        Tenant tenant = SharedCluster.newTenant(name, Map.of("auto_repair", false));
         tenant.send(List.of(
                 new Event("link", null, 1L, List.of("login:ann", "cookie:c")), new Event("block", "b", 2L, ANN)));
         return tenant;

@@ -27,7 +27,7 @@ public final class EventCommands {
 
     @Command(name = "link", description = "Say that identifiers were seen together.")
     public static final class Link extends Send {
-        @Option(names = "--confirmed", description = "Vouch that the emails are this person's own.")
+        @Option(names = "--confirmed", description = "Vouch that the emails and phones are this person's own.")
         private boolean confirmed;
 
         @Override
@@ -52,14 +52,20 @@ public final class EventCommands {
     @Command(name = "block", description = "Cut identifiers off from everything, now and later.")
     public static final class Block extends Send {}
 
-    @Command(name = "unblock", description = "Let blocked identifiers be linked again.")
+    @Command(name = "unblock", description = "Lift a block. Automatic repair then links again what it held.")
     public static final class Unblock extends Send {
-        @Option(names = "--rejoin", description = "Undo the block: also link again what it cut or held back.")
+        @Option(
+                names = "--rejoin",
+                description = "Where auto_repair is off, link again what the block cut or held back.")
         private boolean rejoin;
 
         @Override
         int send(Tenant tenant, Event event) throws IOException {
             if (!rejoin) {
+                return super.send(tenant, event);
+            }
+            if (tenant.call(Request.get()).path("auto_repair").asBoolean()) {
+                terminal.remark("Automatic repair rejoins what the block held, so --rejoin is not needed.");
                 return super.send(tenant, event);
             }
             List<String> blockedBefore = hasOwnId() ? Rejoin.blockedAmong(tenant, event.identifiers()) : List.of();

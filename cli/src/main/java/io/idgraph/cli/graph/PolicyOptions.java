@@ -27,10 +27,17 @@ final class PolicyOptions {
     private @Nullable List<String> weakTypes;
 
     @Option(
+            names = "--weak-joins",
+            paramLabel = "none|first|any",
+            description = "What a weak type may join: first lets it introduce a login to its first email, and any"
+                    + " lets it join all but two logins or two emails.")
+    private @Nullable String weakJoins;
+
+    @Option(
             names = "--auto-repair",
             arity = "1",
             paramLabel = "true|false",
-            description = "Whether hubs are blocked and held pairs retried automatically.")
+            description = "Whether hubs are blocked, introductions parted and held pairs retried automatically.")
     private @Nullable Boolean autoRepair;
 
     @Option(
@@ -43,7 +50,7 @@ final class PolicyOptions {
             names = "--confirm-emails",
             arity = "1",
             paramLabel = "true|false",
-            description = "Whether a login's second email is held until it is confirmed.")
+            description = "Whether a second email or phone is held until it is confirmed.")
     private @Nullable Boolean confirmEmails;
 
     @Option(
@@ -66,6 +73,7 @@ final class PolicyOptions {
                 weakTypes == null
                         ? null
                         : weakTypes.stream().filter(type -> !type.isEmpty()).toList());
+        fields.put("weak_joins", weakJoins);
         fields.put("auto_repair", autoRepair);
         fields.put("phone_region", phoneRegion);
         fields.put("partitions", partitions);

@@ -13,7 +13,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
- * Tries again the pairs that an identifier's last block was holding. Those that it cut go first, so that whoever provoked the block cannot
+ * Where automatic repair is off, tries again the pairs that an identifier's last block was holding. Those that it cut go first, so that whoever provoked the block cannot
  * take the place of the identifier's owner. Limits still apply, so no two known people are joined, and a retry
  * cannot undo a retraction that comes meanwhile.
  */
@@ -22,13 +22,20 @@ final class Rejoin {
 
     private record Pair(List<String> ends, long ts, boolean wasLinked) {
         static final Comparator<Pair> ORDER = Comparator.comparing((Pair pair) -> !pair.wasLinked)
-                .thenComparingInt(pair -> pair.weakness(0))
                 .thenComparingInt(pair -> pair.weakness(1))
+                .thenComparingInt(pair -> pair.weakness(0))
                 .thenComparingLong(Pair::ts);
 
-        /** Logins and emails go first, since a weak end could not join them. */
+        /** Strong pairs go first, since a weak one could not join what they join. */
         int weakness(int end) {
-            return ends.get(end).startsWith("login:") ? 0 : ends.get(end).matches("(?s)email(_sha256)?:.*") ? 1 : 2;
+            return switch (ends.get(end).split("(_sha256)?:", 2)[0]) {
+                case "login" -> 0;
+                case "email" -> 1;
+                case "phone" -> 3;
+                case "device" -> 4;
+                case "cookie" -> 5;
+                default -> 2;
+            };
         }
     }
 

@@ -6,16 +6,26 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 
-/** A tenant at one position, as its home sees it. */
-public record TenantInfo(Policy policy, long position, Counts counts, int home, List<Integer> shards) {
+/**
+ * A tenant at one position, as its home sees it.
+ *
+ * @param typesKeptApart those whose recent new pairs were mostly held as {@code shared}
+ */
+public record TenantInfo(
+        Policy policy, long position, Counts counts, int home, List<Integer> shards, List<String> typesKeptApart) {
     public static TenantInfo read(ByteReader in) {
         return new TenantInfo(
-                Policy.read(in), in.varint(), Counts.read(in), in.smallVarint(), in.list(ByteReader::smallVarint));
+                Policy.read(in),
+                in.varint(),
+                Counts.read(in),
+                in.smallVarint(),
+                in.list(ByteReader::smallVarint),
+                in.list(ByteReader::string));
     }
 
     public ByteWriter writeTo(ByteWriter out) {
         policy.writeTo(out);
         counts.writeTo(out.varint(position));
-        return out.varint(home).list(shards, (shard, to) -> to.varint(shard));
+        return out.varint(home).list(shards, (shard, to) -> to.varint(shard)).strings(typesKeptApart);
     }
 }

@@ -66,7 +66,8 @@ public final class HomeReads {
                     rules.position(),
                     rules.counts(),
                     address.shard(),
-                    home.view().placement().shards());
+                    home.view().placement().shards(),
+                    List.of());
             return CompletableFuture.completedFuture(info.writeTo(new ByteWriter()));
         });
     }

@@ -5,12 +5,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.server.http.HttpError;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A tenant's policy as JSON fields, in both directions. */
@@ -23,7 +25,8 @@ final class PolicyJson {
             "phone_region",
             "partitions",
             "confirm_emails",
-            "hashed_emails");
+            "hashed_emails",
+            "weak_joins");
 
     private PolicyJson() {}
 
@@ -38,7 +41,8 @@ final class PolicyJson {
                             field(body, "partitions", value -> integer("partitions", value)))
                     .withEmails(
                             field(body, "confirm_emails", value -> bool("confirm_emails", value)),
-                            field(body, "hashed_emails", value -> bool("hashed_emails", value)));
+                            field(body, "hashed_emails", value -> bool("hashed_emails", value)))
+                    .withWeakJoins(field(body, "weak_joins", PolicyJson::weakJoins));
         } catch (IllegalArgumentException e) {
             throw HttpError.malformed("" + e.getMessage());
         }
@@ -58,6 +62,9 @@ final class PolicyJson {
         if (policy.edition() != Edition.FIRST) {
             json.writeBooleanField("confirm_emails", policy.confirmEmails());
             json.writeBooleanField("hashed_emails", policy.hashedEmails());
+        }
+        if (policy.edition().compareTo(Edition.FOURTH) >= 0) {
+            json.writeStringField("weak_joins", policy.weakJoins().text());
         }
     }
 
@@ -84,6 +91,13 @@ final class PolicyJson {
                 value.isArray() && value.valueStream().allMatch(JsonNode::isTextual),
                 "weak_types must be an array of strings");
         return value.valueStream().map(JsonNode::textValue).toList();
+    }
+
+    private static WeakJoins weakJoins(JsonNode value) {
+        return Stream.of(WeakJoins.values())
+                .filter(each -> each.text().equals(value.textValue()))
+                .findAny()
+                .orElseThrow(() -> HttpError.malformed("weak_joins must be \"none\", \"first\" or \"any\""));
     }
 
     private static boolean bool(String name, JsonNode value) {

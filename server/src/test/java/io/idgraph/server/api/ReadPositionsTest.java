@@ -84,7 +84,10 @@ class ReadPositionsTest {
                 arguments("/log", "log", new HistoryPage<>(1, () -> List.of(entry), _ -> 0)),
                 arguments("/blocked", "read", new BlockedPage(SEEN, List.of(), null)),
                 arguments("/held", "read", new HeldPage(List.of(), null, null, false, SEEN)),
-                arguments("", "describe", new TenantInfo(Policy.DEFAULT, SEEN, new Counts(0, 0, 0), 1, List.of(1))));
+                arguments(
+                        "",
+                        "describe",
+                        new TenantInfo(Policy.DEFAULT, SEEN, new Counts(0, 0, 0), 1, List.of(1), List.of())));
     }
 
     @ParameterizedTest
