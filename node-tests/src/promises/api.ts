@@ -19,6 +19,7 @@ export interface Policy {
   partitions: number;
   confirm_emails: boolean;
   hashed_emails: boolean;
+  weak_joins: "none" | "first" | "any";
 }
 
 export type PolicyChange = Partial<Omit<Policy, "limits">> & { limits?: Record<string, number | null> };
@@ -61,12 +62,12 @@ export interface Routes {
   slots: Record<string, [firstSlot: number, shard: number][]>;
 }
 
-export interface Change<Id = string> {
+export interface Change {
   position: number;
   kind: string;
-  from: Id[];
-  to: Id[];
-  moved: Record<string, Id>;
+  from: string[];
+  to: string[];
+  moved: Record<string, string>;
   removed?: string[];
 }
 

@@ -59,5 +59,5 @@ test("five nodes through faults while each takes small writes for hundreds of te
     await trial.whileServing(victims, () => sleep(9000), spared);
     await nodes.up();
   });
-  await trial.conclude(["tallied log entries", "calls that had to be served"]);
+  await trial.conclude(["tallied events", "calls that had to be served"]);
 });

@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { test } from "node:test";
-import { FORGERIES } from "./judge/forgeries.js";
-import { judge } from "./judge/judge.js";
-import { Verdict } from "./judge/verdict.js";
+import { FORGERIES } from "./forgeries.js";
+import { judge, linesOf } from "./judge.js";
 import { cutOffLeader, forceCheckpoints, loseDisk, loseDiskBesideLaggard, pause, restart } from "./nodes/faults.js";
 import { Nodes } from "./nodes/nodes.js";
 import { forest, villages } from "./record/traffic.js";
@@ -47,15 +47,12 @@ test("three nodes through outages and lost disks", async (context) => {
   await trial.step("the tenant has spread", async () => assert.ok((await nodes.tenant("widening")).shards.length >= 8));
 
   const [history] = await trial.conclude([...EVERY_HOLD_AND_REPAIR, "calls that had to be served"]);
-  await context.test("the judge notices forged records", () => {
+  await context.test("the checker notices forged records", async () => {
     assert.ok(history);
+    const run = { pauses: nodes.pauses, services: [], setbacks: [] };
     for (const [topic, forge] of FORGERIES) {
-      const verdict = new Verdict();
-      judge(forge(history), nodes.pauses, [], verdict);
-      assert.ok(
-        verdict.findings.some((finding) => finding.topic === topic),
-        topic,
-      );
+      const verdict = await judge(join(nodes.directory, "forged.jsonl"), run, [linesOf(forge(history))]);
+      assert.notDeepEqual(verdict.findings(topic), [], `${topic}: ${forge}`);
     }
   });
 });

@@ -1,14 +1,9 @@
 import assert from "node:assert/strict";
-import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { Readable } from "node:stream";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { LogEntry, PolicyChange } from "./api.js";
-import { judge } from "./judge/judge.js";
-import { judgeLoss, type Loss } from "./judge/loss.js";
-import { judgeService, type Service } from "./judge/manners.js";
-import { TOPICS, Verdict } from "./judge/verdict.js";
+import { judge, linesOf, type Service, TOPICS } from "./judge.js";
 import type { Nodes } from "./nodes/nodes.js";
 import { chance } from "./random.js";
 import { Access } from "./record/access.js";
@@ -39,9 +34,16 @@ export const EVERY_HOLD_AND_REPAIR = [
     "shared",
     "unconfirmed",
     "automatic block",
+    "automatic part",
     "automatic retry",
   ],
 ];
+
+/** A tenant's history when the surviving copy was made, and when the newer ones were destroyed. */
+interface Loss {
+  kept: History;
+  lost: History;
+}
 
 /** Tenants under recorded load, a series of faults, and a verdict on each promise. */
 export class Trial {
@@ -163,30 +165,30 @@ export class Trial {
     const hadFailed = this.hasFailed;
     this.hasFailed = true;
     const histories = await this.settle();
-    const verdict = new Verdict();
+    const parts = [
+      ...this.losses.map(({ kept, lost }) => linesOf(lost, kept.log.at(-1)?.position ?? 0)),
+      ...histories.map((history) => linesOf(history)),
+    ];
     for (const tally of this.tallies) {
-      tally.judge(await this.nodes.readAll<LogEntry>(tally.tenant, "log"), verdict);
+      parts.push(tally.lines(await this.nodes.readAll<LogEntry>(tally.tenant, "log")));
     }
     await this.nodes.down();
-    const branches = [...this.losses.map(({ lost }) => lost), ...histories];
-    for (const history of branches) {
-      judge(history, this.nodes.pauses, this.nodes.setbacks, verdict);
-      judgeService(history, this.services, verdict);
-    }
-    this.losses.forEach((loss, index) => {
-      judgeLoss(loss, branches.slice(index + 1), verdict);
-    });
+    const run = { pauses: this.nodes.pauses, setbacks: this.nodes.setbacks, services: this.services };
+    const verdict = await judge(join(this.nodes.directory, "record.jsonl"), run, parts);
     this.hasFailed = hadFailed;
-    this.test.diagnostic([...verdict.counts].map(([what, count]) => `${what}: ${count}`).join(", "));
+    this.test.diagnostic(JSON.stringify(verdict.counts));
     for (const topic of TOPICS) {
-      const found = verdict.findings.filter((finding) => finding.topic === topic).map(({ text }) => text);
-      await this.check(topic, {}, () => assert.ok(!found.length, `${found.length}:\n${found.slice(0, 8).join("\n")}`));
+      const found = verdict.findings(topic);
+      await this.check(topic, {}, () => assert.ok(!found.length, found.slice(0, 8).join("\n")));
     }
+    const oddAnswers = this.tallies.flatMap((tally) => tally.oddAnswers);
+    await this.check("no tally got an odd answer", {}, () => assert.deepEqual(oddAnswers, []));
     await this.check("no node counted an internal error", {}, () => assert.equal(this.internalErrors, 0));
-    const missing = [...MUST_OCCUR, ...alsoMustOccur].filter((what) => !verdict.counts.has(what));
+    const missing = [...MUST_OCCUR, ...alsoMustOccur].filter((what) => !(what in verdict.counts));
     await this.check("everything occurred", {}, () => assert.deepEqual(missing, []));
     if (this.hasFailed) {
-      await this.keep(histories, verdict);
+      const origin = new Date(performance.timeOrigin).toISOString();
+      this.test.diagnostic(`The record and node logs are in ${this.nodes.directory}. Times count from ${origin}.`);
     }
     return histories;
   }
@@ -209,17 +211,6 @@ export class Trial {
         ),
       );
     }
-  }
-
-  private async keep(histories: History[], verdict: Verdict): Promise<void> {
-    const findings = verdict.findings.map(({ topic, text }) => `${topic} ${text}\n`);
-    await writeFile(join(this.nodes.directory, "findings.txt"), findings);
-    for (const { tenant, log, exchanges } of histories) {
-      const lines = Readable.from([...log, ...exchanges]).map((line) => `${JSON.stringify(line)}\n`);
-      await writeFile(join(this.nodes.directory, `${tenant}.jsonl`), lines);
-    }
-    const origin = new Date(performance.timeOrigin).toISOString();
-    this.test.diagnostic(`Records and node logs are in ${this.nodes.directory}. Times count from ${origin}.`);
   }
 
   private check(name: string, options: { skip?: boolean }, body: () => unknown): Promise<void> {

@@ -19,11 +19,15 @@ export interface Exit {
 }
 
 /** Runs the command line, with none of the caller's own cluster settings. */
-export function idgraph(args: string[], variables: Record<string, string> = {}): Promise<Exit> {
+export function idgraph(
+  args: string[],
+  variables: Record<string, string> = {},
+  timeout = COMMAND_TIMEOUT_MS,
+): Promise<Exit> {
   const inherited = Object.entries(process.env).filter(([name]) => !/^IDGRAPH_(URL|KEY|DIR|TENANT|CA)/.test(name));
   const env = { ...Object.fromEntries(inherited), ...variables };
   return new Promise((resolve) => {
-    execFile(LAUNCHER, args, { env, timeout: COMMAND_TIMEOUT_MS }, (error, stdout, stderr) =>
+    execFile(LAUNCHER, args, { env, timeout }, (error, stdout, stderr) =>
       resolve({ code: error ? Number(error.code ?? -1) : 0, stdout, stderr }),
     );
   });

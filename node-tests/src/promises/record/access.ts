@@ -1,7 +1,7 @@
 import { createHash } from "node:crypto";
 import type { Routes } from "../api.js";
 import { send } from "../http.js";
-import { normalise, typeOf } from "../model/identifiers.js";
+import { normalise, typeOf } from "../identifiers.js";
 import type { Nodes } from "../nodes/nodes.js";
 import { below, chance, pick } from "../random.js";
 import type { Scope } from "./history.js";

@@ -1,6 +1,5 @@
-import type { Event, EventEntry, LogEntry } from "../api.js";
+import type { Event, LogEntry } from "../api.js";
 import { mayRetry, type Reply } from "../http.js";
-import type { Verdict } from "../judge/verdict.js";
 import type { Write } from "./history.js";
 import type { Sender, Share } from "./mixed.js";
 
@@ -14,7 +13,7 @@ const [PERHAPS_SAVED, NOT_SAVED] = [0, -1];
 export class Tally implements Sender {
   /** For each event, its position if it was acknowledged. */
   private readonly fates: number[] = [];
-  private readonly oddAnswers: string[] = [];
+  readonly oddAnswers: string[] = [];
 
   constructor(readonly tenant: string) {}
 
@@ -33,22 +32,14 @@ export class Tally implements Sender {
     }
   }
 
-  judge(log: LogEntry[], verdict: Verdict): void {
-    verdict.tenant = this.tenant;
-    verdict.same("explicit", "odd answers", this.oddAnswers, []);
-    const positions = new Map<number, number>();
-    for (const { ts, position, identifiers } of log.filter((entry): entry is EventEntry => entry.op !== "policy")) {
-      const wasSent = ts < this.fates.length && identifiers.join() === linkNumbered(ts).identifiers.join();
-      verdict.require("explicit", wasSent, () => `nobody sent the entry at ${position}`);
-      verdict.require("once", !positions.has(ts), () => `event ${ts} is in the log twice`);
-      positions.set(ts, position);
-      verdict.count("tallied log entries");
+  /** Its part of the record. */
+  *lines(log: LogEntry[]): Iterable<object> {
+    yield { tenant: this.tenant };
+    for (const [number, fate] of this.fates.entries()) {
+      yield { sent: linkNumbered(number), fate };
     }
-    this.fates.forEach((fate, number) => {
-      const found = positions.get(number);
-      verdict.require("saved", fate <= 0 || fate === found, () => `event ${number} is at ${found}, not ${fate}`);
-      verdict.require("explicit", fate !== NOT_SAVED || !found, () => `event ${number} was turned away, and saved`);
-    });
+    yield* log.map((entry) => ({ log: entry }));
+    yield { end: true };
   }
 }
 

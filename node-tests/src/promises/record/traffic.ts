@@ -1,5 +1,5 @@
 import type { Event, Op, PolicyChange } from "../api.js";
-import { hashed, kindOf } from "../model/identifiers.js";
+import { hashed, kindOf } from "../identifiers.js";
 import { below, chance, pick, times } from "../random.js";
 
 /** Every link may carry this. It must be reported as ignored, and be nowhere in the log. */
@@ -62,15 +62,24 @@ export function villages(hasRestlessPolicy: boolean): Traffic {
     const made = event(op, ts, op === "link" && chance(0.05) ? [...named, PLACEHOLDER] : named);
     return op === "link" && chance(0.1) ? { ...made, confirmed: true } : made;
   };
+  const contestedIntroduction = () => {
+    const tablet = eventsMade;
+    const people = [`login:first${tablet}`, `email:first${tablet}@example.com`, `login:second${tablet}`];
+    return people.map((person) => event("link", 0, [person, `device:tablet${tablet}`]));
+  };
   const policyChange = (): PolicyChange =>
     pick([
       { max_profile_size: pick([2, 9, 30, 1000, 1000]) },
       { confirm_emails: chance(0.8) },
+      { weak_joins: pick(["none", "first", "first", "any"] as const) },
       { limits: { login: pick([1, 2, null]), cookie: pick([3, null]) } },
       { weak_types: pick([[], ["crm", "cookie"], ["phone", "device", "cookie"]]) },
     ]);
   return {
-    events: () => times(1 + below(10), () => (chance(0.06) ? hubEvent() : villageEvent())),
+    events: () => [
+      ...times(1 + below(10), () => (chance(0.06) ? hubEvent() : villageEvent())),
+      ...(chance(0.03) ? contestedIntroduction() : []),
+    ],
     identifier,
     ...(hasRestlessPolicy ? { policyChange } : {}),
   };

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import type { Profile, Result, Routes } from "../api.js";
 import { eventually, send } from "../http.js";
-import { hashed } from "../model/identifiers.js";
+import { hashed } from "../identifiers.js";
 import { times } from "../random.js";
 import { slotOf, urlsFor } from "../record/access.js";
 import type { Share } from "../record/mixed.js";

@@ -2,8 +2,8 @@ import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Change, ClusterInfo, HeldPair, PolicyEntry, Profile, TenantInfo } from "../api.js";
 import { type Call, eventually, send } from "../http.js";
-import { DEFAULT_POLICY, policyOf } from "../model/policy.js";
 import { below, times } from "../random.js";
+import { DEFAULT_POLICY, policyOf } from "./policy.js";
 import { each, type Statements, User } from "./user.js";
 
 export const EVENTS_KEPT = 20_000;

@@ -1,10 +1,15 @@
 package io.idgraph.cli.testing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.testkit.clients.Exercise;
 import io.idgraph.testkit.clients.Subject;
 import io.idgraph.testkit.clients.Trial;
 import io.idgraph.testkit.http.Api;
+import io.idgraph.testkit.http.Json;
+import io.idgraph.testkit.recorded.RecordCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,6 +57,12 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "N", description = "Default: a new one.")
     private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
+    @Option(
+            names = "--recorded",
+            paramLabel = "FILE",
+            description = "Use no cluster: judge what the promise check's clients recorded, and print JSON.")
+    private @Nullable Path recorded;
+
     @Mixin
     private Target target = new Target();
 
@@ -60,6 +71,11 @@ public final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (recorded != null) {
+            RecordCheck.Report report = RecordCheck.judge(recorded);
+            terminal.say(new String(Json.bytes(report), UTF_8));
+            return report.findings().isEmpty() ? Exit.OK : Exit.FAILED;
+        }
         if (events < TINY_SHARE || clients < 1) {
             throw new IllegalArgumentException("give at least 10 events and one client");
         }

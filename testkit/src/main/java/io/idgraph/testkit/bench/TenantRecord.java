@@ -163,7 +163,7 @@ public final class TenantRecord implements Observer {
 
     private void apply(LogEntry entry, @Nullable Outcome reported) {
         verifyLookupsBefore(entry.position());
-        replay.apply(entry, reported);
+        replay.apply(entry, reported == null ? null : new Result(entry.position(), reported));
         position = entry.position();
         afterEachEntry.accept(replay.model());
     }

@@ -14,11 +14,13 @@ import java.util.Set;
 final class ChangeFeedCheck {
     private final Queue<ChangePage> waiting = new ArrayDeque<>();
     private final List<Queue<Change<String>>> open = new ArrayList<>();
+    private final boolean reachesTheEnd;
     private final IdNames names;
     private final Violations violations;
 
-    ChangeFeedCheck(List<ChangePage> pages, IdNames names, Violations violations) {
+    ChangeFeedCheck(List<ChangePage> pages, boolean reachesTheEnd, IdNames names, Violations violations) {
         pages.stream().sorted(Comparator.comparingLong(ChangePage::after)).forEach(waiting::add);
+        this.reachesTheEnd = reachesTheEnd;
         this.names = names;
         this.violations = violations;
     }
@@ -30,6 +32,9 @@ final class ChangeFeedCheck {
         }
         open.removeIf(Queue::isEmpty);
         if (open.isEmpty()) {
+            if (reachesTheEnd && !model.lastChanges().isEmpty()) {
+                violations.add(Promise.PREFIX, "at " + position + " the feed lacks " + model.lastChanges());
+            }
             return;
         }
         List<Change<Long>> expected = model.lastChanges();

@@ -1,11 +1,15 @@
 package io.idgraph.testkit.history;
 
+import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Model;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -15,6 +19,7 @@ import java.util.function.Consumer;
 public final class Checker {
     private final Violations violations = new Violations();
     private final IdNames names = new IdNames(violations);
+    private final Set<Event> delivered = new HashSet<>();
     private final List<LogEntry> log;
 
     private Checker(History history) {
@@ -26,6 +31,15 @@ public final class Checker {
         return new Checker(history).judge(history, leastEvents, leastReads);
     }
 
+    /** Only holds the log against the writes, for a history that is too long for the model. */
+    public static Violations audit(History history) {
+        var violations = new Violations();
+        var audit = new LogAudit(history.writes(), new Timeline(violations), violations);
+        history.log().forEach(audit::account);
+        audit.finish();
+        return violations;
+    }
+
     private Verdict judge(History history, long leastEvents, long leastReads) {
         List<Read> reads = history.reads();
         var timeline = new Timeline(violations);
@@ -33,13 +47,20 @@ public final class Checker {
         reads.forEach(read -> timeline.addRead(read.span(), read.atLeast(), read.asOf()));
         timeline.verify();
 
-        var feed = new ChangeFeedCheck(history.changePages(), names, violations);
+        var feed = new ChangeFeedCheck(history.changePages(), history.isSettled(), names, violations);
         var replay = new Replay(violations, names);
+        var repair = new RepairCheck(replay.model(), log, violations);
         var unnamedYet = new ArrayList<Read>();
         walk(
                 reads,
                 entry -> {
-                    replay.apply(entry, audit.account(entry));
+                    Runnable apply = () -> replay.apply(entry, audit.account(entry));
+                    if (history.isSettled()) {
+                        repair.around(entry, apply);
+                    } else {
+                        apply.run();
+                    }
+                    verifyRedelivery(entry, replay.model());
                     feed.verify(entry.position(), replay.model());
                 },
                 read -> {
@@ -51,6 +72,7 @@ public final class Checker {
                 });
         audit.finish();
         feed.finish();
+        repair.finish();
         verifyWithAllNamesKnown(unnamedYet);
 
         if (audit.acknowledgedEvents() < leastEvents || reads.size() < leastReads) {
@@ -64,6 +86,13 @@ public final class Checker {
                 .filter(write -> write.reply() != Write.Reply.ANSWERED)
                 .count();
         return new Verdict(violations, audit.acknowledgedEvents(), reads.size(), changes, unanswered);
+    }
+
+    /** The system could agree with the model, and both break this promise. */
+    private void verifyRedelivery(LogEntry logged, Model model) {
+        if (logged.entry() instanceof Event event && !delivered.add(event) && !model.lastChanges().isEmpty()) {
+            violations.add(Promise.ONCE, logged + " was a redelivery, and made " + model.lastChanges());
+        }
     }
 
     /** A lagging replica may be asked for an ID that its client learned at a later position. */

@@ -9,6 +9,16 @@ public final class History {
     private final List<Read> reads = new ArrayList<>();
     private final List<ChangePage> changePages = new ArrayList<>();
     private final List<LogEntry> log = new ArrayList<>();
+    private boolean settled;
+
+    /** Says that automatic repair had ended when the log was read, and that the pages of changes reach its end. */
+    public synchronized void markSettled() {
+        settled = true;
+    }
+
+    public synchronized boolean isSettled() {
+        return settled;
+    }
 
     public synchronized void add(Write write) {
         writes.add(write);

@@ -21,6 +21,8 @@ final class IdNames {
             violations.add(Promise.STABLE, "at " + position + " the profile known as " + known + " is called " + name);
         } else if (known == null && numbers.putIfAbsent(name, number) != null) {
             violations.add(Promise.STABLE, "at " + position + " the ID " + name + " names a second profile");
+        } else if (known == null && !name.matches("[\\w.~-]+")) {
+            violations.add(Promise.STABLE, "the ID " + name + " is not safe in a URL");
         }
     }
 

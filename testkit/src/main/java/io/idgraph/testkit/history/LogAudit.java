@@ -2,7 +2,6 @@ package io.idgraph.testkit.history;
 
 import io.idgraph.testkit.model.Event;
 import io.idgraph.testkit.model.Op;
-import io.idgraph.testkit.model.Outcome;
 import io.idgraph.testkit.model.Status;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogAudit {
 
-    private record Claim(Event event, Outcome outcome) {}
+    private record Claim(Event event, Result result) {}
 
     private final TreeMap<Long, Claim> claims = new TreeMap<>();
     private final Map<Event, Integer> sendsInDoubt = new HashMap<>();
@@ -42,12 +41,12 @@ final class LogAudit {
         return acknowledgedEvents;
     }
 
-    /** Accounts for one entry, and returns the outcome that a client was told for its position, if any was. */
+    /** Accounts for one entry, and returns what a client was told for its position, if any was. */
     @Nullable
-    Outcome account(LogEntry logged) {
+    Result account(LogEntry logged) {
         Claim claim = claims.remove(logged.position());
         if (claim != null && logged.entry() instanceof Event event && isSame(claim.event(), event)) {
-            return claim.outcome();
+            return claim.result();
         }
         if (claim != null) {
             violations.add(Promise.SAVED, claim.event() + " was acknowledged where the log has " + logged);
@@ -97,7 +96,7 @@ final class LogAudit {
             if (result.position() <= last) {
                 violations.add(Promise.PREFIX, "saved out of the order given: " + write);
             }
-            if (claims.put(result.position(), new Claim(event, result.outcome())) != null) {
+            if (claims.put(result.position(), new Claim(event, result)) != null) {
                 violations.add(Promise.SAVED, "two events were acknowledged at " + result.position());
             }
             if (first == 0) {

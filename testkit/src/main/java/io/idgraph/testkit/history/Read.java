@@ -1,6 +1,9 @@
 package io.idgraph.testkit.history;
 
+import io.idgraph.testkit.model.HoldReason;
+import io.idgraph.testkit.model.Pair;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,9 @@ public record Read(Span span, long atLeast, long asOf, Answer answer) {
 
     /** The tenant's totals. */
     public record Counts(long identifiers, long profiles, long held) implements Answer {}
+
+    /** Every held pair. */
+    public record Held(Map<Pair, HoldReason> pairs) implements Answer {}
 
     /** Every profile. */
     public record Export(List<ProfileView> profiles) implements Answer {}

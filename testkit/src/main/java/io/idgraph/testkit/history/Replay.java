@@ -35,14 +35,19 @@ public final class Replay {
         return names.all();
     }
 
-    /** Takes the next entry. {@code reported} is what its sender was told, if anyone was. */
-    public void apply(LogEntry next, @Nullable Outcome reported) {
+    /** Takes the next entry. {@code told} is what its sender was told, if anyone was. */
+    public void apply(LogEntry next, @Nullable Result told) {
         if (next.position() <= position) {
             violations.add(Promise.PREFIX, next + " comes after position " + position);
         }
         position = next.position();
-        Outcome expected = model.apply(position, next.entry());
-        if (reported == null || reported.equals(expected)) {
+        Outcome outcome = model.apply(position, next.entry());
+        if (told == null) {
+            return;
+        }
+        Outcome expected = told.forWriteKey() ? outcome.forWriteKey() : outcome;
+        Outcome reported = told.outcome();
+        if (reported.equals(expected)) {
             return;
         }
         boolean aboutRepeats = isRepeat(expected) || isRepeat(reported);
@@ -57,6 +62,7 @@ public final class Replay {
             case Read.Resolved resolved -> verifyResolved(resolved);
             case Read.ById byId -> verifyById(byId);
             case Read.Counts counts -> verifyCounts(counts);
+            case Read.Held held -> verifyHeld(held);
             case Read.Export export -> verifyExport(export);
             case Read.Explained explained -> verifyPath(explained);
         }
@@ -98,6 +104,14 @@ public final class Replay {
         var expected = new Read.Counts(model.identifierCount(), model.profiles().size(), model.heldCount());
         if (!counts.equals(expected)) {
             fail(Promise.PREFIX, counts + " should be " + expected);
+        }
+    }
+
+    private void verifyHeld(Read.Held held) {
+        var differences = new HashSet<>(model.heldPairs().entrySet());
+        held.pairs().entrySet().stream().filter(hold -> !differences.remove(hold)).toList().forEach(differences::add);
+        if (!differences.isEmpty()) {
+            fail(Promise.EXPLICIT, "the list of held pairs is wrong about " + differences);
         }
     }
 

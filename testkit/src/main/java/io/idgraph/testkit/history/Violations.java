@@ -21,6 +21,11 @@ public final class Violations {
         examples.add(promise + ": " + description.substring(0, Math.min(description.length(), EXAMPLE_CHARS_MAX)));
     }
 
+    /** Each begins with its promise's name. */
+    public synchronized List<String> examples() {
+        return List.copyOf(examples);
+    }
+
     public synchronized boolean isEmpty() {
         return counts.isEmpty();
     }

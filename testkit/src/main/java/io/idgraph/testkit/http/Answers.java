@@ -39,22 +39,25 @@ public final class Answers {
     }
 
     public static List<LogEntry> log(Response response) {
-        return list(
-                response.json().required("events"),
-                entry -> new LogEntry(
-                        number(entry, "position"), text(entry, "op").equals("policy") ? policy(entry) : event(entry)));
+        return list(response.json().required("events"), Answers::logEntry);
+    }
+
+    public static LogEntry logEntry(JsonNode json) {
+        return new LogEntry(number(json, "position"), text(json, "op").equals("policy") ? policy(json) : event(json));
     }
 
     public static List<Change<String>> changes(Response response) {
-        return list(
-                response.json().required("changes"),
-                change -> new Change<>(
-                        number(change, "position"),
-                        constant(Change.Kind.class, text(change, "kind")),
-                        Set.copyOf(strings(change, "from")),
-                        Set.copyOf(strings(change, "to")),
-                        map(change.required("moved"), JsonNode::asText),
-                        Set.copyOf(list(change.path("removed"), JsonNode::asText))));
+        return list(response.json().required("changes"), Answers::change);
+    }
+
+    public static Change<String> change(JsonNode json) {
+        return new Change<>(
+                number(json, "position"),
+                constant(Change.Kind.class, text(json, "kind")),
+                Set.copyOf(strings(json, "from")),
+                Set.copyOf(strings(json, "to")),
+                map(json.required("moved"), JsonNode::asText),
+                Set.copyOf(list(json.path("removed"), JsonNode::asText)));
     }
 
     public static At<Read.Resolved> resolvedOne(String identifier, Response response) {
@@ -102,7 +105,7 @@ public final class Answers {
         return held(response.json());
     }
 
-    private static Map<Pair, HoldReason> held(JsonNode json) {
+    public static Map<Pair, HoldReason> held(JsonNode json) {
         var held = new HashMap<Pair, HoldReason>();
         for (JsonNode hold : json.path("held")) {
             List<String> ends = strings(hold, "pair");
@@ -115,7 +118,7 @@ public final class Answers {
         return list(json.required(field), JsonNode::asText);
     }
 
-    private static Event event(JsonNode json) {
+    public static Event event(JsonNode json) {
         return new Event(
                 constant(Op.class, json.path("op").asText("link")),
                 json.path("id").textValue(),
@@ -135,14 +138,14 @@ public final class Answers {
                 constant(WeakJoins.class, json.path("weak_joins").asText("first")));
     }
 
-    private static Result result(JsonNode json) {
+    public static Result result(JsonNode json) {
         Status status = constant(Status.class, text(json, "status"));
         return new Result(
                 status == Status.REFUSED ? 0 : number(json, "position"),
                 new Outcome(status, held(json), json.path("still_connected").asBoolean()));
     }
 
-    private static ProfileView profile(JsonNode json) {
+    public static ProfileView profile(JsonNode json) {
         return new ProfileView(
                 text(json, "profile_id"),
                 number(json, "version"),
@@ -166,7 +169,7 @@ public final class Answers {
         return Enum.valueOf(type, name.toUpperCase(Locale.ROOT));
     }
 
-    private static <T> List<T> list(Iterable<JsonNode> array, Function<JsonNode, T> convert) {
+    public static <T> List<T> list(Iterable<JsonNode> array, Function<JsonNode, T> convert) {
         var values = new ArrayList<T>();
         array.forEach(element -> values.add(convert.apply(element)));
         return values;

@@ -47,6 +47,45 @@ public final class Model {
         return repair.nextStep(policy, position);
     }
 
+    public boolean wasEverUnblocked(String identifier) {
+        Member member = find(identifier);
+        return member != null && blocks.wasEverLifted(member);
+    }
+
+    /** Whether repair may block it, if it is a hub. */
+    public boolean mayBeBlocked(String identifier) {
+        Member member = find(identifier);
+        return member != null && !blocks.has(member) && !blocks.wasEverLifted(member);
+    }
+
+    /** Whether this entry of repair would still be right, and for a retry, whether its pair would link. */
+    public boolean isDue(Event entry) {
+        Member first = find(entry.identifiers().getFirst());
+        if (first == null || !policy.autoRepair()) {
+            return false;
+        }
+        return switch (entry.op()) {
+            case BLOCK -> mayBeBlocked(first.name) && Repair.isHub(first, policy);
+            case PART -> Repair.needsParting(first);
+            default -> {
+                Claim claim = first.claims.get(find(entry.identifiers().getLast()));
+                yield claim != null && repair.couldLink(claim, policy);
+            }
+        };
+    }
+
+    /** How many identifiers it was ever paired with. */
+    public int partnersOf(String identifier) {
+        Member member = find(identifier);
+        return member == null ? 0 : member.everPaired();
+    }
+
+    /** Whether it is an email or in a login's profile, so that it may have gathered its partners over years. */
+    public boolean isPersonal(String identifier) {
+        Member member = find(identifier);
+        return member != null && (member.is("email") || member.profile.oldestLogin != null);
+    }
+
     /** The net effect of the entry applied last. */
     public List<Change<Long>> lastChanges() {
         return profiles.changesOfEvent();

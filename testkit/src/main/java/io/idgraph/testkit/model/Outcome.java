@@ -7,4 +7,9 @@ public record Outcome(Status status, Map<Pair, HoldReason> held, boolean stillCo
     public static Outcome of(Status status) {
         return new Outcome(status, Map.of(), false);
     }
+
+    /** A write key learns only whether something was held. */
+    public Outcome forWriteKey() {
+        return of(status == Status.HELD ? Status.HELD : Status.SAVED);
+    }
 }

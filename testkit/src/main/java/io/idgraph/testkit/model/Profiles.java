@@ -91,7 +91,7 @@ final class Profiles {
             return;
         }
         boolean aSurvives =
-                a.heir == null || b.heir == null ? b.heir == null : Member.OWNER_FIRST.compare(a.heir, b.heir) < 0;
+                (a.heir == null || b.heir == null) ? b.heir == null : Member.OWNER_FIRST.compare(a.heir, b.heir) < 0;
         merge(aSurvives ? a : b, aSurvives ? b : a);
     }
 

@@ -92,10 +92,9 @@ final class Repair {
     }
 
     private List<Event> retries(Policy policy, long position) {
-        var holds = new Holds(policy);
         var due = new LinkedHashSet<>(openHolds(unblocked).toList());
         openHolds(split)
-                .filter(claim -> holds.barrier(claim) == null && holds.objection(claim) == null)
+                .filter(claim -> couldLink(claim, policy))
                 .forEach(due::add);
         unblocked.clear();
         split.clear();
@@ -104,6 +103,11 @@ final class Repair {
                 .map(claim -> new Event(
                         Op.RETRY, "auto-retry-" + position, claim.mark, List.of(claim.first.name, claim.second.name)))
                 .toList();
+    }
+
+    boolean couldLink(Claim claim, Policy policy) {
+        var holds = new Holds(policy);
+        return claim.isHeld() && !blocks.hasAnEndOf(claim) && holds.barrier(claim) == null && holds.objection(claim) == null;
     }
 
     private Stream<Claim> openHolds(Set<Member> members) {

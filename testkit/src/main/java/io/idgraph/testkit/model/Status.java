@@ -6,5 +6,7 @@ public enum Status {
     HELD,
     STALE,
     DUPLICATE,
-    REFUSED
+    REFUSED,
+    /** What a write key is told of any saved event that is not held. */
+    SAVED
 }

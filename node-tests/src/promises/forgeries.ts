@@ -1,5 +1,5 @@
-import type { Exchange, History } from "../record/history.js";
-import type { Topic } from "./verdict.js";
+import type { Topic } from "./judge.js";
+import type { Exchange, History } from "./record/history.js";
 
 function editReplies(history: History, kind: Exchange["question"]["kind"], pattern: RegExp, text: string): History {
   const exchanges = history.exchanges.map((exchange) =>
@@ -18,7 +18,7 @@ function loseWhatNeverWas(history: History): History {
   return { ...history, exchanges: [...history.exchanges, { ...page, question, reply }] };
 }
 
-/** Ways to falsify a real history. The judge must notice each, under the promise that it breaks. */
+/** Ways to falsify a real history. The checker must notice each, under the promise that it breaks. */
 export const FORGERIES: [Topic, (history: History) => History][] = [
   ["saved", (history) => ({ ...history, log: history.log.filter((_, index) => index % 500 !== 499) })],
   ["saved", loseWhatNeverWas],
@@ -37,6 +37,9 @@ export const FORGERIES: [Topic, (history: History) => History][] = [
   ["explicit", (history) => editReplies(history, "events", /"saved"/, '"held"')],
   ["stable", (history) => editReplies(history, "profile", /"redirected_from"/, '"other"')],
   ["explicit", (history) => ({ ...history, held: history.held.slice(1) })],
+  ["prefix", (history) => ({ ...history, changes: history.changes.slice(0, -1) })],
+  ["prefix", (history) => editReplies(history, "log", /"ts":\d+/, '"ts":7')],
+  ["prefix", (history) => editReplies(history, "tenant", /"first"/, '"any"')],
   [
     "repair",
     (history) => ({

@@ -1,4 +1,4 @@
-import type { Policy, PolicyChange } from "../api.js";
+import type { Policy } from "../api.js";
 
 export const DEFAULT_POLICY: Policy = {
   max_profile_size: 1000,
@@ -9,12 +9,8 @@ export const DEFAULT_POLICY: Policy = {
   partitions: 1,
   confirm_emails: true,
   hashed_emails: true,
+  weak_joins: "first",
 };
-
-export function changed(policy: Policy, change: PolicyChange): Policy {
-  const limits = Object.entries({ ...policy.limits, ...change.limits }).filter(([, most]) => most !== null);
-  return policyOf({ ...policy, ...change, limits: Object.fromEntries(limits) as Policy["limits"] });
-}
 
 /** The policy fields alone, in a form that can be compared. */
 export function policyOf(policy: Policy): Policy {
