@@ -6,3 +6,4 @@
 - **No fix was built.** His link reads only the profiles that it names, so it cannot see hers. The rejoin or repair would have to retry his pair, and only if a limit is sure to hold it. If an unlink comes between that check and the retry, it links, which is the merge that the wait prevents. It needs an event that can end a reservation and never link.
 - **Way out:** `unlink` his held pair.
 - **Test:** `WaitingPiecesTest.aStrangerWhoSignedInOnHerTabletStillGainsHisOwnEmail` is expected to fail.
+- **Settled** by [the fourth edition](fourth-edition-checks.md), whose scenarios replace the tests above. Fixed: there are no reservations (`blocks.txt`).

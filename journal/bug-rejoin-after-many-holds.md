@@ -6,3 +6,4 @@
 - **Failed attempt:** with no list, any email counted as hers. That merged her with somebody else who had used the browser (`RejoinTest.butNotWithSomebodyElsesEmail`), which is worse.
 - **What it would take:** a second list in the stored record, of the cut logins and emails alone. That was not built.
 - **Test,** expected to fail: `RejoinTest.herBrowserComesBackAfterHerLoginHasHadManyHeldPairs`.
+- **Settled** by [the fourth edition](fourth-edition-checks.md), whose scenarios replace the tests above. Fixed: a cut pair carries its own flag, so no list of partners is needed (`blocks.txt`).

@@ -11,3 +11,4 @@
 - **Tests:** `RejoinTest.anEmailThatWasTiedThroughABrowserComesBackAfterTheOther` and `aGuestWhoTookThatBrowserMeanwhileDoesNot`. `soDoesThatEmailAfterABlockOfItsOwn` and `butNotIfItHasGoneToSomebodyElseSince` are for the email. `andAfterItsPieceHasGainedACookie` is expected to fail.
 - **Failed attempt:** sparing a piece that has only grown since the block, by the position of its last split. In 60,000 [random households](bug-block-hands-person-to-stranger.md) it mended 125 splits, and made 69 new wrong merges, 5 of which do not happen without the blocks. A waiting piece can still join a stranger, by a strong pair or by another rejoin.
 - **Left to try:** asking whether the piece has gained an email since, where its version only says that it has changed.
+- **Settled** by [the fourth edition](fourth-edition-checks.md), whose scenarios replace the tests above. Fixed: a cut pair returns as it was unless its piece has gained more than browsers (`blocks.txt`).

@@ -8,3 +8,4 @@
 - **Result.** Of `HouseholdsTest`'s 2,000 households, those split by a block of the login, the email and both went from 42, 17 and 116 to 42, 17 and 71. The merged ones are 31, 8 and 53, as before.
 - **What remains.** A login that still waits for a placeholder email does not get back a changed piece that has her own. A member with over about 450 held pairs lists none, so it takes any email for a rival. Both need a `release`. Sparing a piece that has only grown [makes wrong merges](bug-rejoin-leaves-split.md).
 - **Tests.** `RejoinTest.herOwnLoginAndEmailAreNoRivals` and the four after it. `norOneOfAPieceWithHerOwnEmailThatHasChanged` is expected to fail.
+- **Settled** by [the fourth edition](fourth-edition-checks.md), whose scenarios replace the tests above. Fixed for whatever was linked before the block (`blocks.txt`). After a placeholder a browser brings no other email, since that is a guest's twin (`weak-pairs.txt`).

@@ -9,3 +9,4 @@
 - **Still open.** Without the attempt, `HouseholdsTest` splits 42, 17 and 71 households instead of 38, 16 and 68. One part stays: once the two are one profile, the reservation holds nothing.
 - **No rule mends a first claim's split without a wrong merge.** `sheJoinsByAnotherPairToo` and `aStrangerWithTheFirstClaimDoesNotLinkByAnotherPair` send the same block, claim and rejoin, and then the same link with her phone, with only the login's name changed. They need opposite answers.
 - **Tests.** `WaitingPiecesTest.aStrangerWithTheFirstClaimDoesNotLinkByAnotherPair`. The two after it show the split and are expected to fail.
+- **Settled** by [the fourth edition](fourth-edition-checks.md), whose scenarios replace the tests above. Fixed: there are no reservations (`blocks.txt`).

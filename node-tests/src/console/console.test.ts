@@ -175,6 +175,42 @@ test("the search box finds an email under any label, in curly quotes and in any 
   await tab.sees("No such identifier");
 });
 
+test("the search box, the Path form and the filters all read pasted text", async (context) => {
+  const [email, phone] = ["email:bob+shop@example.com", "phone:+14155550163"];
+  const { tab } = await withLinks(
+    context,
+    "read",
+    [
+      [email, phone],
+      ["email:eve@example.com", phone],
+    ],
+    { phone_region: "US" },
+  );
+  const address = "bob+shop@example.com";
+  for (const text of [`*${address}*`, `email=${address}`, "mailto:bob%2Bshop@example.com", `10:32 ${address} wrote`]) {
+    await tab.lookUp(text);
+    assert.deepEqual(await tab.drawn(), [email, phone], text);
+  }
+  await tab.open("Path");
+  await tab.page.getByLabel("From").fill(`Bob <${address}>`);
+  await tab.navigate(() => tab.enter("To", "(415) 555-0163"));
+  assert.deepEqual(await tab.card("Shortest chain").getByRole("link").allInnerTexts(), [email, phone]);
+  await tab.open("Held links");
+  await tab.page.getByLabel("Filter held pairs").fill("(415) 555-0163");
+  assert.equal((await tab.rows("Held pairs")).length, 1);
+});
+
+test("a block of something never seen warns of that, and has a page", async (context) => {
+  const { tab } = await withLinks(context, "admin", ADA);
+  await tab.open("Blocked");
+  await tab.enter("Identifier to block", "devcie:tablet");
+  await tab.page.getByRole("dialog").getByRole("button", { name: "Block" }).click();
+  await tab.sees("Check its type");
+  await tab.navigate(() => tab.closeDialog());
+  await tab.navigate(() => tab.card("Blocked identifiers").getByRole("link").click());
+  assert.deepEqual(await tab.page.locator(".subject ~ *").allInnerTexts(), ["blocked", "Unblock"]);
+});
+
 test("a value is looked up as it was typed before its invisible characters are dropped", async (context) => {
   const { tenant, tab } = await withLinks(context, "read", [["cookie:ab"]]);
   await send(tenant, { op: "release", id: "r", identifiers: ["cookie:a\u200Cb", "cookie:\uFEFFab"] });
@@ -367,13 +403,16 @@ test("large and dense profiles stay legible, and long lists come in pages", asyn
   await tab.page.getByRole("button", { name: "Show more" }).click();
   await tab.page.getByRole("button", { name: "Show more" }).waitFor({ state: "hidden" });
   assert.equal(new Set(await tab.rows("Held pairs")).size, 130);
+  assert.ok(await tab.page.evaluate(() => document.activeElement?.closest("tr:last-child") !== null));
 });
 
 test("the cluster's admin picks a tenant, and sees nodes pause and go down", async (context) => {
   const { tenant } = await cluster.newTenant("zoo");
   await cluster.call(0, "POST", `${tenant}/events`, [{ ts: 1, identifiers: ["login:keeper"] }]);
   const tab = await Tab.signIn(context, browser, cluster.url(0), await cluster.adminKey());
+  await tab.page.getByLabel("Tenant").focus();
   await tab.navigate(() => tab.page.getByLabel("Tenant").selectOption("zoo"));
+  assert.equal(await tab.page.evaluate(() => document.activeElement?.ariaLabel), "Tenant");
   await tab.lookUp("login:keeper");
   assert.deepEqual(await tab.drawn(), ["login:keeper"]);
 

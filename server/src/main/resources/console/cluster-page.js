@@ -19,7 +19,7 @@ const NODE_TONES = { up: "good", down: "bad" };
 /** @param {View} view */
 export async function clusterPage(view) {
   if (!view.session.isClusterAdmin) {
-    return [notice("neutral", "This page needs the cluster's admin key", "A tenant's key sees only its own tenant.")];
+    return [notice("neutral", "This page needs the cluster's admin key", "Other keys see only tenants.")];
   }
   const verdict = html("div", {}, hint("Loading…"));
   const details = html("div", { class: "stack" });

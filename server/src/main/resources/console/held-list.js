@@ -1,8 +1,9 @@
 import { actionButton, rejoinButton } from "./actions.js";
 import { html, setChildren } from "./dom.js";
 import { needsRejoin } from "./rejoin.js";
-import { table } from "./tables.js";
-import { count, HELD_BECAUSE, heldBecause, number, passesFilter, time } from "./text.js";
+import { passesFilter } from "./search.js";
+import { hideMore, table } from "./tables.js";
+import { count, HELD_BECAUSE, heldBecause, number, time } from "./text.js";
 import { button, errorNotice, hint, input, row } from "./widgets.js";
 
 /**
@@ -73,7 +74,7 @@ export function heldList(view, identifier, isBlocked) {
       : `There are more. The order and the filter cover the ${count(holds.length, "pair")} read so far.`;
     const ifEmpty = holds.length > 0 ? "No pair matches." : "Nothing is held.";
     setChildren(list, table(columns, shown, ifEmpty), (rows.length > 0 || !isWhole) && hint(extent));
-    more.hidden = isWhole && shown.length === rows.length;
+    hideMore(more, isWhole && shown.length === rows.length, list);
   }
 
   async function read() {

@@ -56,7 +56,10 @@ function showPage() {
     isForeign && foreign(),
     content,
   );
-  heading.focus();
+  // Arrow keys change the tenant at each press.
+  if (document.activeElement !== tenantChoice) {
+    heading.focus();
+  }
   if (session.ownTenant === null) {
     void relistTenants(view);
   }
@@ -117,7 +120,8 @@ function showTabs(view, current) {
 
 function header() {
   const lookUp = () => go(address("profile", { tenant: tenantChoice.value, q: trimmed(search.value) }));
-  const role = session.isClusterAdmin ? "Cluster admin" : session.mayChange ? "Tenant admin" : "Read only";
+  const admin = session.ownTenant === null ? "Admin of every tenant" : "Tenant admin";
+  const role = session.isClusterAdmin ? "Cluster admin" : session.mayChange ? admin : "Read only";
   return html(
     "header",
     {},

@@ -32,9 +32,12 @@ export async function outcomeOf(view, { op, identifiers: [first = "", second = "
 /** @param {View} view @param {"block" | "unblock"} op @param {string} identifier @param {string} saved */
 async function blockOutcome(view, op, identifier, saved) {
   if (await view.tenant.isBlocked(identifier)) {
-    return op === "block"
+    if (op === "unblock") {
+      return notice("warning", "Still blocked", "It is under a newer block.", saved);
+    }
+    return (await view.tenant.spelling(identifier))
       ? notice("good", "Blocked", saved)
-      : notice("warning", "Still blocked", "It is under a newer block.", saved);
+      : notice("warning", "Blocked, but never seen", "No link has named it. Check its type and its spelling.", saved);
   }
   return op === "block"
     ? notice("warning", "Unblocked since", "Another event has lifted this block.", saved)

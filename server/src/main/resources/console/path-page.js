@@ -1,7 +1,8 @@
 import { actionButton } from "./actions.js";
 import { go } from "./address.js";
 import { html } from "./dom.js";
-import { count, time } from "./text.js";
+import { search } from "./search.js";
+import { count, time, trimmed } from "./text.js";
 import { card, field, form, hint, input, loading, notice, row } from "./widgets.js";
 
 /** @import { View } from "./view.js" */
@@ -39,20 +40,19 @@ async function chainToLink({ tenant }, from, one, other) {
     : undefined;
 }
 
-/** @param {View} view @param {string} from @param {string} to @param {string | null} via the other end of a link of `to` */
-async function chain(view, from, to, via) {
+/**
+ * @param {View} view
+ * @param {string} typedFrom
+ * @param {string} typedTo
+ * @param {string | null} via the other end of a link of the second
+ */
+async function chain(view, typedFrom, typedTo, via) {
+  const { identifier: from } = await search(view.tenant, trimmed(typedFrom));
+  const { identifier: to } = await search(view.tenant, trimmed(typedTo));
   const toLink = via ? await chainToLink(view, from, via, to) : undefined;
   const { path, links, as_of } = toLink ?? (await view.tenant.explain(from, to));
   if (path === null) {
-    const ends = [];
-    for (const end of [from, to]) {
-      const spelt = await view.tenant.spelling(end);
-      if (spelt === undefined) {
-        return [notice("bad", "No such identifier", view.link(end))];
-      }
-      ends.push(spelt);
-    }
-    const release = actionButton(view, "release", ends);
+    const release = actionButton(view, "release", [from, to]);
     return [
       notice("neutral", "Not the same person", `No chain of links joins these two, as of position ${as_of}.`),
       release && row(hint("If they are one person, a release links them, even after a retraction."), release),

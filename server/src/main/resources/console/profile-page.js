@@ -1,15 +1,17 @@
 import { actionButton } from "./actions.js";
+import { ApiError } from "./api.js";
 import { html, setChildren } from "./dom.js";
 import { drawGraph } from "./graph.js";
 import { heldList } from "./held-list.js";
-import { search } from "./search.js";
+import { passesFilter, search } from "./search.js";
 import { pagedTable, pagesOf } from "./tables.js";
-import { count, number, passesFilter, shorten, time, visible } from "./text.js";
+import { count, number, shorten, time, visible } from "./text.js";
 import { identifierLabel } from "./view.js";
 import { badge, card, facts, hint, input, notice, row } from "./widgets.js";
 
 /**
  * @import { Link, LinkedProfile } from "./api.js"
+ * @import { Found } from "./search.js"
  * @import { Column } from "./tables.js"
  * @import { View } from "./view.js"
  */
@@ -20,7 +22,19 @@ const MOST_DRAWN = 16;
 /** @param {View} view */
 export async function profilePage(view) {
   const typed = view.query.get("q") ?? "";
-  const { identifier, others, redirectedFrom } = await search(view.tenant, typed);
+  try {
+    return await knownProfile(view, typed, await search(view.tenant, typed));
+  } catch (error) {
+    const isUnknown = error instanceof ApiError && error.code === "unknown_identifier";
+    if (isUnknown && (await view.tenant.isBlocked(typed).catch(() => false))) {
+      return [subject(view, typed, true), hint("No link has named it, so it has no profile.")];
+    }
+    throw error;
+  }
+}
+
+/** @param {View} view @param {string} typed @param {Found} found */
+async function knownProfile(view, typed, { identifier, others, redirectedFrom }) {
   const [profile, isBlocked] = await Promise.all([view.tenant.links(identifier), view.tenant.isBlocked(identifier)]);
   return [
     redirectedFrom &&

@@ -10,7 +10,7 @@ import { badge, card, errorNotice, field, form, hint, input } from "./widgets.js
 
 /** @param {View} view */
 export async function heldPage(view) {
-  const explanation = hint("These were seen together, but the policy kept their profiles apart.");
+  const explanation = hint("These were seen together, but the policy did not link them. Other links may join them.");
   return [card("Held pairs", explanation, heldList(view))];
 }
 
@@ -66,7 +66,7 @@ export async function refusalsPage(view) {
       { title: "Identifier", cell: ({ identifier }) => sentText(identifier ?? "") },
     ],
     refusals,
-    "Nothing was refused lately.",
+    "Nothing is listed. The list is kept in memory, so a restart empties it.",
   );
   return [
     card("Recent refusals", hint("Refused events, and identifiers left out of Segment events. Newest first."), list),

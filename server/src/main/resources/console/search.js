@@ -1,4 +1,5 @@
 import { ApiError } from "./api.js";
+import { trimmed } from "./text.js";
 
 /**
  * @import { TenantApi } from "./api.js"
@@ -74,7 +75,7 @@ async function lookUp(tenant, typed) {
 
 /** The identifiers that a text may stand for, the most literal first. @param {string} typed */
 function readings(typed) {
-  const contacts = contactsIn(typed);
+  const contacts = contactsIn(typed).flatMap((contact) => [contact, withoutMarkup(contact)]);
   if (typed.includes(":")) {
     return [typed, ...contacts];
   }
@@ -85,11 +86,25 @@ function readings(typed) {
   return [...exact, ...contacts, ...ids(text)];
 }
 
+/** An address may really have these characters, so this is only a second reading. @param {string} contact */
+function withoutMarkup(contact) {
+  return contact.replace(/^email:(?:[*_~`]+|.*=)/, "email:").replaceAll(/%2B/gi, "+");
+}
+
+/** Whether either end contains a filter's text, or the phone or email in it. @param {string[]} pair @param {string} filter */
+export function passesFilter(pair, filter) {
+  const contacts = contactsIn(filter).map((each) =>
+    each.startsWith("phone:") ? each.replace(/^\D*0?|\D/g, "") : each,
+  );
+  const wanted = [trimmed(filter), ...contacts].map((each) => each.toLowerCase());
+  return pair.some((end) => wanted.some((each) => end.toLowerCase().includes(each)));
+}
+
 /** The phone or the emails that a text gives. @param {string} typed */
 function contactsIn(typed) {
   const text = withoutInvisibles(typed);
   const emails = [...new Set(text.match(EMAIL))].slice(0, MOST_EMAILS).map((email) => `email:${email}`);
-  const [, type = "", space] = /^(\w+):(\s)?/.exec(text) ?? [];
+  const [, type = "", space] = /^([a-z]\w*):(\s)?/i.exec(text) ?? [];
   if (type && !CONTACT_LABEL.test(text)) {
     // Under any other type, a number or an address is that type's own value. "Customer: " is a label, not a type.
     return space && !ID_TYPES.includes(type.toLowerCase()) ? emails : [];

@@ -72,7 +72,7 @@ export function pagedTable(columns, pages, ifEmpty) {
       setChildren(problem, errorNotice(error));
     }
     shown.hidden = rows.length === 0 && cursor !== null;
-    more.hidden = cursor === null;
+    hideMore(more, cursor === null, shown);
     whole.ariaBusy = null;
   }
 
@@ -91,4 +91,17 @@ export function pagesOf(rows) {
     const end = start + ROWS_AT_ONCE;
     return { rows: rows.slice(start, end), cursor: end < rows.length ? String(end) : null };
   };
+}
+
+/**
+ * A hidden button would drop the keyboard's place.
+ * @param {HTMLElement} more
+ * @param {boolean} isHidden
+ * @param {HTMLElement} list
+ */
+export function hideMore(more, isHidden, list) {
+  if (isHidden && document.activeElement === more) {
+    /** @type {HTMLElement | null} */ (list.querySelector("tbody tr:last-child a"))?.focus({ preventScroll: true });
+  }
+  more.hidden = isHidden;
 }

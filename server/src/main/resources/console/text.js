@@ -16,12 +16,6 @@ export function trimmed(text) {
   return text.replace(/^\p{White_Space}+|\p{White_Space}+$/gu, "");
 }
 
-/** Whether either end contains a filter's text. @param {string[]} pair @param {string} filter */
-export function passesFilter(pair, filter) {
-  const wanted = trimmed(filter).toLowerCase();
-  return pair.some((end) => end.toLowerCase().includes(wanted));
-}
-
 /**
  * Cuts the middle, since similar identifiers tend to differ at an end.
  * @param {string} text

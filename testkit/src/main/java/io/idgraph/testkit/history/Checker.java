@@ -90,7 +90,9 @@ public final class Checker {
 
     /** The system could agree with the model, and both break this promise. */
     private void verifyRedelivery(LogEntry logged, Model model) {
-        if (logged.entry() instanceof Event event && !delivered.add(event) && !model.lastChanges().isEmpty()) {
+        if (logged.entry() instanceof Event event
+                && !delivered.add(event)
+                && !model.lastChanges().isEmpty()) {
             violations.add(Promise.ONCE, logged + " was a redelivery, and made " + model.lastChanges());
         }
     }

@@ -104,7 +104,8 @@ final class RepairCheck {
     /** The same for each spelling, time and ID. */
     private Event task(Event entry) {
         List<String> hashed = entry.identifiers().stream()
-                .map(each -> each.startsWith("email:") && model.policy().hashedEmails() ? Identifiers.hashed(each) : each)
+                .map(each ->
+                        each.startsWith("email:") && model.policy().hashedEmails() ? Identifiers.hashed(each) : each)
                 .toList();
         return new Event(entry.op(), null, Event.NO_TS, hashed);
     }

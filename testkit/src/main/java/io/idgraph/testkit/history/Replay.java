@@ -109,7 +109,10 @@ public final class Replay {
 
     private void verifyHeld(Read.Held held) {
         var differences = new HashSet<>(model.heldPairs().entrySet());
-        held.pairs().entrySet().stream().filter(hold -> !differences.remove(hold)).toList().forEach(differences::add);
+        held.pairs().entrySet().stream()
+                .filter(hold -> !differences.remove(hold))
+                .toList()
+                .forEach(differences::add);
         if (!differences.isEmpty()) {
             fail(Promise.EXPLICIT, "the list of held pairs is wrong about " + differences);
         }

@@ -93,9 +93,7 @@ final class Repair {
 
     private List<Event> retries(Policy policy, long position) {
         var due = new LinkedHashSet<>(openHolds(unblocked).toList());
-        openHolds(split)
-                .filter(claim -> couldLink(claim, policy))
-                .forEach(due::add);
+        openHolds(split).filter(claim -> couldLink(claim, policy)).forEach(due::add);
         unblocked.clear();
         split.clear();
         return due.stream()
@@ -107,7 +105,10 @@ final class Repair {
 
     boolean couldLink(Claim claim, Policy policy) {
         var holds = new Holds(policy);
-        return claim.isHeld() && !blocks.hasAnEndOf(claim) && holds.barrier(claim) == null && holds.objection(claim) == null;
+        return claim.isHeld()
+                && !blocks.hasAnEndOf(claim)
+                && holds.barrier(claim) == null
+                && holds.objection(claim) == null;
     }
 
     private Stream<Claim> openHolds(Set<Member> members) {

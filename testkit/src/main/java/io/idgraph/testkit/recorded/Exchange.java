@@ -70,13 +70,18 @@ record Exchange(
     }
 
     List<JsonNode> results() {
-        return is("events") && status == 200 ? answer.path("results").valueStream().toList() : List.of();
+        return is("events") && status == 200
+                ? answer.path("results").valueStream().toList()
+                : List.of();
     }
 
     /** Why each lookup in a call for many tenants failed, or an empty text. */
     List<String> errors() {
         return is("resolve-across") && status == 200
-                ? answer.path("profiles").valueStream().map(each -> each.path("error").asText()).toList()
+                ? answer.path("profiles")
+                        .valueStream()
+                        .map(each -> each.path("error").asText())
+                        .toList()
                 : List.of();
     }
 
@@ -97,7 +102,10 @@ record Exchange(
     /** The {@code at_least} of each part of the question, which may be missing. */
     List<JsonNode> positionsAsked() {
         return is("resolve-across")
-                ? question.path("lookups").valueStream().map(lookup -> lookup.path("at_least")).toList()
+                ? question.path("lookups")
+                        .valueStream()
+                        .map(lookup -> lookup.path("at_least"))
+                        .toList()
                 : List.of(question.path("atLeast"));
     }
 

@@ -12,9 +12,16 @@ record Loss(String tenant, long keptEnd, long lostEnd, Set<Long> positions, Set<
     static Loss of(Recording lost, long keptEnd) {
         Set<String> ids = new HashSet<>();
         lost.changes.forEach(change -> ids.addAll(change.to()));
-        lost.changes.stream().filter(change -> change.position() <= keptEnd).forEach(change -> ids.removeAll(change.to()));
+        lost.changes.stream()
+                .filter(change -> change.position() <= keptEnd)
+                .forEach(change -> ids.removeAll(change.to()));
         ids.forEach(_ -> lost.count("lost IDs"));
-        return new Loss(lost.tenant(), keptEnd, lost.end(), Set.copyOf(lost.log.tailMap(keptEnd, false).keySet()), ids);
+        return new Loss(
+                lost.tenant(),
+                keptEnd,
+                lost.end(),
+                Set.copyOf(lost.log.tailMap(keptEnd, false).keySet()),
+                ids);
     }
 
     void judge(Recording later) {

@@ -27,7 +27,9 @@ record Manners(JsonNode pauses, JsonNode services) {
                     call.status() == 0 || !call.mayBeRetried() || call.hasRetryAfter(),
                     () -> call + " has no Retry-After");
             recording.require(
-                    Promise.TIMING, isTimely(call), () -> "%s took %.0f ms".formatted(call, call.ended() - call.began()));
+                    Promise.TIMING,
+                    isTimely(call),
+                    () -> "%s took %.0f ms".formatted(call, call.ended() - call.began()));
             if (call.is("resolve-across") && call.status() == 200) {
                 judgeErrors(recording, call);
             }
@@ -54,12 +56,17 @@ record Manners(JsonNode pauses, JsonNode services) {
                         .anyMatch(service -> service.path("began").asDouble() < call.began()
                                 && service.path("ended").asDouble() > call.began()
                                 && service.path("nodes").valueStream().anyMatch(node -> node.asInt() == call.node())
-                                && service.path("tenants").valueStream().map(JsonNode::asText).anyMatch(tenant::equals));
+                                && service.path("tenants")
+                                        .valueStream()
+                                        .map(JsonNode::asText)
+                                        .anyMatch(tenant::equals));
     }
 
     private static boolean hasFailed(Exchange call) {
-        Stream<String> reasons = call.results().stream().map(result -> result.path("reason").asText());
-        return call.mayBeRetried() || Stream.concat(reasons, call.errors().stream()).anyMatch(Exchange::isPassingTrouble);
+        Stream<String> reasons =
+                call.results().stream().map(result -> result.path("reason").asText());
+        return call.mayBeRetried()
+                || Stream.concat(reasons, call.errors().stream()).anyMatch(Exchange::isPassingTrouble);
     }
 
     /** A tenant has an {@code as_of} and no error but {@code position_ahead}, or it has none and only errors. */
@@ -67,8 +74,12 @@ record Manners(JsonNode pauses, JsonNode services) {
         List<String> errors = call.errors();
         boolean isAnswered = call.answer().has("as_of");
         boolean allFit = errors.stream()
-                .allMatch(error -> error.equals("position_ahead") || (isAnswered ? error.isEmpty() : Exchange.isPassingTrouble(error)));
-        recording.require(Promise.EXPLICIT, allFit && errors.size() == call.question().path("lookups").size(), call::toString);
+                .allMatch(error -> error.equals("position_ahead")
+                        || (isAnswered ? error.isEmpty() : Exchange.isPassingTrouble(error)));
+        recording.require(
+                Promise.EXPLICIT,
+                allFit && errors.size() == call.question().path("lookups").size(),
+                call::toString);
         if (errors.stream().anyMatch(Exchange::isPassingTrouble)) {
             recording.count("tenants that failed in a lookup of many");
         }

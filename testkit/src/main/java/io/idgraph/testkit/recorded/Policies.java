@@ -22,7 +22,10 @@ record Policies(Recording recording) {
             Map.Entry<Long, JsonNode> before = recording.policies.lowerEntry(position);
             recording.require(
                     Promise.EXPLICIT,
-                    before == null || puts.stream().anyMatch(put -> changed(before.getValue(), put).equals(fields(entry))),
+                    before == null
+                            || puts.stream()
+                                    .anyMatch(put ->
+                                            changed(before.getValue(), put).equals(fields(entry))),
                     () -> "nobody asked for the policy at " + position);
         });
         puts.stream().filter(put -> put.status() == 200).forEach(put -> judgeSaved(put, puts));
@@ -44,17 +47,22 @@ record Policies(Recording recording) {
     }
 
     private void judgeShown(Exchange call) {
-        Map.Entry<Long, JsonNode> entry = recording.policies.floorEntry(call.position().orElse(0));
+        Map.Entry<Long, JsonNode> entry =
+                recording.policies.floorEntry(call.position().orElse(0));
         recording.require(
                 Promise.PREFIX,
-                entry != null && fields(call.answer()).entrySet().containsAll(fields(entry.getValue()).entrySet()),
+                entry != null
+                        && fields(call.answer())
+                                .entrySet()
+                                .containsAll(fields(entry.getValue()).entrySet()),
                 () -> call + " should have the policy " + entry);
     }
 
     /** A numbered change takes effect once at most, and never after one that began when it had had its answer. */
     private void judgeOrder(List<Exchange> puts) {
         Map<Integer, Exchange> bySerial = new HashMap<>();
-        puts.forEach(put -> bySerial.put(put.question().at("/change/limits/" + SERIAL).asInt(), put));
+        puts.forEach(put ->
+                bySerial.put(put.question().at("/change/limits/" + SERIAL).asInt(), put));
         Set<Integer> applied = new HashSet<>();
         int last = 0;
         double latestStart = 0;
@@ -86,7 +94,8 @@ record Policies(Recording recording) {
     /** In a form that can be compared. */
     private static Map<String, Object> fields(JsonNode policy) {
         Map<String, Object> fields = new HashMap<>();
-        policy.forEachEntry((name, value) -> fields.put(name, value.isArray() ? Set.copyOf(value.valueStream().toList()) : value));
+        policy.forEachEntry((name, value) -> fields.put(
+                name, value.isArray() ? Set.copyOf(value.valueStream().toList()) : value));
         fields.keySet().removeAll(Set.of("position", "op", "ts"));
         return fields;
     }

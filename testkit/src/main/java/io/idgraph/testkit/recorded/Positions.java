@@ -42,7 +42,9 @@ final class Positions {
     void judge(Exchange call) {
         judgeAhead(call);
         boolean mayBeGone = call.isPage()
-                && leaps.stream().anyMatch(leap -> leap.time < call.ended() && leap.from < call.after() && call.after() < leap.to);
+                && leaps.stream()
+                        .anyMatch(
+                                leap -> leap.time < call.ended() && leap.from < call.after() && call.after() < leap.to);
         recording.require(Promise.SAVED, call.status() != 410 || mayBeGone, call::toString);
         if (call.isPage() && call.status() == 200) {
             judgePage(call);
@@ -69,7 +71,8 @@ final class Positions {
 
     /** A position that anybody had been told of is never beyond the end of the log. */
     private void judgeAhead(Exchange call) {
-        List<String> errors = call.status() == 409 ? List.of(call.answer().path("error").asText()) : call.errors();
+        List<String> errors =
+                call.status() == 409 ? List.of(call.answer().path("error").asText()) : call.errors();
         List<JsonNode> asked = call.isPage() ? List.of(call.question().path("after")) : call.positionsAsked();
         long known = knownBefore(call.began());
         for (int i = 0; i < Math.min(errors.size(), asked.size()); i++) {
@@ -99,7 +102,9 @@ final class Positions {
                     .limit(items.size())
                     .toList();
             recording.require(
-                    Promise.PREFIX, Answers.list(items, Answers::logEntry).equals(stretch), () -> call + ", not " + stretch);
+                    Promise.PREFIX,
+                    Answers.list(items, Answers::logEntry).equals(stretch),
+                    () -> call + ", not " + stretch);
         } else {
             recording.history.add(new ChangePage(call.after(), Answers.list(items, Answers::change)));
         }

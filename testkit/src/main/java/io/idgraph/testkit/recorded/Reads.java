@@ -43,13 +43,21 @@ record Reads(Recording recording) {
         JsonNode question = call.question();
         var response = new Response(call.status(), call.text().getBytes(UTF_8));
         return switch (call.kind()) {
-            case "resolve" -> Answers.resolvedOne(question.path("identifier").asText(), response).answer();
+            case "resolve" ->
+                Answers.resolvedOne(question.path("identifier").asText(), response)
+                        .answer();
             case "resolve-many" ->
-                Answers.resolvedAll(Answers.list(question.path("identifiers"), JsonNode::asText), response).answer();
+                Answers.resolvedAll(Answers.list(question.path("identifiers"), JsonNode::asText), response)
+                        .answer();
             case "resolve-across" -> lookupsWithoutErrors(call);
-            case "profile" -> Answers.byId(question.path("id").asText(), response).answer();
+            case "profile" ->
+                Answers.byId(question.path("id").asText(), response).answer();
             case "explain" ->
-                Answers.explained(question.path("from").asText(), question.path("to").asText(), response).answer();
+                Answers.explained(
+                                question.path("from").asText(),
+                                question.path("to").asText(),
+                                response)
+                        .answer();
             case "export" -> Answers.export(response).answer();
             default -> Answers.counts(response).answer();
         };
@@ -61,7 +69,11 @@ record Reads(Recording recording) {
         JsonNode answers = call.answer().path("profiles");
         for (int i = 0; i < answers.size(); i++) {
             if (!answers.get(i).has("error")) {
-                identifiers.add(call.question().path("lookups").path(i).path("identifier").asText());
+                identifiers.add(call.question()
+                        .path("lookups")
+                        .path(i)
+                        .path("identifier")
+                        .asText());
                 profiles.add(answers.get(i).isNull() ? null : Answers.profile(answers.get(i)));
             }
         }
@@ -81,7 +93,10 @@ record Reads(Recording recording) {
                 () -> call + " should list members only if asked");
         recording.require(
                 Promise.PREFIX,
-                call.answer().path("profiles").valueStream().allMatch(each -> each.path("as_of").asLong(asOf) == asOf),
+                call.answer()
+                        .path("profiles")
+                        .valueStream()
+                        .allMatch(each -> each.path("as_of").asLong(asOf) == asOf),
                 () -> call + " has several positions");
         if (call.answer().has("redirected_from")) {
             recording.count("redirects");

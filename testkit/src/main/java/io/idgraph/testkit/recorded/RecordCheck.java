@@ -40,7 +40,7 @@ public final class RecordCheck {
     private static final int GIANT_MEMBERS = 1024;
     private static final Span NO_TIME = new Span(0, 0, 0);
 
-    /** @param findings each begins with its promise's name */
+    /** Each finding begins with its promise's name. */
     public record Report(List<String> findings, Map<String, Long> counts) {}
 
     private final Report report = new Report(new ArrayList<>(), new TreeMap<>());
@@ -53,7 +53,8 @@ public final class RecordCheck {
 
     public static Report judge(Path file) throws IOException {
         try (Stream<String> text = Files.lines(file)) {
-            Iterator<JsonNode> lines = text.map(line -> Json.parse(line.getBytes(UTF_8))).iterator();
+            Iterator<JsonNode> lines =
+                    text.map(line -> Json.parse(line.getBytes(UTF_8))).iterator();
             var check = new RecordCheck(lines.next());
             while (lines.hasNext()) {
                 check.judgeNext(lines);
@@ -84,7 +85,8 @@ public final class RecordCheck {
         } else if (line.has("log")) {
             LogEntry entry = Answers.logEntry(line.get("log"));
             recording.count("log entries");
-            recording.require(Promise.PREFIX, entry.position() > recording.end(), () -> "the log goes back at " + entry);
+            recording.require(
+                    Promise.PREFIX, entry.position() > recording.end(), () -> "the log goes back at " + entry);
             recording.log.put(entry.position(), entry);
             if (entry.entry() instanceof Policy) {
                 recording.policies.put(entry.position(), line.get("log"));
@@ -95,7 +97,8 @@ public final class RecordCheck {
             recording.changes.add(change);
         } else {
             recording.count("tallied events");
-            recording.history.add(tallied(Answers.event(line.required("sent")), line.required("fate").asLong()));
+            recording.history.add(tallied(
+                    Answers.event(line.required("sent")), line.required("fate").asLong()));
         }
     }
 
@@ -127,7 +130,10 @@ public final class RecordCheck {
         }
         var afterAll = new Span(0, Long.MAX_VALUE, Long.MAX_VALUE);
         var held = new Read.Held(Answers.held(recording.head));
-        recording.require(Promise.EXPLICIT, held.pairs().size() == recording.head.path("held").size(), () -> "a held pair is listed twice");
+        recording.require(
+                Promise.EXPLICIT,
+                held.pairs().size() == recording.head.path("held").size(),
+                () -> "a held pair is listed twice");
         recording.history.add(new Read(afterAll, Read.LATEST, recording.end(), held));
         recording.history.add(new ChangePage(0, recording.changes));
         recording.history.markSettled();

@@ -31,7 +31,8 @@ final class Writes {
 
     void add(Exchange call) {
         List<JsonNode> sent = call.question().required("events").valueStream().toList();
-        List<Event> valid = sent.stream().filter(Writes::isValid).map(Answers::event).toList();
+        List<Event> valid =
+                sent.stream().filter(Writes::isValid).map(Answers::event).toList();
         if (call.status() == 429) {
             recording.history.add(Write.overloaded(call.span(), valid));
             return;
@@ -78,14 +79,18 @@ final class Writes {
         recording.history.add(Write.answered(call.span(), saved, told));
         if (isMixed(call)) {
             recording.count("mixed writes");
-            recording.require(Promise.EXPLICIT, call.answer().path("retry").asInt(-1) == retries, () -> call + " miscounts");
+            recording.require(
+                    Promise.EXPLICIT, call.answer().path("retry").asInt(-1) == retries, () -> call + " miscounts");
         }
     }
 
     private void addUnsaved(Exchange call, JsonNode event, JsonNode result) {
         String reason = result.path("reason").asText();
         recording.count("retry as " + reason);
-        require(isMixed(call) && result.path("status").asText().equals("retry") && Exchange.isPassingTrouble(reason), call, event);
+        require(
+                isMixed(call) && result.path("status").asText().equals("retry") && Exchange.isPassingTrouble(reason),
+                call,
+                event);
         List<Event> alone = List.of(Answers.event(event));
         recording.history.add(
                 reason.equals("overloaded") ? Write.overloaded(call.span(), alone) : Write.unknown(call.span(), alone));

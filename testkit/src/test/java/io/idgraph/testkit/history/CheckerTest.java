@@ -72,6 +72,15 @@ class CheckerTest {
         history.add(new Read(next(), Read.LATEST, history.logEnd(), answer));
     }
 
+    private void logUnanswered(long position, Event event) {
+        history.add(Write.unknown(next(), List.of(event)));
+        log(position, event);
+    }
+
+    private Set<Promise> broken() {
+        return Checker.check(history, 3, 2).violations().broken();
+    }
+
     private void assertBreaks(Promise... promises) {
         Verdict verdict = Checker.check(history, 3, 2);
         assertThat(verdict.violations().broken()).as(verdict.toString()).containsExactlyInAnyOrder(promises);
@@ -287,6 +296,63 @@ class CheckerTest {
     void anEventWithoutAResult() {
         history.add(Write.answered(next(), List.of(link(3, B)), List.of()));
         assertBreaks(Promise.EXPLICIT);
+    }
+
+    @Test
+    void aWriteKeyIsToldOnlyWhetherSomethingWasHeld() {
+        history.add(
+                Write.answered(next(), List.of(link(3, B, C)), List.of(new Result(5, Outcome.of(Status.HELD), true))));
+        log(5, link(3, B, C));
+        assertBreaks();
+        history.add(
+                Write.answered(next(), List.of(link(4, B, C)), List.of(new Result(6, Outcome.of(Status.SAVED), true))));
+        log(6, link(4, B, C));
+        assertBreaks(Promise.EXPLICIT);
+    }
+
+    @Test
+    void aHeldPairThatIsNotListed() {
+        logUnanswered(5, link(3, B, C));
+        read(new Read.Held(Map.of(Pair.of(B, C), HoldReason.TYPE_LIMIT)));
+        assertBreaks();
+        read(new Read.Held(Map.of()));
+        assertBreaks(Promise.EXPLICIT);
+    }
+
+    @Test
+    void aSettledFeedThatEndsEarly() {
+        history.markSettled();
+        assertBreaks(Promise.PREFIX);
+    }
+
+    @Test
+    void aRetryThatASplitCallsForMustCome() {
+        history.markSettled();
+        logUnanswered(5, link(3, B, C));
+        logUnanswered(6, unlink("u", 4, A, C));
+        assertThat(broken()).contains(Promise.REPAIR);
+        log(7, new Event(Op.RETRY, "auto-retry-6", 3, List.of(B, C)));
+        assertThat(broken()).doesNotContain(Promise.REPAIR);
+    }
+
+    @Test
+    void aPartThatAContestCallsForMustComeAndNoRetryAfterIt() {
+        history.markSettled();
+        logUnanswered(5, link(3, "email:e@example.com", C));
+        logUnanswered(6, link(4, B, C));
+        assertThat(broken()).contains(Promise.REPAIR);
+        log(7, Event.of(Op.PART, "auto-part-6", C));
+        assertThat(broken()).doesNotContain(Promise.REPAIR);
+        log(8, new Event(Op.RETRY, "auto-retry-7", 4, List.of(B, C)));
+        assertThat(broken()).contains(Promise.REPAIR);
+    }
+
+    @Test
+    void aBlockOfWhatIsNoHub() {
+        history.markSettled();
+        assertThat(broken()).doesNotContain(Promise.REPAIR);
+        log(5, Event.of(Op.BLOCK, "auto-block", C));
+        assertThat(broken()).contains(Promise.REPAIR);
     }
 
     @Test
