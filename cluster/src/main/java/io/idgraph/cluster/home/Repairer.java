@@ -16,7 +16,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Turns the suspects that the rules have queued into ordinary block and retry events. A suspect leaves the replicated
+ * Turns the tasks that the rules have queued into ordinary block, part and retry events. A task leaves the replicated
  * queue only after its events are saved, so a new leader takes up where the old one stopped.
  */
 final class Repairer {
@@ -24,7 +24,8 @@ final class Repairer {
     private final TenantRef tenant;
     private final Sequencer sequencer;
     private final WriteQueue queue;
-    private boolean due;
+    private RepairSearch search = new RepairSearch();
+private boolean due;
     private boolean underWay;
     private CompletableFuture<?> queued = CompletableFuture.completedFuture(null);
 
@@ -46,14 +47,17 @@ final class Repairer {
 
     /** Completes once the events head the queue. The tenant must be still until then. */
     CompletableFuture<Void> start(HomeReplica home) {
-        return sequencer.inquire(home, RepairSearch::nextStep).thenAccept(repairs -> {
+        RepairSearch current = search;
+// It goes on only after a step that has succeeded.
+search = new RepairSearch();
+return sequencer.inquire(home, current::nextStep).thenAccept(repairs -> {
             due = false;
             underWay = true;
             var done = Command.of(Command.Kind.REPAIRS_DONE, tenant, new ByteWriter().add(repairs.progress()::writeTo));
             Futures.whenDone(save(home, repairs).thenCompose(_ -> sequencer.commitExclusively(done)), (_, thrown) -> {
                 underWay = false;
-                if (thrown == null) {
-                    look(home);
+                if (thrown == null) { search = current;
+look(home);
                 }
             });
         });

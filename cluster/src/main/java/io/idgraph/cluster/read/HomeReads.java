@@ -67,7 +67,7 @@ public final class HomeReads {
                     rules.counts(),
                     address.shard(),
                     home.view().placement().shards(),
-                    List.of());
+                    rules.typesKeptApart());
             return CompletableFuture.completedFuture(info.writeTo(new ByteWriter()));
         });
     }

@@ -226,10 +226,11 @@ public final class EventBatch {
             return this;
         }
 
-        /** Copies the event that the cursor is at, which must be a link, and leaves out its ID and flags. */
+        /** Copies the event that the cursor is at, which must be a link, and leaves out its ID and all flags but {@link Flags#CONFIRMED}. */
         public void addWithoutId(EventCursor link) {
             int start = link.identifierOffset(0);
-            out.u8(Op.LINK.ordinal() << OP_SHIFT | (link.identifierCount() - 1)).zigzag(link.ts());
+            if (link.is(Flags.CONFIRMED)) { out.u8(LONG_HEADER | Op.LINK.ordinal()).u8(Flags.CONFIRMED).varint(link.identifierCount()); } else { out.u8(Op.LINK.ordinal() << OP_SHIFT | (link.identifierCount() - 1)); }
+out.zigzag(link.ts());
             out.raw(link.array(), start, link.identifierOffset(link.identifierCount()) - start);
             count++;
             hasLinks = true;

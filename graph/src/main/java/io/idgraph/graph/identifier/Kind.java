@@ -1,5 +1,6 @@
 package io.idgraph.graph.identifier;
 
+import java.util.List;
 import java.util.Locale;
 
 /** The built-in identifier types, strongest first. {@link #OTHER} stands for all others. The ordinals are stored. */
@@ -17,7 +18,9 @@ public enum Kind {
     /** Stored as {@link #OTHER}, but counts as {@link #PHONE}. */
     public static final String PHONE_HASH = "phone_sha256";
 
-    private static final Kind[] ALL = values();
+    public static final List<Kind> PERSONAL = List.of(LOGIN, EMAIL, PHONE);
+
+private static final Kind[] ALL = values();
 
     private final String type = name().toLowerCase(Locale.ROOT);
 
@@ -35,7 +38,13 @@ public enum Kind {
         return this == PHONE || this == DEVICE || this == COOKIE;
     }
 
-    /** The type's name. It means nothing for {@link #OTHER}. */
+    public boolean isPerson() { return this == LOGIN || this == EMAIL; }
+
+public boolean isContact() { return this == EMAIL || this == PHONE; }
+
+public boolean isPersonal() { return this == LOGIN || isContact(); }
+
+/** The type's name. It means nothing for {@link #OTHER}. */
     public String type() {
         return type;
     }

@@ -38,9 +38,15 @@ public enum Edition {
     SECOND,
     /** Of release 0.4.0, in which a browser may join any two things, and a block leaves waits and reservations. */
     THIRD,
-    FOURTH;
+    FOURTH {
+    @Override
+    public int ownerOf(Profile profile) { return profile.seniors().owner(); }
 
-    /** The edition under which new events are logged. */
+    @Override
+    long rank(Profile profile, int member) { return profile.seniors().rank(member); }
+};
+
+/** The edition under which new events are logged. */
     public static final Edition CURRENT = FOURTH;
 
     public final boolean isAtLeast(Edition other) {
@@ -70,7 +76,7 @@ public enum Edition {
         return rank(profile, ownerOf(profile));
     }
 
-    final long rank(Profile profile, int member) {
+    long rank(Profile profile, int member) {
         return profile.rank(member, kindOf(profile, member));
     }
 }

@@ -7,11 +7,14 @@ import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.VendorTypes;
 import io.idgraph.graph.profile.Tally;
 import io.idgraph.graph.result.HoldReason;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A policy's reasons to hold a pair of which neither end is blocked. */
+/** A policy in the form in which pairs are held against it. */
 public final class Limits {
     private static final int LINKED_PAIRS_PER_MEMBER = 8;
 
@@ -26,6 +29,10 @@ public final class Limits {
     private final TypeLimit[] typeLimits;
     private final boolean[] weakKinds = new boolean[Kind.values().length];
     private final List<String> weakTypes;
+/** Those that are neither built in nor hashes, and are not weak already as a vendor's. */
+private final List<String> weakOwnTypes;
+
+private final WeakJoins weakJoins;
 
     public Limits(Policy policy) {
         edition = policy.edition();
@@ -39,7 +46,12 @@ public final class Limits {
         weakTypes.stream()
                 .map(type -> kindNamed(type, policy))
                 .forEach(kind -> weakKinds[kind.ordinal()] = kind != Kind.OTHER);
-    }
+weakOwnTypes = weakTypes.stream().filter(type -> Kind.of(type) == Kind.OTHER && !type.equals(Kind.EMAIL_HASH) && !type.equals(Kind.PHONE_HASH))
+    .filter(type -> !weakKinds[Objects.requireNonNullElse(VendorTypes.kindOf(type), Kind.OTHER).ordinal()]).toList();
+weakJoins = policy.weakJoins();
+}
+
+public WeakJoins weakJoins() { return weakJoins; }
 
     /** Where an address and its hash are one identifier, no result may depend on which of the two has come. */
     private static Kind kindNamed(String type, Policy policy) {
@@ -69,7 +81,34 @@ public final class Limits {
         return weakTypes.contains(type) || (vendors != null && weakKinds[vendors.ordinal()]);
     }
 
-    /** Why one more pair may not be linked inside a profile, or null. */
+    public Level levelOf(byte[] array, int offset) {
+    if (!isWeak(array, offset)) { return Level.STRONG; }
+    Kind kind = edition.kindOf(array, offset);
+    boolean isBrowser = kind == Kind.DEVICE || kind == Kind.COOKIE || (kind == Kind.OTHER && VendorTypes.kindOf(PackedIdentifier.type(array, offset)) != null);
+    return isBrowser ? Level.BROWSER : Level.WEAK;
+}
+
+/** The highest level among a profile's members, with or without its emails. */
+public Level highestLevel(Tally profile, boolean withEmails) {
+    if (profile.count(Kind.LOGIN) > 0 && !weakKinds[Kind.LOGIN.ordinal()]) { return Level.STRONG; }
+    Level level = profile.count(Kind.LOGIN) > 0 ? Level.WEAK : Level.BROWSER;
+    if (withEmails) { level = level.orHigher(highestContact(profile, Kind.EMAIL, Kind.EMAIL_HASH)); }
+    level = level.orHigher(highestContact(profile, Kind.PHONE, Kind.PHONE_HASH));
+    int strong = profile.count(Kind.OTHER) + strongBrowsers(profile, Kind.DEVICE) + strongBrowsers(profile, Kind.COOKIE);
+    for (int i = 0; strong > 0 && i < weakOwnTypes.size(); i++) {
+        int weak = profile.countOwnType(weakOwnTypes.get(i));
+        strong -= weak;
+        level = weak > 0 && VendorTypes.kindOf(weakOwnTypes.get(i)) == null ? level.orHigher(Level.WEAK) : level;
+    }
+    return strong > 0 ? Level.STRONG : level;
+}
+
+/** The types that are not built in, and whose counts this asks a {@link Tally} for. */
+public List<String> ownTypesCounted() {
+    return Stream.concat(Arrays.stream(typeLimits).filter(limit -> limit.kind == Kind.OTHER).map(TypeLimit::type), weakOwnTypes.stream()).distinct().toList();
+}
+
+/** Why one more pair may not be linked inside a profile, or null. */
     public @Nullable HoldReason reasonWithin(Tally profile) {
         return tooManyPairs(profile.linkedPairs() + 1) ? HoldReason.EDGE_LIMIT : null;
     }
@@ -82,37 +121,38 @@ public final class Limits {
         return tooManyPairs(a.linkedPairs() + b.linkedPairs() + 1) ? HoldReason.EDGE_LIMIT : null;
     }
 
-    /** Why a pair may not join two profiles, or null. {@code weakEnd} is whether either end {@link #isWeak}. */
-    public @Nullable HoldReason reasonBetween(Tally a, Tally b, boolean weakEnd) {
-        HoldReason cap = capBetween(a, b);
-        if (cap != null) {
-            return cap;
-        }
-        for (TypeLimit limit : typeLimits) {
-            if (together(a, b, limit.kind, limit.type) > limit.most) {
-                return HoldReason.TYPE_LIMIT;
-            }
-        }
-        return weakEnd && (bothBring(a, b, Kind.LOGIN) || bothBring(a, b, Kind.EMAIL)) ? HoldReason.SHARED : null;
+    /** Whether both profiles have some type, and together more of it than they may. */
+public boolean passTypeLimit(Tally a, Tally b) {
+    for (TypeLimit limit : typeLimits) {
+        if (together(a, b, limit.kind, limit.type) > limit.most) { return true; }
     }
+    return false;
+}
 
-    /** Whether this identifier would give somebody a second email, which may well be a friend's. */
-    public boolean isSecondEmail(byte[] array, int offset, Tally other) {
-        if (!confirmsEmails
-                || edition.kindOf(array, offset) != Kind.EMAIL
-                || other.count(Kind.LOGIN) == 0
-                || other.count(Kind.EMAIL) == 0) {
-            return false;
-        }
-        Set<Identifier> known = matchesHashes ? other.emailHashes() : null;
-        return known == null || !known.contains(HashedEmails.hashOfAny(array, offset));
-    }
+/** Whether the profile has emails, and the other has them all in their other spellings. */
+public boolean hasOnlyEmailsOf(Tally profile, Tally other) {
+    Set<Identifier> own = matchesHashes && profile.count(Kind.EMAIL) > 0 && other.count(Kind.EMAIL) > 0 ? profile.emailHashes() : null;
+    Set<Identifier> others = own == null ? null : other.emailHashes();
+    return others != null && others.containsAll(own);
+}
 
-    private boolean tooManyPairs(int linkedPairs) {
+private Level highestContact(Tally profile, Kind kind, String hashType) {
+    if (profile.count(kind) == 0) { return Level.BROWSER; }
+    boolean allWeak = weakKinds[kind.ordinal()] || (profile.count(kind) == profile.countHashes(kind) && weakTypes.contains(hashType));
+    return allWeak ? Level.WEAK : Level.STRONG;
+}
+
+/** What devices, or cookies, add to the members of other types if they are strong, or take from them if weak. */
+private int strongBrowsers(Tally profile, Kind kind) {
+    return weakKinds[kind.ordinal()] ? -profile.countVendors(kind) : profile.count(kind);
+}
+
+private boolean tooManyPairs(int linkedPairs) {
         return linkedPairs > LINKED_PAIRS_PER_MEMBER * maxSize;
     }
 
-    private boolean bothBring(Tally a, Tally b, Kind kind) {
+    /** Whether each profile has one of a built-in type that the other lacks. */
+public boolean bothBring(Tally a, Tally b, Kind kind) {
         return together(a, b, kind, kind.type()) > 0;
     }
 

@@ -60,7 +60,15 @@ public record Policy(
                 WeakJoins.FIRST);
     }
 
-    public Spelling spelling() {
+    /**
+ * What an event takes for the time of a block or retraction from before the third edition. Two releases never run
+ * together, so an event that was stamped on receipt is newer than all of them, even if it had to wait for the upgrade.
+ */
+public long timeOfUndatedState(long eventTs, boolean stampedOnReceipt) {
+    return stampedOnReceipt ? Math.min(timesKeptSince, eventTs) : timesKeptSince;
+}
+
+public Spelling spelling() {
         return new Spelling(phoneRegion, hashedEmails);
     }
 

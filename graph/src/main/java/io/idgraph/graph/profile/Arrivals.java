@@ -53,7 +53,7 @@ public final class Arrivals {
     }
 
     /** These, with more partners at this time, or with fewer near it. A mark that is no date counts for nothing. */
-    Arrivals with(long mark, int more) {
+    public Arrivals with(long mark, int more) {
         if (more == 0 || !Marks.isDate(mark) || (more < 0 && isEmpty())) {
             return this;
         }

@@ -2,11 +2,13 @@ package io.idgraph.graph.profile;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A profile's linked pairs and their marks, numbered in the order in which they were linked. Ends are member numbers. A
+ * A profile's linked pairs with their marks and {@link LinkFlags}, numbered in the order in which they were linked. Ends are member numbers. A
  * short list is searched from the start; {@link Neighbours} are built for a long one, and for any search of the graph.
  */
 public final class Edges {
@@ -19,6 +21,8 @@ public final class Edges {
 
     private long[] ends;
     private long[] marks;
+private byte[] flags;
+private int provisional;
     private int slots;
     private int holes;
     private long changes;
@@ -29,6 +33,7 @@ public final class Edges {
     Edges(int capacity) {
         ends = new long[capacity];
         marks = new long[capacity];
+flags = new byte[capacity];
     }
 
     public int size() {
@@ -57,13 +62,33 @@ public final class Edges {
         marks[edge] = Math.max(marks[edge], ts);
     }
 
-    /** Links two members that are not linked yet. */
-    public void add(int a, int b, long mark) {
+    public int flags(int edge) { return flags[edge]; }
+
+public void setFlags(int edge, int newFlags) {
+    provisional += Integer.bitCount(newFlags & LinkFlags.PROVISIONAL) - Integer.bitCount(flags[edge] & LinkFlags.PROVISIONAL);
+    flags[edge] = (byte) newFlags;
+}
+
+/** The neighbours to which a member is linked only provisionally. */
+public IntList provisionalNeighbours(int member) {
+    if (provisional == 0) { return IntList.of(); }
+    Neighbours lists = neighbours();
+    IntList found = new IntArrayList();
+    for (int i = 0; i < lists.degree(member); i++) {
+        if ((flags[lists.edge(member, i)] & LinkFlags.PROVISIONAL) != 0) { found.add(lists.neighbour(member, i)); }
+    }
+    return found;
+}
+
+/** Links two members that are not linked yet. */
+public void add(int a, int b, long mark, int linkFlags) {
         if (slots == ends.length) {
             reserve(1);
         }
         ends[slots] = join(a, b);
         marks[slots] = mark;
+flags[slots] = LinkFlags.NONE;
+setFlags(slots, linkFlags);
         if (neighbours != null) {
             neighbours.add(a, b, slots);
             neighbours.add(b, a, slots);
@@ -138,7 +163,8 @@ public final class Edges {
 
     /** Removes an edge but not its entries in the neighbour lists, for when both its ends are leaving. */
     void forget(int edge) {
-        ends[edge] = HOLE;
+        setFlags(edge, LinkFlags.NONE);
+ends[edge] = HOLE;
         holes++;
         changes++;
     }
@@ -153,13 +179,13 @@ public final class Edges {
                 add(
                         numbers == null ? base + low : numbers[low],
                         numbers == null ? base + high : numbers[high],
-                        source.mark(edge));
+                        source.mark(edge), source.flags(edge));
             }
         }
     }
 
-    void clear() {
-        slots = 0;
+    void clear() { slots = 0;
+provisional = 0;
         holes = 0;
         outdateNeighbours();
     }
@@ -170,11 +196,11 @@ public final class Edges {
         for (int edge = 0; edge < slots; edge++) {
             if (!isHole(edge)) {
                 ends[kept] = join(numbers[low(edge)], numbers[high(edge)]);
-                marks[kept++] = marks[edge];
-            }
-        }
-        clear();
-        slots = kept;
+                flags[kept] = flags[edge];
+marks[kept++] = marks[edge]; } }
+slots = kept;
+holes = 0;
+outdateNeighbours();
     }
 
     void reserve(int more) {
@@ -184,29 +210,28 @@ public final class Edges {
         if (slots + more > ends.length) {
             ends = Arrays.copyOf(ends, Growth.capacity(ends.length, slots + more));
             marks = Arrays.copyOf(marks, ends.length);
+flags = Arrays.copyOf(flags, ends.length);
         }
     }
 
     /** Appends edges from the long form of a profile record. */
-    void restore(ByteReader in, int count, int members) {
+    void restore(ByteReader in, int count, int members, boolean withFlags) {
         reserve(count);
         for (int i = 0; i < count; i++) {
-            add(ProfileRecord.readMember(in, members), ProfileRecord.readMember(in, members), in.zigzag());
+            add(ProfileRecord.readMember(in, members), ProfileRecord.readMember(in, members), in.zigzag(), withFlags ? in.u8() & LinkFlags.ALL : LinkFlags.NONE);
         }
     }
 
     /** Writes the edges for the long form, in which the members have these numbers. */
-    void writeTo(ByteWriter out, int[] numbers) {
-        for (int edge = 0; edge < slots; edge++) {
-            if (!isHole(edge)) {
-                out.varint(numbers[low(edge)]).varint(numbers[high(edge)]).zigzag(marks[edge]);
+    void writeTo(ByteWriter out, int[] numbers, boolean withFlags) { for (int edge = 0; edge < slots; edge++) { if (!isHole(edge)) { out.varint(numbers[low(edge)]).varint(numbers[high(edge)]).zigzag(marks[edge]);
+if (withFlags) { out.u8(flags[edge]); }
             }
         }
     }
 
     long heapBytes() {
         Neighbours lists = neighbours == null ? outdated : neighbours;
-        return 2L * Long.BYTES * ends.length + (lists == null ? 3L * Long.BYTES * slots : lists.heapBytes());
+        return (2L * Long.BYTES + 1) * ends.length + (lists == null ? 3L * Long.BYTES * slots : lists.heapBytes());
     }
 
     private void outdateNeighbours() {

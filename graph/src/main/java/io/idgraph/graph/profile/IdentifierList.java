@@ -4,6 +4,7 @@ import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.identifier.VendorTypes;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -79,7 +80,10 @@ public final class IdentifierList {
         return PackedIdentifier.countsAs(bytes, offsets[number]);
     }
 
-    public long hash(int number) {
+    /** For an identifier of a type that is not built in: what a vendor means by it, or null. */
+@Nullable Kind vendorsKind(int number) { return VendorTypes.kindOf(PackedIdentifier.type(bytes, offsets[number])); }
+
+public long hash(int number) {
         return keys.identifier(bytes, offsets[number], length(number));
     }
 

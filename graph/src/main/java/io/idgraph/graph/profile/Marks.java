@@ -2,17 +2,22 @@ package io.idgraph.graph.profile;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The whole effect of a repeated link, in a form that can be sent to a profile's replicas: a time, and the members
- * whose seen times rise to it, as do the marks of the pairs among them.
+ * whose seen times rise to it, as do the marks of the pairs among them. The link may confirm those too.
  */
 public final class Marks {
     /** The mark of a pair that no link or unlink has named. Every time is above it. */
     public static final long NONE = Long.MIN_VALUE;
 
     /** In 1973. Today's time in seconds is far below it. */
-    private static final long FIRST_DATE = 100_000_000_000L;
+    static final long FIRST_DATE = 100_000_000_000L;
+
+private static final long DAY = TimeUnit.DAYS.toMillis(1);
+/** Added to the number of members if the link came as confirmed. */
+private static final int VOUCHED = 0x80;
 
     private Marks() {}
 
@@ -21,13 +26,15 @@ public final class Marks {
         return mark >= FIRST_DATE;
     }
 
-    public static void write(long ts, int[] members, int count, ByteWriter out) {
-        writeMembers(members, count, out.zigzag(ts));
-    }
+    /** By UTC days. */
+public static boolean isLaterDay(long ts, long mark) { return ts > mark && isDate(mark) && mark < startOfDay(ts); }
+
+static long startOfDay(long ts) { return ts - Math.floorMod(ts, DAY); }
+
+public static void write(long ts, int[] members, int count, boolean vouched, ByteWriter out) { writeMembers(members, count, vouched, out.zigzag(ts)); }
 
     /** All of {@link #write} but the time. */
-    public static void writeMembers(int[] members, int count, ByteWriter out) {
-        out.u8(count);
+    public static void writeMembers(int[] members, int count, boolean vouched, ByteWriter out) { out.u8(count + (vouched ? VOUCHED : 0));
         for (int i = 0; i < count; i++) {
             out.varint(members[i]);
         }
@@ -35,7 +42,7 @@ public final class Marks {
 
     /** Passes over what {@link #writeMembers} wrote, and returns the count. */
     public static int skipMembers(ByteReader in) {
-        int count = in.u8();
+        int count = in.u8() % VOUCHED;
         for (int i = 0; i < count; i++) {
             in.varint();
         }
@@ -46,31 +53,35 @@ public final class Marks {
     public static void raise(byte[] record, int offset, ByteReader in) {
         long ts = in.zigzag();
         long members = 0;
-        for (int left = in.u8(); left > 0; left--) {
+        int head = in.u8();
+for (int left = head % VOUCHED; left > 0; left--) {
             members |= 1L << in.smallVarint();
         }
-        PackedProfile.raiseMarks(record, offset, members, ts);
+        PackedProfile.raiseMarks(record, offset, members, ts, head >= VOUCHED);
     }
 
     /** Applies what {@link #write} wrote to a live profile. */
     public static void raise(Profile profile, ByteReader in) {
         long ts = in.zigzag();
-        int[] members = new int[in.u8()];
+        int head = in.u8();
+int[] members = new int[head % VOUCHED];
         for (int i = 0; i < members.length; i++) {
             members[i] = in.smallVarint();
         }
-        raise(profile, members, members.length, ts);
+        raise(profile, members, members.length, ts, head >= VOUCHED);
     }
 
     /** All these members must be linked to one another. */
-    public static void raise(Profile profile, int[] members, int count, long ts) {
+    public static void raise(Profile profile, int[] members, int count, long ts, boolean vouched) {
         Edges edges = profile.edges();
         for (int i = 0; i < count; i++) {
             if (profile.hasSeen()) {
                 profile.raiseSeen(members[i], ts);
             }
             for (int j = i + 1; j < count; j++) {
-                edges.raiseMark(edges.find(members[i], members[j]), ts);
+                int edge = edges.find(members[i], members[j]);
+if (profile.hasHistories()) { edges.setFlags(edge, LinkFlags.afterLink(edges.flags(edge), edges.mark(edge), ts, vouched)); }
+edges.raiseMark(edge, ts);
             }
         }
     }

@@ -2,14 +2,16 @@ package io.idgraph.graph.profile;
 
 import java.util.Arrays;
 
-/** Each member's age and seen time, by its number. */
+/** Each member's age, seen time and {@link History}, by its number. */
 final class MemberTimes {
     private long[] ages;
     private long[] seen;
+private long[] histories;
 
     MemberTimes(int capacity) {
         ages = new long[capacity];
         seen = new long[capacity];
+histories = new long[capacity];
     }
 
     long age(int member) {
@@ -20,13 +22,19 @@ final class MemberTimes {
         return seen[member];
     }
 
-    void set(int member, long age, long seenAt) {
+    long history(int member) { return histories[member]; }
+
+void setHistory(int member, long history) { histories[member] = history; }
+
+void set(int member, long age, long seenAt, long history) {
         if (member >= ages.length) {
             ages = Arrays.copyOf(ages, Growth.capacity(ages.length, member + 1));
             seen = Arrays.copyOf(seen, ages.length);
+histories = Arrays.copyOf(histories, ages.length);
         }
         ages[member] = age;
         seen[member] = seenAt;
+histories[member] = history;
     }
 
     /** The time is kept within what the packed form holds, so that a profile's form changes nothing. */
@@ -38,12 +46,12 @@ final class MemberTimes {
     void renumber(int[] numbers) {
         for (int member = 0; member < numbers.length; member++) {
             if (numbers[member] != IdentifierList.ABSENT) {
-                set(numbers[member], ages[member], seen[member]);
+                set(numbers[member], ages[member], seen[member], histories[member]);
             }
         }
     }
 
     long heapBytes() {
-        return 2L * Long.BYTES * ages.length;
+        return 3L * Long.BYTES * ages.length;
     }
 }

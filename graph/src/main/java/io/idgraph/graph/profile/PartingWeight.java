@@ -36,7 +36,7 @@ public final class PartingWeight {
             weight.offer((long) degrees[member] * BYTES_PER_CUT + COPIES_OF_AN_END * ends);
             long piece = BYTES_PER_CUT
                     + members.length(member)
-                    + Math.min(partnerBytes[member], UnlinkedPairs.LIST_BYTES_MAX);
+                    + Math.min(partnerBytes[member], Partners.LIST_BYTES_MAX);
             weight.piecesOnHeapBytes += RecordTable.keepsOnHeap(piece) ? piece : 0;
         }
         return weight;

@@ -106,7 +106,7 @@ public final class Pieces {
             int neighbour = neighbours.neighbour(member, n);
             if (neighbour > member) {
                 int edge = neighbours.edge(member, n);
-                target.edges().add(numbers[member], numbers[neighbour], edges.mark(edge));
+                target.edges().add(numbers[member], numbers[neighbour], edges.mark(edge), edges.flags(edge));
                 edges.forget(edge);
             }
         }

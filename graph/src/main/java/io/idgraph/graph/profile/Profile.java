@@ -37,7 +37,8 @@ public final class Profile implements LargeRecord, Tally {
 
     private final IdentifierList members;
     private final TypeCounts types;
-    private final Edges edges;
+    private final Seniors seniors;
+private final Edges edges;
     private final Holds holds;
     private @Nullable Twins twins;
     private final MemberTimes times;
@@ -67,6 +68,7 @@ public final class Profile implements LargeRecord, Tally {
         this.holds = holds;
         this.times = times;
         types = new TypeCounts(this);
+seniors = new Seniors(this);
     }
 
     /** Reads a record of either form. */
@@ -137,7 +139,10 @@ public final class Profile implements LargeRecord, Tally {
     }
 
     @Override
-    public int countOwnType(String type) {
+public int countVendors(Kind kind) { return types.vendorsOf(kind); }
+
+@Override
+public int countOwnType(String type) {
         return types.ofOwnType(type);
     }
 
@@ -182,34 +187,19 @@ public final class Profile implements LargeRecord, Tally {
 
     /** The held pairs that touch the profile, counting twice those with both ends in it. */
     public long heldEnds() {
-        return twins == null || holds.heldEnds() == 0 ? holds.heldEnds() : holds.heldEnds(this::has);
-    }
+        return twins == null || holds.heldEnds() == 0 ? holds.heldEnds() : holds.sum(MemberHolds::held, this::has); }
 
-    /** Whether a block has parted it from a person's login, or from her email. */
-    public boolean isCutFrom(Kind kind) {
-        return holds.hasCut(kind, this::has);
-    }
+/** Whether a member has a held pair that a block has cut. */
+public boolean hasCuts() {
+    return holds.cutEnds() > 0 && (twins == null || holds.sum(each -> each instanceof Partners partners ? partners.get(Partners.Count.CUTS) : 0, this::has) > 0);
+}
 
-    /** Whether the other profile has the very login, or email, that a block has parted this one from. */
-    public boolean isCutFrom(Kind kind, Profile other) {
-        return holds.isCutFrom(
-                partner -> other.has(partner) && other.members.countsAs(other.members.indexOf(partner)) == kind,
-                this::has);
-    }
+public boolean mayHaveIntactCuts() { return holds.intactMembers() > 0; }
 
-    /** Whether a pair reserves it for some other profile. */
-    public boolean hasReservation() {
-        return holds.isReservedFor(partner -> !has(partner), this::has);
-    }
-
-    private boolean has(Identifier identifier) {
-        int member = members.indexOf(identifier);
-        return member != IdentifierList.ABSENT && has(member);
-    }
+public void endIntactCuts() { holds.endIntactCuts(this::has); }
 
     /** Links two members that are not linked yet. */
-    public void link(int a, int b, long mark) {
-        edges.add(a, b, mark);
+    public void link(int a, int b, long mark, int flags) { edges.add(a, b, mark, flags);
         if (twins != null) {
             twins.notePairs(this, 1);
         }
@@ -242,7 +232,16 @@ public final class Profile implements LargeRecord, Tally {
         times.raiseSeen(member, ts);
     }
 
-    /** The member with this age, which may be the twin's, or {@link IdentifierList#ABSENT}. */
+    public long history(int member) { return times.history(member); }
+
+public void setHistory(int member, long history) { times.setHistory(member, history); }
+
+/** All members have one or none has. The links' flags and the holds' form go with that. */
+public boolean hasHistories() { return history(owner) != History.NONE; }
+
+public Seniors seniors() { return seniors; }
+
+/** The member with this age, which may be the twin's, or {@link IdentifierList#ABSENT}. */
     public int memberAged(long age) {
         if (age(owner) == age) {
             return owner;
@@ -255,7 +254,8 @@ public final class Profile implements LargeRecord, Tally {
         return IdentifierList.ABSENT;
     }
 
-    public int owner() {
+    /** The owner under the second and third editions. */
+public int owner() {
         return owner;
     }
 
@@ -266,7 +266,7 @@ public final class Profile implements LargeRecord, Tally {
 
     /** Adds a member, as yet without edges, and returns its number. */
     public int add(byte[] array, int offset, int length, long age) {
-        return enrol(members.add(array, offset, length), age, Marks.NONE);
+        return enrol(members.add(array, offset, length), age, Marks.NONE, History.NONE);
     }
 
     /** Gives a member that was known by its hash its address. */
@@ -318,6 +318,7 @@ public final class Profile implements LargeRecord, Tally {
         Profile twin = Objects.requireNonNull(twin());
         twins = null;
         types.addAll(twin.types);
+seniors.forget();
         considerAsOwner(twin.owner);
     }
 
@@ -333,6 +334,7 @@ public final class Profile implements LargeRecord, Tally {
         int[] numbers = members.compact();
         times.renumber(numbers);
         owner = numbers[owner];
+seniors.forget();
         edges.compact(numbers);
         holds.renumber(numbers);
         return true;
@@ -365,6 +367,7 @@ public final class Profile implements LargeRecord, Tally {
     public void clear() {
         members.clear();
         types.clear();
+seniors.forget();
         edges.clear();
         holds.clear();
         twins = null;
@@ -391,14 +394,14 @@ public final class Profile implements LargeRecord, Tally {
     }
 
     /** Completes a member whose identifier is in the list already, and returns its number. */
-    int enrol(int member, long age, long seen) {
-        times.set(member, age, seen);
+    int enrol(int member, long age, long seen, long history) { times.set(member, age, seen, history);
         if (twins != null) {
             twins.noteMember(this, member);
         }
         types.count(member, 1);
-        considerAsOwner(member);
-        return member;
+considerAsOwner(member);
+seniors.consider(member);
+return member;
     }
 
     /** Moves a member, without its edges, and returns its number there. Call {@link #replaceLostOwner} after. */
@@ -435,8 +438,8 @@ public final class Profile implements LargeRecord, Tally {
     private int addCopy(Profile other, int member) {
         IdentifierList source = other.members;
         int number = members.add(source.array(), source.offset(member), source.length(member));
-        holds.put(number, other.holds.of(member));
-        return enrol(number, other.age(member), other.seen(member));
+        holds.put(number, other.holds.stored(member));
+        return enrol(number, other.age(member), other.seen(member), other.history(member));
     }
 
     private void considerAsOwner(int member) {

@@ -15,6 +15,7 @@ import java.util.BitSet;
  *          long form: a zero byte, varints of members and edges, and for each edge its ends and its mark as varints
  * members  the packed identifiers
  * then     varints: ID, version, position of the last split, each member's age (in the long form, with its seen time)
+ *          and {@link History}
  * last     the {@link Holds}
  * </pre>
  *
@@ -22,13 +23,20 @@ import java.util.BitSet;
  * last split. The long form of the first follows, with the members, edges and holds of both.
  *
  * <p>The first byte has {@link #WITH_SEEN} added. Without it, as before a tenant's upgrade, the record has no seen
- * times, and its holds no times either. Other first bytes above 64 are kept for later forms. The owner is not stored,
- * since it follows from types and ages.
+ * times, and its holds no times either. The owner is not stored, since it follows from types and ages.
+ *
+ * <p>Only records of the fourth edition have histories and links' flags. Their packed form has up to 63 members, and its first
+ * byte is their number plus {@link #WITH_HISTORIES}, and plus {@link #CROWDED} if a member is that. Their long form starts
+ * with {@link #WITH_SEEN} and a zero byte, and has a byte of flags after each mark.
  */
 public final class ProfileRecord {
     static final int LONG_FORM = 0;
     static final int WITH_SEEN = 0x80;
-    private static final int TWINS = 0;
+    static final int WITH_HISTORIES = 0x40;
+static final int CROWDED = 0x80;
+
+/** In place of the number of members. */
+private static final int OTHER_FORM = 0;
     private static final int USUAL_BYTES_PER_ENTRY = 14;
 
     private ProfileRecord() {}
@@ -37,21 +45,15 @@ public final class ProfileRecord {
     public static void read(ByteReader in, Profile profile) {
         profile.clear();
         int first = in.u8();
-        boolean withSeen = first >= WITH_SEEN;
-        int members = first % WITH_SEEN;
+        boolean withSeen = first > PackedProfile.MEMBERS_MAX;
+boolean withHistories = first % WITH_SEEN > WITH_HISTORIES;
+int members = first % WITH_SEEN - (withHistories ? WITH_HISTORIES : 0);
         boolean packed = members != LONG_FORM;
         if (!packed) {
-            members = in.count();
-            if (members == TWINS) {
-                readTwins(in, profile);
-                return;
-            }
-            profile.edges().restore(in, in.count(), members);
-        } else if (members <= PackedProfile.MEMBERS_MAX) {
-            PackedProfile.readEdges(in, profile.edges());
-        } else {
-            throw new MalformedException("unknown form of profile record: " + members);
-        }
+            if (!withSeen && in.skipIf(OTHER_FORM)) { readTwins(in, profile); return; }
+withHistories = in.skipIf(OTHER_FORM);
+members = in.count();
+profile.edges().restore(in, in.count(), members, withHistories); } else { PackedProfile.readEdges(in, profile.edges()); }
         int seenStart = packed && withSeen ? PackedProfile.skipSeen(in, members) : 0;
         profile.members().restore(in, members);
         profile.setId(in.varint());
@@ -61,9 +63,9 @@ public final class ProfileRecord {
             long age = in.varint();
             long seen =
                     !withSeen ? Marks.NONE : packed ? PackedProfile.seen(in.array(), seenStart, member) : in.zigzag();
-            profile.enrol(member, age, seen);
+            profile.enrol(member, age, seen, withHistories ? History.read(in, age) : History.NONE);
         }
-        profile.holds().restore(in, members, withSeen);
+        profile.holds().restore(in, members, withSeen, withHistories);
     }
 
     /** What users see of a packed record, without its members and without unpacking it. */
@@ -83,7 +85,7 @@ public final class ProfileRecord {
         boolean withSeen = profile.hasSeen();
         int flag = withSeen ? WITH_SEEN : 0;
         if (PackedProfile.fits(profile)) {
-            PackedProfile.writeEdges(profile.edges(), out.u8(flag + profile.size()));
+            PackedProfile.writeEdges(profile.edges(), out.u8((profile.hasHistories() ? formWithHistories(profile) : flag) + profile.size()));
             if (withSeen) {
                 PackedProfile.writeSeen(profile, out);
             }
@@ -96,11 +98,12 @@ public final class ProfileRecord {
         out.reserve(members.byteSize() + USUAL_BYTES_PER_ENTRY * (members.size() + edges));
         Twins twins = profile.twins();
         if (twins != null) {
-            out.u8(LONG_FORM).varint(TWINS).blob(twins.membersOfSecond(numbers).toByteArray());
+            out.u8(LONG_FORM).u8(OTHER_FORM).blob(twins.membersOfSecond(numbers).toByteArray());
             writeNumbers(twins.second, out);
         }
-        out.u8(flag + LONG_FORM).varint(members.size()).varint(edges);
-        profile.edges().writeTo(out, numbers);
+        out.u8(flag + LONG_FORM);
+if (profile.hasHistories()) { out.u8(OTHER_FORM); }
+profile.edges().writeTo(out.varint(members.size()).varint(edges), numbers, profile.hasHistories());
         writeRest(twins == null ? profile : twins.first, withSeen, out);
         profile.holds().writeTo(out, member -> numbers[member], withSeen);
     }
@@ -114,7 +117,13 @@ public final class ProfileRecord {
         return member;
     }
 
-    private static void readTwins(ByteReader in, Profile first) {
+    private static int formWithHistories(Profile profile) {
+    long all = 0;
+    for (int member = 0; member < profile.size(); member++) { all |= profile.history(member); }
+    return WITH_HISTORIES + (History.is(all, History.CROWDED) ? CROWDED : 0);
+}
+
+private static void readTwins(ByteReader in, Profile first) {
         BitSet inSecond = BitSet.valueOf(in.blob());
         long id = in.varint();
         long version = in.varint();
@@ -138,8 +147,8 @@ public final class ProfileRecord {
             if (!members.isHole(member)) {
                 out.varint(profile.age(member));
                 if (withSeen) {
-                    out.zigzag(profile.seen(member));
-                }
+                    out.zigzag(profile.seen(member)); }
+if (profile.hasHistories()) { History.write(profile.history(member), profile.age(member), out); }
             }
         }
     }

@@ -13,7 +13,8 @@ final class TypeCounts {
     private final Profile profile;
     private final int[] byKind = new int[KINDS];
     private final int[] hashesByKind = new int[KINDS];
-    private @Nullable Object2IntOpenHashMap<String> byOwnType;
+    private final int[] vendorsByKind = new int[KINDS];
+private @Nullable Object2IntOpenHashMap<String> byOwnType;
 
     TypeCounts(Profile profile) {
         this.profile = profile;
@@ -27,7 +28,9 @@ final class TypeCounts {
         return hashesByKind[kind.ordinal()];
     }
 
-    /** The count of a type that is not built in. */
+    int vendorsOf(Kind kind) { return vendorsByKind[kind.ordinal()]; }
+
+/** The count of a type that is not built in. */
     int ofOwnType(String type) {
         if (of(Kind.OTHER) + hashesOf(Kind.EMAIL) + hashesOf(Kind.PHONE) == 0) {
             return 0;
@@ -49,7 +52,9 @@ final class TypeCounts {
         Kind counted = profile.members().countsAs(member);
         byKind[counted.ordinal()] += difference;
         hashesByKind[counted.ordinal()] += counted == kind ? 0 : difference;
-        if (byOwnType != null && kind == Kind.OTHER) {
+        Kind vendors = counted == Kind.OTHER ? profile.members().vendorsKind(member) : null;
+if (vendors != null) { vendorsByKind[vendors.ordinal()] += difference; }
+if (byOwnType != null && kind == Kind.OTHER) {
             byOwnType.addTo(typeOf(member), difference);
         }
     }
@@ -57,12 +62,14 @@ final class TypeCounts {
     void addAll(TypeCounts other) {
         Arrays.setAll(byKind, kind -> byKind[kind] + other.byKind[kind]);
         Arrays.setAll(hashesByKind, kind -> hashesByKind[kind] + other.hashesByKind[kind]);
+Arrays.setAll(vendorsByKind, kind -> vendorsByKind[kind] + other.vendorsByKind[kind]);
         byOwnType = null;
     }
 
     void clear() {
         Arrays.fill(byKind, 0);
         Arrays.fill(hashesByKind, 0);
+Arrays.fill(vendorsByKind, 0);
         byOwnType = null;
     }
 

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** The pair table knows an email only by its hash. This finds the addresses that profiles have for held pairs. */
-public final class Addresses {
+final class Addresses {
     private final List<Hold> holds;
     private final Map<Identifier, Finding<Map<Identifier, Identifier>>> findings = new HashMap<>();
 
@@ -20,7 +20,7 @@ public final class Addresses {
     }
 
     /** Calls the taker once the slices have answered. */
-    public static void find(Rounds rounds, List<Hold> holds, Consumer<Addresses> taker) {
+    static void find(Rounds rounds, List<Hold> holds, Consumer<Addresses> taker) {
         Addresses addresses = new Addresses(holds);
         rounds.whenAnswered(() -> taker.accept(addresses));
         var finder = new Finder<>(rounds, Detail.SPELLINGS, Addresses::readByHash);
@@ -34,7 +34,7 @@ public final class Addresses {
     }
 
     /** The pairs, with each end as its profile spells it. */
-    public List<Hold> respelt() {
+    List<Hold> respelt() {
         return holds.stream().map(hold -> hold.respelt(this::shown)).toList();
     }
 

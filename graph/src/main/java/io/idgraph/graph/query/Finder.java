@@ -1,15 +1,19 @@
 package io.idgraph.graph.query;
 
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.query.ReadOp.Detail;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Finds identifiers in two rounds, the index and then the profiles, and fetches one detail of each profile. */
 public final class Finder<D> {
@@ -35,7 +39,24 @@ public final class Finder<D> {
         rounds.whenAnswered(() -> seekersByHandle.forEach(this::askProfile));
     }
 
-    /** The finding is filled in as replies come. Several targets in one profile share one detail. */
+    /**
+ * Hands over the details of those identifiers that exist, in their order, once the slices have answered. The tenant must
+ * be still until then.
+ *
+ * @param finders is called once, since the steps of a finder must be added after the taker's
+ */
+public static <D> void findAll(Rounds rounds, Supplier<Finder<D>> finders, Collection<Identifier> identifiers, Consumer<Map<Identifier, D>> taker) {
+    Map<Identifier, Finding<D>> findings = new LinkedHashMap<>();
+    rounds.whenAnswered(() -> {
+        Map<Identifier, D> details = new LinkedHashMap<>();
+        findings.forEach((identifier, finding) -> details.compute(identifier, (_, _) -> finding.requireProven().detail()));
+        taker.accept(details);
+    });
+    Finder<D> finder = finders.get();
+    identifiers.forEach(identifier -> findings.computeIfAbsent(identifier, _ -> finder.find(Target.of(rounds.keys, identifier))));
+}
+
+/** The finding is filled in as replies come. Several targets in one profile share one detail. */
     public Finding<D> find(Target target) {
         Finding<D> finding = new Finding<>();
         find(target, finding);

@@ -1,13 +1,17 @@
 package io.idgraph.graph.query;
 
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.result.Hold;
+import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.PairRecord;
 import io.idgraph.graph.table.Keys;
 import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** Two identifiers, the stronger first. Pairs of stronger types come first, since they are the better evidence. */
+/** Two identifiers, the stronger first. Pairs of stronger types come first. */
 public record Pair(Identifier a, Identifier b) implements Comparable<Pair> {
     private static final Comparator<Pair> ORDER = Comparator.comparing((Pair pair) -> pair.a.countsAs())
             .thenComparing(pair -> pair.b.countsAs())
@@ -23,17 +27,23 @@ public record Pair(Identifier a, Identifier b) implements Comparable<Pair> {
         return of(one.canonical(), other.canonical());
     }
 
-    /** Asks the pair table, and calls the taker if the pair is held. */
-    public void ifHeld(Rounds rounds, Consumer<Hold> taker) {
-        long key = key(rounds.keys);
-        rounds.askOwnerOf(key, ReadOp.PAIR, (in, _) -> {
-                    if (in.bool()) {
-                        taker.accept(Hold.read(in));
-                    }
-                })
-                .i64(key)
-                .blob(PairRecord.name(a.packed(), 0, b.packed(), 0));
-    }
+/** Asks the pair table, and calls the taker if the pair is held. */
+public void ifHeld(Rounds rounds, Consumer<Claim> taker) {
+    ask(rounds, (_, value) -> Optional.ofNullable(Claim.read(value, a.countsAs() == Kind.EMAIL || b.countsAs() == Kind.EMAIL)).ifPresent(taker));
+}
+
+/** The same, for the pair as users see it. */
+void ifListedAsHeld(Rounds rounds, Consumer<Hold> taker) {
+    ask(rounds, (name, value) -> Optional.ofNullable(Claim.hold(name, value)).ifPresent(taker));
+}
+
+private void ask(Rounds rounds, BiConsumer<byte[], byte[]> nameAndValue) {
+    long key = key(rounds.keys);
+    byte[] name = PairRecord.name(a.packed(), 0, b.packed(), 0);
+    rounds.askOwnerOf(key, ReadOp.PAIR, (in, _) -> {
+        if (in.bool()) { nameAndValue.accept(name, in.blob()); }
+    }).i64(key).blob(name);
+}
 
     long key(Keys keys) {
         return keys.pair(keys.identifier(a.packed()), keys.identifier(b.packed()));

@@ -28,11 +28,6 @@ final class ProfileResponder {
     static final int BYTES_LISTED_MAX = 16 << 20;
 
     private static final int PATH_LINKS_MAX = 10_000;
-    /** As many as a step of repair judges. A profile with more calls for a sweep of all the tenant's. */
-    private static final int HELD_PAIRS_LISTED_MAX = 2048;
-    /** A step of repair asks about so many profiles that their lists together must fit one reply. */
-    private static final int HELD_BYTES_LISTED_MAX = BYTES_LISTED_MAX / RepairBacklog.PIECES_PER_STEP;
-
     private static final Detail[] DETAILS = Detail.values();
 
     private final Slice slice;
@@ -75,8 +70,7 @@ final class ProfileResponder {
             int member = ownOnly(profile, Target.findIn(profile, targets));
             isMember.bool(member != IdentifierList.ABSENT);
             found = Math.max(found, member);
-            if ((detail == Detail.SPELLINGS || detail == Detail.HELD_PARTNERS_OF_EACH)
-                    && member != IdentifierList.ABSENT) {
+            if (member != IdentifierList.ABSENT) {
                 allFound.add(member);
             }
         }
@@ -125,50 +119,16 @@ final class ProfileResponder {
                 List<Link> links = Links.nearest(profile, member, ProfileLinks.LINKS_MAX);
                 out.list(links, Link::writeTo).bool(links.size() < profile.linkedPairs());
             }
-            case HELD_PARTNERS -> writeIfListed(heldPartners(profile, member), out);
-            case HELD_PARTNERS_OF_EACH ->
-                out.list(allFound, (each, to) -> {
-                    profile.members().get(each).writeTo(to);
-                    writeIfListed(heldPartners(profile, each), to);
-                });
-            case HELD_PAIRS -> writeIfListed(endsOfHeldPairs(profile), out);
+case HELD_PARTNERS -> out.list(allFound, (each, to) -> HeldPartners.write(profile, each, to));
+case HELD_PARTNERS_OF_ALL -> HeldPartners.OfProfile.answer(profile, arguments, out);
+case PROVISIONAL -> out.list(allFound.intStream().filter(each -> !profile.edges().provisionalNeighbours(each).isEmpty()).mapToObj(profile.members()::get).toList(), Identifier::writeTo);
             case SPELLINGS ->
                 out.list(allFound.intStream().mapToObj(profile.members()::get).toList(), Identifier::writeTo);
-            case TALLY -> ProfileTally.write(profile, arguments, out);
+            case TALLY -> ProfileTally.write(profile, allFound, arguments, out);
         }
     }
 
     private void writeView(Profile profile, boolean withMembers, ByteWriter out) {
         ProfileView.write(new ProfileIds(slice.keys()), profile, withMembers, out);
-    }
-
-    private static void writeIfListed(@Nullable List<Identifier> identifiers, ByteWriter out) {
-        out.optional(identifiers, (all, to) -> to.list(all, Identifier::writeTo));
-    }
-
-    private static @Nullable List<Identifier> heldPartners(Profile profile, int member) {
-        UnlinkedPairs pairs = profile.holds().of(member);
-        return pairs == null ? List.of() : pairs.heldPartners();
-    }
-
-    /** The two ends of each held pair that touches the profile, or null if there are too many. */
-    private static @Nullable List<Identifier> endsOfHeldPairs(Profile profile) {
-        if (profile.heldEnds() > HELD_PAIRS_LISTED_MAX) {
-            return null;
-        }
-        List<Identifier> ends = new ArrayList<>();
-        int bytes = 0;
-        for (int member = 0; member < profile.members().slots(); member++) {
-            List<Identifier> partners = profile.has(member) ? heldPartners(profile, member) : List.of();
-            if (partners == null) {
-                return null;
-            }
-            for (Identifier partner : partners) {
-                ends.add(profile.members().get(member));
-                ends.add(partner);
-                bytes += profile.members().length(member) + partner.packed().length;
-            }
-        }
-        return bytes > HELD_BYTES_LISTED_MAX ? null : ends;
     }
 }

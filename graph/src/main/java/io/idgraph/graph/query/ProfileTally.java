@@ -2,74 +2,85 @@ package io.idgraph.graph.query;
 
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Level;
+import io.idgraph.graph.policy.Limits;
+import io.idgraph.graph.policy.Party;
+import io.idgraph.graph.profile.Member;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.Tally;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Enough of a profile on another shard to tell whether a pair could link. It counts only the types asked for, and has
- * the emails only if they were asked for.
+ * Enough of a profile on another shard, and of some of its members, to tell whether their pairs could link. It has the
+ * emails only if the limits need them.
+ *
+ * @param counts for each kind, three numbers: the members, the hashes among them, and the vendors' types that mean it
+ * @param ends by their canonical spellings
  */
-public record ProfileTally(
-        long id,
-        long splitAt,
-        int size,
-        int linkedPairs,
-        int hashedEmails,
-        @Nullable Set<Identifier> emailHashes,
-        Map<String, Integer> countsByType)
-        implements Tally {
-    public static byte[] question(List<String> types, boolean withEmails) {
-        return new ByteWriter().bool(withEmails).strings(types).toBytes();
+public record ProfileTally(long id, long splitAt, int size, int linkedPairs, List<Integer> counts, @Nullable Set<Identifier> emailHashes, Map<String, Integer> ownTypes, Member person, Map<Identifier, End> ends) implements Tally {
+    private static final int COUNTS_PER_KIND = 3;
+
+    /** @param shown as the profile spells it */
+    public record End(Identifier shown, Member member) {}
+
+    private record RemoteParty(ProfileTally profile, Identifier shown, Member member) implements Party {
+        @Override
+        public Kind kind() { return shown.countsAs(); }
+
+        @Override
+        public Level level(Limits limits) { return limits.levelOf(shown.packed(), 0); }
+
+        @Override
+        public Member person() { return profile.person; }
     }
 
-    static void write(Profile profile, ByteReader question, ByteWriter out) {
-        out.varint(profile.id())
-                .varint(profile.splitAt())
-                .varint(profile.size())
-                .varint(profile.linkedPairs())
-                .varint(profile.countHashes(Kind.EMAIL));
-        out.optional(
-                question.bool() ? profile.emailHashes() : null,
-                (hashes, to) -> to.list(List.copyOf(hashes), Identifier::writeTo));
-        for (String type : question.list(ByteReader::string)) {
-            Kind kind = Kind.of(type);
-            out.varint(kind == Kind.OTHER ? profile.countOwnType(type) : profile.count(kind));
-        }
+    public static Finder<ProfileTally> finder(Rounds rounds, Limits limits) {
+        List<String> types = limits.ownTypesCounted();
+        byte[] question = new ByteWriter().bool(limits.matchesHashes()).strings(types).toBytes();
+        return new Finder<>(rounds, ReadOp.Detail.TALLY, question, in -> read(in, types));
     }
 
-    public static ProfileTally read(ByteReader in, List<String> types) {
-        ProfileTally tally = new ProfileTally(
-                in.varint(),
-                in.varint(),
-                in.smallVarint(),
-                in.smallVarint(),
-                in.smallVarint(),
-                in.optional(from -> Set.copyOf(from.list(Identifier::read))),
-                new HashMap<>());
-        types.forEach(type -> tally.countsByType.put(type, in.smallVarint()));
+    static void write(Profile profile, IntList ends, ByteReader question, ByteWriter out) {
+        out.varint(profile.id()).varint(profile.splitAt()).varint(profile.size()).varint(profile.linkedPairs());
+        out.varint((long) COUNTS_PER_KIND * Kind.values().length);
+        for (Kind kind : Kind.values()) { out.varint(profile.count(kind)).varint(profile.countHashes(kind)).varint(profile.countVendors(kind)); }
+        out.optional(question.bool() ? profile.emailHashes() : null, (hashes, to) -> to.list(List.copyOf(hashes), Identifier::writeTo));
+        Member.personOf(profile).writeTo(out);
+        question.list(ByteReader::string).forEach(type -> out.varint(profile.countOwnType(type)));
+        out.list(ends, (end, to) -> Member.in(profile, end).writeTo(to.raw(profile.members().get(end).packed())));
+    }
+
+    private static ProfileTally read(ByteReader in, List<String> types) {
+        ProfileTally tally = new ProfileTally(in.varint(), in.varint(), in.smallVarint(), in.smallVarint(), in.list(ByteReader::smallVarint), in.optional(from -> Set.copyOf(from.list(Identifier::read))), new HashMap<>(), Member.read(in), new HashMap<>());
+        types.forEach(type -> tally.ownTypes.put(type, in.smallVarint()));
+        in.list(from -> new End(Identifier.read(from), Member.read(from))).forEach(end -> tally.ends.put(end.shown.canonical(), end));
         return tally;
     }
 
-    @Override
-    public int count(Kind kind) {
-        return countOwnType(kind.type());
-    }
+    public Identifier shown(Identifier canonical) { return Objects.requireNonNull(ends.get(canonical)).shown; }
 
-    /** Repairs are made only under the current rules, which do not ask about phones. */
-    @Override
-    public int countHashes(Kind kind) {
-        return kind == Kind.EMAIL ? hashedEmails : 0;
+    public Party party(Identifier canonical) {
+        End end = Objects.requireNonNull(ends.get(canonical));
+        return new RemoteParty(this, end.shown, end.member);
     }
 
     @Override
-    public int countOwnType(String type) {
-        return countsByType.getOrDefault(type, 0);
-    }
+    public int count(Kind kind) { return counts.get(COUNTS_PER_KIND * kind.ordinal()); }
+
+    @Override
+    public int countHashes(Kind kind) { return counts.get(COUNTS_PER_KIND * kind.ordinal() + 1); }
+
+    @Override
+    public int countVendors(Kind kind) { return counts.get(COUNTS_PER_KIND * kind.ordinal() + 2); }
+
+    @Override
+    public int countOwnType(String type) { return ownTypes.getOrDefault(type, 0); }
 }

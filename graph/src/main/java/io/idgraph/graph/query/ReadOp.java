@@ -8,11 +8,13 @@ public enum ReadOp {
     PAIR,
     HELD_PAIRS,
     LOOKUP_ENTRY,
+PARTNER_PAGE,
     // Only a home answers these.
     BLOCKED_PAGE,
     IS_BLOCKED,
     HOTSPOTS,
     REPAIR_BACKLOG,
+RETRY_TASKS,
     LAST_BLOCK,
     // Both do.
     LARGEST_PROFILES;
@@ -24,9 +26,11 @@ public enum ReadOp {
         PATH,
         LINKS,
         HELD_PARTNERS,
-        HELD_PAIRS,
+
+HELD_PARTNERS_OF_ALL,
         SPELLINGS,
         TALLY,
-        HELD_PARTNERS_OF_EACH
+/** The members found that have provisional links. */
+PROVISIONAL
     }
 }

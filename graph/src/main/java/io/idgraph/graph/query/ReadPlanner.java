@@ -127,14 +127,7 @@ public final class ReadPlanner {
      */
     public ScatterGather<HeldPage> held(@Nullable Identifier identifier, @Nullable String cursor, int limit) {
         Rounds rounds = rounds();
-        HeldWalk walk = new HeldWalk(rounds, Cursors.parse(cursor, Keys.END), pageSize(limit));
-        walk.findAddressesAfterwards();
-        if (identifier == null) {
-            walk.listAllBut(List.of());
-        } else {
-            walk.listThoseOf(identifier);
-        }
-        return rounds.gather(walk::page);
+        return rounds.gather(new HeldListing(rounds, identifier, cursor, pageSize(limit))::page);
     }
 
     /**

@@ -1,2 +1,2 @@
-/** The search for hubs to block and held pairs to retry. */
+/** The search for hubs to block, introductions to part and held pairs to retry. */
 package io.idgraph.graph.repair;

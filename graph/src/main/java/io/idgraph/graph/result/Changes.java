@@ -101,13 +101,12 @@ public final class Changes {
             to.add(id);
             in.list(Identifier::read).forEach(identifier -> moved.put(identifier, id));
         }
-        return new Change(position, kind(from.size(), to.size()), from, to, moved, removed);
+        return new Change(position, kind(from, to), from, to, moved, removed);
     }
 
-    private static Change.Kind kind(int before, int after) {
-        return switch (before) {
+    private static Change.Kind kind(List<String> from, List<String> to) { return switch (from.size()) {
             case 0 -> Change.Kind.CREATED;
-            case 1 -> after == 1 ? Change.Kind.GROWN : Change.Kind.SPLIT;
+            case 1 -> to.size() > 1 ? Change.Kind.SPLIT : to.equals(from) ? Change.Kind.GROWN : Change.Kind.MERGED;
             default -> Change.Kind.MERGED;
         };
     }

@@ -1,5 +1,6 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.draft.DraftBuffers;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Outcomes;
@@ -31,18 +32,12 @@ final class Buffers {
     final byte[] wantedBy = new byte[Slice.TOUCH_KEYS];
     final long[] handles = new long[Slice.TOUCH_KEYS];
 
-    // For events that are not repeats.
-    final End[] ends = new End[Event.IDENTIFIERS_MAX];
-    final List<Draft> drafts = new ArrayList<>();
-    final ProfileReader reader = new ProfileReader();
-    final ByteWriter record = new ByteWriter(256);
-    final long[] indexKeys = new long[Slice.TOUCH_KEYS];
+    final DraftBuffers drafts = new DraftBuffers();
 
     private boolean taken;
 
     private Buffers() {
         Arrays.setAll(window, _ -> new Scouted());
-        Arrays.setAll(ends, _ -> new End());
     }
 
     /** A call that pauses or fails never gives them back, and so has them to itself. */
@@ -61,12 +56,7 @@ final class Buffers {
         for (int i = 0; i < Math.min(window.length, events + 1); i++) {
             window[i].event.clear();
         }
-        for (int i = 0; usedDrafts && i < ends.length && ends[i].length > 0; i++) {
-            ends[i].clear();
-        }
-        for (int i = 0; usedDrafts && i < drafts.size(); i++) {
-            drafts.get(i).close();
-        }
+if (usedDrafts) { drafts.release(); }
         taken = outcomes.byteSize() + changes.byteSize() > RESULT_BYTES_MAX;
         changes.clear();
     }

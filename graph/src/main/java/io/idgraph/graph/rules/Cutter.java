@@ -1,159 +1,155 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.draft.Decision;
+import io.idgraph.graph.draft.End;
+import io.idgraph.graph.draft.ProfileStore;
+import io.idgraph.graph.draft.Splitter;
+import io.idgraph.graph.draft.Steps;
+import io.idgraph.graph.draft.Workspace;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
+import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
+import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import io.idgraph.graph.state.RepairTask;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.Objects;
 
 /**
- * The events that take links away: unlink and block. All of an event's edges are removed first, and then each profile
- * that lost one is split once. A block can make a quarter of a million pieces, so the work is left as {@link Steps}.
+ * The events that take links away: unlink, block and part. All of an event's edges are removed first, and then each
+ * profile that lost one is split once. A block can make a quarter of a million pieces, so the work is left as
+ * {@link Steps}.
  */
 final class Cutter {
+    /** A larger piece is queued for repair without a look at its held partners. */
+    private static final int MEMBERS_SCREENED_MAX = 64;
+
     private final Home home;
     private final Workspace workspace;
     private final ProfileStore profiles;
-    private final PairStore pairs;
+    private final Claims claims;
     private final Outcomes.Builder outcomes;
     private final Splitter splitter;
     private final Steps steps;
-    private final Work work;
-    /** The members that lost an edge, by profile. */
-    private final Map<Draft, LooseEnds> looseEnds = new LinkedHashMap<>();
+    private final End neighbour = new End();
 
-    /** Each member once, in the order in which they came loose. */
-    private static final class LooseEnds {
-        final IntArrayList members = new IntArrayList();
-        private final BitSet known = new BitSet();
-
-        void add(int member) {
-            if (!known.get(member)) {
-                known.set(member);
-                members.add(member);
-            }
-        }
-    }
-
-    Cutter(Decision decision, Steps steps) {
-        this.steps = steps;
+    Cutter(Decision decision, Claims claims) {
+        this.claims = claims;
         home = decision.home();
         workspace = decision.workspace();
         profiles = decision.profiles();
-        pairs = decision.pairs();
         outcomes = decision.outcomes();
-        work = decision.work();
-        splitter = new Splitter(decision, steps);
+        steps = decision.steps();
+        splitter = new Splitter(decision);
     }
 
     void unlink(long ts) {
         for (int i = 0; i < workspace.endCount(); i++) {
-            for (int j = i + 1; j < workspace.endCount(); j++) {
-                retract(workspace.end(i), workspace.end(j), ts);
-            }
+            for (int j = i + 1; j < workspace.endCount(); j++) { retract(workspace.end(i), workspace.end(j), ts); }
         }
-        splitAndSave();
+        splitter.splitAndSaveAll((piece, _) -> queueForRetries(piece, home.position()));
         steps.once(() -> outcomes.addUnlink(splitter.endsAreTogether()));
     }
 
     void block(long ts) {
         steps.repeat(workspace.endCount(), i -> {
             End end = workspace.end(i);
-            if (home.edition() == Edition.THIRD) {
-                home.blocklist().block(end.identifier(), home.position(), ts);
-            } else {
-                home.blocklist().block(end.identifier());
-            }
-            if (end.exists() && end.profile().size() > 1) {
-                holdAllLinks(end);
-            }
+            home.blocklist().block(end.identifier(), home.position(), ts);
+            if (end.exists() && end.profile().size() > 1) { cutAllLinks(end); }
         });
-        splitAndSave();
+        splitter.splitAndSaveAll((piece, _) -> queueForRetries(piece, home.position()));
         steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
-    void separate(Draft twin) {
-        splitter.separate(twin);
+    /** Nothing is retried, so whoever contests an introduction gains nothing by it. */
+    void part() {
+        steps.repeat(workspace.endCount(), i -> {
+            End end = workspace.end(i);
+            IntList members = end.exists() ? end.profile().edges().provisionalNeighbours(end.member) : IntList.of();
+            steps.repeat(members.size(), n -> holdAsShared(end, neighbourOf(end, members.getInt(n))));
+        });
+        splitter.splitAndSaveAll(this::passOnEarlierSplit);
+        steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
     private void retract(End a, End b, long ts) {
-        int edge = a.edgeTo(b);
-        if (edge == Edges.ABSENT) {
-            PairRecord before = pairs.read(a, b);
-            pairs.write(a, b, before, dated(before.afterRetraction(ts), ts, before.retractedAt()));
-            return;
-        }
-        Edges edges = a.profile().edges();
-        long mark = Math.max(edges.mark(edge), ts);
-        pairs.write(
-                a,
-                b,
-                PairRecord.NEVER_SEEN,
-                dated(PairRecord.retracted(PairState.FORMER, mark, false), ts, Marks.NONE));
-        profiles.willChange(a.draft());
-        edges.remove(edge);
-        looseEndsOf(a).add(a.member);
-        looseEndsOf(b).add(b.member);
+        Claim claim = claims.of(a, b);
+        PairRecord past = claims.retraction(a, b, claim);
+        long mark = Math.max(ts, claim == null ? past.mark() : claim.mark());
+        PairRecord retraction = PairRecord.retracted(claim == null ? past.state() : PairState.FORMER, mark, false);
+        // An unlink without a date is only known to be as new as the mark.
+        claims.retract(a, b, claim, Marks.isDate(ts) ? retraction.withRetractionAt(Math.max(ts, past.retractedAt())) : retraction);
+        if (claim != null && !claim.isHeld()) { removeEdge(a, b); }
     }
 
-    /** An unlink without a date is only known to be as new as the mark. */
-    private PairRecord dated(PairRecord retracted, long ts, long lastRetraction) {
-        return home.edition() == Edition.THIRD && Marks.isDate(ts)
-                ? retracted.withRetractionAt(Math.max(ts, lastRetraction))
-                : retracted;
-    }
-
-    private void holdAllLinks(End blocked) {
+    private void cutAllLinks(End blocked) {
         profiles.willChange(blocked.draft());
-        IdentifierList members = blocked.profile().members();
         Edges edges = blocked.profile().edges();
         Neighbours neighbours = edges.neighbours();
-        LooseEnds loose = looseEndsOf(blocked);
-        loose.add(blocked.member);
-        PersonalTies ties = home.edition() == Edition.THIRD ? new PersonalTies(blocked, home.limits(), work) : null;
-        if (ties != null && ties.mayBeOnePersons()) {
-            home.blocklist().takeForACustomers(blocked.identifier());
-        }
-        End other = new End();
+        splitter.loosen(blocked);
         steps.repeat(neighbours.degree(blocked.member), i -> {
-            int member = neighbours.neighbour(blocked.member, i);
-            other.pointAt(
-                    members.array(),
-                    members.offset(member),
-                    members.length(member),
-                    members.hash(member),
-                    home.edition());
-            other.placeIn(blocked.draft(), member);
-            long mark = edges.mark(neighbours.edge(blocked.member, i));
-            PairRecord held = ties != null
-                    ? PairRecord.cut(mark, home.position(), ties.include(other))
-                    : PairRecord.held(HoldReason.BLOCKED, mark, home.edition() == Edition.SECOND);
-            pairs.write(blocked, other, PairRecord.NEVER_SEEN, held);
-            loose.add(member);
+            End other = neighbourOf(blocked, neighbours.neighbour(blocked.member, i));
+            int edge = neighbours.edge(blocked.member, i);
+            Claim linked = Claim.of(edges.mark(edge), edges.flags(edge));
+            claims.hold(blocked, other, linked, linked.cutBy(home.position()));
+            splitter.loosen(other);
         });
         steps.once(() -> edges.isolate(blocked.member));
     }
 
-    private LooseEnds looseEndsOf(End end) {
-        return looseEnds.computeIfAbsent(end.draft(), _ -> new LooseEnds());
+    private void holdAsShared(End a, End b) {
+        Claim linked = Objects.requireNonNull(claims.of(a, b));
+        claims.hold(a, b, linked, linked.heldAs(HoldReason.SHARED, 0).with(LinkFlags.PROVISIONAL, false));
+        removeEdge(a, b);
     }
 
-    private void splitAndSave() {
-        splitter.beginEvent();
-        steps.repeat(workspace.draftCount(), i -> {
-            Draft draft = workspace.draft(i);
-            LooseEnds loose = looseEnds.remove(draft);
-            splitter.splitAndSave(draft, loose == null ? new IntArrayList() : loose.members);
-        });
+    private void removeEdge(End a, End b) {
+        profiles.willChange(a.draft());
+        a.profile().edges().remove(a.edgeTo(b));
+        splitter.loosen(a);
+        splitter.loosen(b);
+    }
+
+    private End neighbourOf(End end, int member) {
+        IdentifierList members = end.profile().members();
+        neighbour.pointAt(members.array(), members.offset(member), members.length(member), members.hash(member), home.edition());
+        neighbour.placeIn(end.draft(), member);
+        return neighbour;
+    }
+
+    /** The task of a split that still waits names only one of the pieces that a part makes of its profile. */
+    private void passOnEarlierSplit(Profile piece, long splitAt) {
+        piece.setSplitAt(splitAt);
+        if (splitAt >= home.repairs().retries().earliest()) { queueForRetries(piece, splitAt); }
+    }
+
+    private void queueForRetries(Profile piece, long position) {
+        if (!home.policy().autoRepair() || piece.heldEnds() == 0) { return; }
+        Identifier owner = piece.members().get(piece.seniors().owner());
+        if (!home.blocklist().isBlocked(owner) && !holdsOnlyBlocked(piece)) {
+            piece.setSplitAt(position);
+            home.repairs().retries().add(new RepairTask(RepairTask.Cause.SPLIT, owner, position));
+        }
+    }
+
+    /** Most pieces of a blocked hub do, and its unblock will retry those pairs. */
+    private boolean holdsOnlyBlocked(Profile piece) {
+        if (piece.size() > MEMBERS_SCREENED_MAX) { return false; }
+        long blocked = 0;
+        for (int member = 0; member < piece.members().slots(); member++) {
+            List<Identifier> listed = piece.has(member) ? piece.holds().of(member).listed() : List.of();
+            for (Identifier partner : listed) { blocked += home.blocklist().isBlocked(partner) ? 1 : 0; }
+        }
+        return blocked == piece.heldEnds();
     }
 }

@@ -1,19 +1,21 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.event.Event;
+import io.idgraph.graph.draft.Decision;
+import io.idgraph.graph.draft.End;
+import io.idgraph.graph.draft.IgnoredTimes;
+import io.idgraph.graph.draft.Merger;
+import io.idgraph.graph.draft.Work;
+import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
-import io.idgraph.graph.identifier.HashedEmails;
-import io.idgraph.graph.policy.Edition;
-import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.Holds.PairState;
-import io.idgraph.graph.profile.Marks;
-import io.idgraph.graph.result.Changes;
+import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.result.HoldReason;
-import io.idgraph.graph.result.HoldTraits;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
+import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
 import org.jspecify.annotations.Nullable;
@@ -22,190 +24,119 @@ import org.jspecify.annotations.Nullable;
 final class Linker {
     private final Home home;
     private final Workspace workspace;
-    private final ProfileStore profiles;
-    private final PairStore pairs;
-    private final Trial trial;
-    private final HubWatch hubs;
+    private final Claims claims;
+    private final Doubts doubts;
+    private final Merger merger;
+    private final Joiner joiner;
+    private final Watch watch;
     private final IgnoredTimes ignoredTimes;
     private final Outcomes.Builder outcomes;
-    private final Changes.Writer changes;
-    private final Work work;
+private final Work work;
 
-    Linker(Decision decision) {
+    Linker(Decision decision, Claims claims) {
+        this.claims = claims;
         home = decision.home();
         workspace = decision.workspace();
-        profiles = decision.profiles();
-        pairs = decision.pairs();
         outcomes = decision.outcomes();
-        changes = decision.changes();
-        work = decision.work();
-        trial = new Trial(decision);
-        hubs = new HubWatch(home);
+work = decision.work();
+        doubts = new Doubts(decision, claims);
+        merger = new Merger(decision);
+        joiner = new Joiner(decision, claims, merger);
+        watch = new Watch(decision);
         ignoredTimes = new IgnoredTimes(home);
     }
 
     /** Applies the event that is in the workspace. */
     void apply(EventCursor event) {
-        for (int i = 0; event.op() != Op.RETRY && i < workspace.endCount(); i++) {
-            see(workspace.end(i), seenTimeOf(event));
-            ignoredTimes.note(event, workspace.end(i));
-        }
+        if (event.op() != Op.RETRY) { merger.seeEnds(event); }
         boolean anyHeld = false;
         boolean anyStale = false;
         for (int i = 0; i < workspace.endCount(); i++) {
             for (int j = i + 1; j < workspace.endCount(); j++) {
-                Status status = applyToPair(event, i, j);
-                anyHeld |= status == Status.HELD;
-                anyStale |= status == Status.STALE;
+                End a = workspace.end(i);
+                End b = workspace.end(j);
+                Claim claim = applyToPair(event, a, b);
+                anyStale |= claim == null;
+                if (claim != null && claim.isHeld()) {
+                    anyHeld = true;
+                    int placeA = outcomes.placeOf(i, a.array, a.offset, a.length);
+                    outcomes.noteHeld(placeA, outcomes.placeOf(j, b.array, b.offset, b.length), claim.traits());
+                }
             }
         }
-        save();
+        watch.finishEvent();
+        joiner.saveAll();
         outcomes.add(anyHeld ? Status.HELD : anyStale ? Status.STALE : Status.APPLIED, anyHeld && anyStale);
     }
 
-    /** A fast clock must not make a hub look slow, so it counts as far back as it can be ahead. */
-    private static long seenTimeOf(EventCursor event) {
-        boolean mayBeFast = event.is(Flags.UNSURE) && Marks.isDate(event.ts());
-        return event.ts() - (mayBeFast ? Event.UNSURE_AHEAD_MILLIS_MAX : 0);
+    /** Returns the pair's claim afterwards, or null if it has none. */
+    private @Nullable Claim applyToPair(EventCursor event, End a, End b) {
+        Claim before = claims.of(a, b);
+        return switch (event.op()) {
+            case LINK -> before == null ? linkAnew(event, a, b) : linkAgain(event, a, b, before);
+            case RELEASE -> release(event, a, b, before);
+            default -> before != null && before.isHeld() ? attempt(a, b, before, before, false) : before;
+        };
     }
 
-    /** What a link or release does to each identifier, whatever becomes of its pairs. */
-    private void see(End end, long ts) {
-        if (!end.exists()) {
-            workspace.create(end, home.counters().identifiers++);
-            if (HashedEmails.isAddress(end.array, end.offset)) {
-                home.blocklist().learnAddress(end.array, end.offset, end.length);
-            }
-        } else if (end.differsFromMember()) {
-            learnAddress(end);
+    private @Nullable Claim linkAnew(EventCursor link, End a, End b) {
+        PairRecord past = claims.retraction(a, b, null);
+        if (link.ts() <= past.mark()) { return null; }
+        if (past.isStored() && (link.is(Flags.UNSURE) || ignoredTimes.include(link.ts(), a, b))) {
+            claims.retract(a, b, null, past.afterUnsureLink(link.ts()));
+            return null;
         }
-        if (home.edition() != Edition.FIRST
-                && (end.draft().isUnborn() || ts > end.profile().seen(end.member))) {
-            profiles.willChange(end.draft());
-            end.profile().raiseSeen(end.member, ts);
-        }
+        int flags = link.is(Flags.CONFIRMED) ? LinkFlags.CONFIRMED : doubts.include(a, b) ? LinkFlags.DOUBTED : LinkFlags.NONE;
+        return claimAnew(a, b, past, claims.open(a, b, past, link.ts(), flags), false);
     }
 
-    private void learnAddress(End end) {
-        profiles.willChange(end.draft());
-        work.addBytes(end.profile().members().byteSize());
-        end.profile().respell(end.member, end.array, end.offset, end.length);
-        end.draft().lineage.gainAddress(end.identifier());
-        home.blocklist().learnAddress(end.array, end.offset, end.length);
-        home.busiestHubs().rename(end.profile().age(end.member), end.identifier());
+    /** A confirmed link counts even if a plain one with the same time, or a later one, has come before it. */
+    private Claim linkAgain(EventCursor link, End a, End b, Claim before) {
+        boolean vouched = link.is(Flags.CONFIRMED);
+        // A fast clock makes no later day.
+        long sureTs = link.is(Flags.UNSURE) ? before.mark() : link.ts();
+        Claim claim = before.with(link.ts(), LinkFlags.afterLink(before.flags(), before.mark(), sureTs, vouched));
+        boolean isNews = link.ts() > before.mark() || (claim.flags() != before.flags() && link.ts() > claims.retraction(a, b, before).linksCountAbove());
+        if (!isNews || (before.isHeld() && ignoredTimes.include(link.ts(), a, b))) { return before; }
+        if (claim.is(LinkFlags.CONFIRMED) && !before.is(LinkFlags.CONFIRMED)) { watch.noteConfirmation(a, b); }
+        return before.isHeld() ? attempt(a, b, before, claim, false) : claims.update(a, b, before, claim);
     }
 
-    private Status applyToPair(EventCursor event, int first, int second) {
-        End a = workspace.end(first);
-        End b = workspace.end(second);
-        Op op = event.op();
-        boolean marks = op == Op.LINK || (op == Op.RELEASE && home.edition() != Edition.FIRST);
-        long ts = marks ? event.ts() : Marks.NONE;
-        int edge = a.edgeTo(b);
-        if (edge != Edges.ABSENT) {
-            if (ts > a.profile().edges().mark(edge)) {
-                profiles.willChange(a.draft());
-                a.profile().edges().raiseMark(edge, ts);
-            }
-            return Status.APPLIED;
+    private @Nullable Claim release(EventCursor release, End a, End b, @Nullable Claim before) {
+        PairRecord past = claims.retraction(a, b, before);
+        if (release.ts() < past.releasableFrom(home.policy().timeOfUndatedState(release.ts(), release.is(Flags.RECEIVED)))) { return before; }
+        if (before == null) {
+            return claimAnew(a, b, past, claims.open(a, b, past, Math.max(past.mark(), release.ts()), LinkFlags.CONFIRMED), true);
         }
-        PairRecord before = pairs.read(a, b);
-        boolean tried = trial.isDue(event, a, b, before);
-        if (!tried && op == Op.LINK && ts > before.mark() && !before.isHeld()) {
-            pairs.write(a, b, before, before.afterUnsureLink(ts));
-        }
-        HoldTraits held = tried ? tryPair(event, a, b, before, Math.max(ts, before.mark())) : before.traits();
-        if (held != null) {
-            int placeA = outcomes.placeOf(first, a.array, a.offset, a.length);
-            outcomes.noteHeld(placeA, outcomes.placeOf(second, b.array, b.offset, b.length), held);
-            return Status.HELD;
-        }
-        return tried ? Status.APPLIED : Status.STALE;
+        Claim claim = before.with(release.ts(), (before.flags() | LinkFlags.CONFIRMED) & ~(LinkFlags.DOUBTED | LinkFlags.PROVISIONAL));
+        watch.noteConfirmation(a, b);
+        return before.isHeld() ? attempt(a, b, before, claim, true) : claims.update(a, b, before, claim);
     }
 
-    /** Links the pair and returns null, or holds it and returns how. */
-    private @Nullable HoldTraits tryPair(EventCursor event, End a, End b, PairRecord before, long mark) {
-        HoldReason reason = trial.reasonToHold(event, a, b, before);
-        PairRecord held = reason == null ? null : trial.held(event, a, b, before, reason, mark);
-        if (held != null) {
-            pairs.write(a, b, before, held);
-        } else {
-            pairs.remove(a, b, before);
-            if (!a.sharesProfileWith(b)) {
-                merge(a.draft(), b.draft());
-            }
-            profiles.willChange(a.draft());
-            a.profile().link(a.member, b.member, mark);
-        }
-        if (before.state() == PairState.NONE) {
-            hubs.noteNewPartner(a, b.kind);
-            hubs.noteNewPartner(b, a.kind);
-        }
-        return held == null ? null : held.traits();
+    private Claim claimAnew(End a, End b, PairRecord past, Claim claim, boolean released) {
+        boolean isFirst = past.state() != PairState.FORMER;
+        boolean apart = !a.sharesProfileWith(b);
+        watch.countPartners(a, b, isFirst, claim.is(LinkFlags.DOUBTED));
+        Claim tried = attempt(a, b, null, claim, released);
+        if (isFirst) { watch.noteFirstTry(a, b, apart, tried.reason() == HoldReason.SHARED); }
+        return tried;
     }
 
-    /** The better owner's ID survives; apart from that, the smaller profile moves into the larger. */
-    private void merge(Draft a, Draft b) {
-        boolean onlyOneIsStored = a.isUnborn() != b.isUnborn();
-        boolean aKeepsId = onlyOneIsStored
-                ? b.isUnborn()
-                : home.edition().ownerRank(a.profile) < home.edition().ownerRank(b.profile);
-        boolean aIsHost = onlyOneIsStored ? b.isUnborn() : a.profile.size() >= b.profile.size();
-        Draft host = aIsHost ? a : b;
-        Draft guest = aIsHost ? b : a;
-
-        mergeIds(aKeepsId ? a : b, aKeepsId ? b : a);
-        if (aKeepsId != aIsHost) {
-            Lineage surviving = guest.lineage;
-            guest.lineage = host.lineage;
-            host.lineage = surviving;
+    /** Links the pair, or holds it. */
+    private Claim attempt(End a, End b, @Nullable Claim before, Claim claim, boolean released) {
+        Trial trial = new Trial(home.limits(), claim, a, b, !a.sharesProfileWith(b));
+        if (home.limits().matchesHashes() && trial.apart() && a.profile().count(Kind.EMAIL) > 0 && b.profile().count(Kind.EMAIL) > 0) {
+            work.addEdgesSeen(a.profile().size() + b.profile().size());
         }
-        profiles.willChange(host);
-        if (!guest.isUnborn() && !guest.isTwinOf(host)) {
-            profiles.dissolve(guest, host.handle);
-            work.addEdgesSeen(guest.profile.linkedPairs());
-            if (guest.isLive()) {
-                home.spareGiant().offer(guest.profile);
-            }
-        }
-        workspace.pour(guest, host);
+        HoldReason reason = a.isBlockedIn(home) || b.isBlockedIn(home) ? HoldReason.BLOCKED : trial.reasonToHold(released);
+        if (reason == null) { return joiner.link(a, b, before, trial, released); }
+        long block = reason == HoldReason.BLOCKED ? blockInTheWay(a, b, claim) : claim.is(Claim.CUT) ? claim.block() : 0;
+        return claims.hold(a, b, before, claim.heldAs(reason, block).with(LinkFlags.PROVISIONAL, claim.is(LinkFlags.PROVISIONAL) && trial.isIntact()));
     }
 
-    private void mergeIds(Draft survivor, Draft loser) {
-        if (!loser.isUnborn()) {
-            profiles.retireId(loser.lineage, loser.profile);
-        }
-        if (!survivor.isUnborn()) {
-            survivor.lineage.gain(loser.lineage, loser.profile);
-        }
-    }
-
-    private void save() {
-        long position = home.counters().position;
-        int changeBytes = changes.byteSize();
-        for (int i = 0; i < workspace.draftCount(); i++) {
-            Draft draft = workspace.draft(i);
-            boolean created = draft.isUnborn();
-            if (created || draft.lineage.gainedCount > 0) {
-                draft.profile.setVersion(position);
-            }
-            profiles.save(draft);
-            if (created) {
-                changes.created(position, draft.profile);
-            } else if (draft.lineage.gainedCount > 0) {
-                Lineage lineage = draft.lineage;
-                changes.grownOrMerged(
-                        position,
-                        lineage.formerIds,
-                        lineage.id,
-                        lineage.gainedCount,
-                        lineage.gained,
-                        lineage.replacedHashes);
-            }
-        }
-        work.addBytes(changes.byteSize() - changeBytes);
-        for (int i = 0; i < workspace.endCount(); i++) {
-            profiles.indexIfNew(workspace.end(i));
-        }
+    /** A pair stays with its block while that lasts, and then passes to the other end's. */
+    private long blockInTheWay(End a, End b, Claim claim) {
+        long ofB = home.blocklist().lastBlockOf(b.identifier());
+        return !a.isBlockedIn(home) || (b.isBlockedIn(home) && ofB == claim.block()) ? ofB : home.blocklist().lastBlockOf(a.identifier());
     }
 }

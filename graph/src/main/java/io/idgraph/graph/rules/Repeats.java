@@ -6,7 +6,9 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
@@ -16,7 +18,7 @@ import io.idgraph.wire.ByteWriter;
 
 /**
  * Recognises a link whose pairs are all linked already. Nine live events in ten are such repeats; they can only raise
- * marks and seen times, and are handled here without unpacking the profile or allocating.
+ * marks and seen times and confirm pairs, and are handled here without unpacking the profile or allocating.
  */
 public final class Repeats {
     private final ProfileReader reader = new ProfileReader();
@@ -37,7 +39,7 @@ public final class Repeats {
     public boolean check(Slice slice, long handle, EventCursor link, ByteWriter marks) {
         boolean repeat = reader.look(slice, handle) && isRepeat(link, Edition.CURRENT);
         if (repeat) {
-            Marks.writeMembers(members, marksRise ? link.identifierCount() : 0, marks);
+            Marks.writeMembers(members, marksRise ? link.identifierCount() : 0, link.is(Flags.CONFIRMED), marks);
         }
         return repeat;
     }
@@ -54,7 +56,7 @@ public final class Repeats {
                 slice.patchProfile(handle, 0, record, 0, PackedProfile.headLength(record, 0));
             } else {
                 slice.beforeMarksChange(handle);
-                Marks.raise(live, members, link.identifierCount(), link.ts());
+                Marks.raise(live, members, link.identifierCount(), link.ts(), link.is(Flags.CONFIRMED));
             }
         }
         return true;
@@ -64,7 +66,8 @@ public final class Repeats {
         if (!PackedProfile.holdsMark(link.ts())) {
             return false;
         }
-        if (edition != Edition.FIRST && !reader.hasSeen()) {
+        boolean confirms = edition.isAtLeast(Edition.FOURTH);
+if (confirms ? !reader.hasHistories() : edition != Edition.FIRST && !reader.hasSeen()) {
             return false; // The record has yet to be given room for them.
         }
         int count = link.identifierCount();
@@ -79,18 +82,18 @@ public final class Repeats {
         }
 
         Profile live = reader.live();
-        return live == null ? allLinkedInRecord(count, link.ts()) : allLinked(live, count, link.ts());
+        boolean vouched = confirms && link.is(Flags.CONFIRMED);
+return live == null ? allLinkedInRecord(count, link.ts(), confirms, vouched) : allLinked(live, count, link.ts(), confirms, vouched);
     }
 
-    private boolean allLinkedInRecord(int count, long ts) {
-        byte[] record = reader.packed();
+    private boolean allLinkedInRecord(int count, long ts, boolean confirms, boolean vouched) { byte[] record = reader.packed();
+if (confirms && PackedProfile.needsRules(record, 0, packedMembers, ts, vouched)) { return false; }
         // The record is a copy, so this changes nothing until it is written back.
-        marksRise = PackedProfile.raiseMarks(record, 0, packedMembers, ts);
+        marksRise = PackedProfile.raiseMarks(record, 0, packedMembers, ts, vouched);
         return PackedProfile.countEdges(record, 0, packedMembers) == count * (count - 1) / 2;
     }
 
-    private boolean allLinked(Profile live, int count, long ts) {
-        Edges edges = live.edges();
+    private boolean allLinked(Profile live, int count, long ts, boolean confirms, boolean vouched) { Edges edges = live.edges();
         marksRise = false;
         for (int i = 0; i < count; i++) {
             marksRise |= live.hasSeen() && live.seen(members[i]) < ts;
@@ -99,7 +102,10 @@ public final class Repeats {
                 if (edge == Edges.ABSENT) {
                     return false;
                 }
-                marksRise |= edges.mark(edge) < ts;
+                int flags = edges.flags(edge);
+boolean crowded = History.is(live.history(members[i]) | live.history(members[j]), History.CROWDED);
+if (confirms && LinkFlags.needRules(flags, edges.mark(edge), ts, vouched, crowded)) { return false; }
+marksRise |= edges.mark(edge) < ts || (vouched && LinkFlags.afterLink(flags, edges.mark(edge), ts, true) != flags);
             }
         }
         return true;

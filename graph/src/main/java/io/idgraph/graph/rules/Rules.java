@@ -2,12 +2,21 @@ package io.idgraph.graph.rules;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.idgraph.graph.draft.Decision;
+import io.idgraph.graph.draft.Draft;
+import io.idgraph.graph.draft.End;
+import io.idgraph.graph.draft.Rulebook;
+import io.idgraph.graph.draft.Splitter;
+import io.idgraph.graph.draft.Work;
+import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.legacy.OldRules;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -39,9 +48,7 @@ public final class Rules {
     private final long firstPosition;
     // Made when first needed, because many small batches hold nothing but repeats.
     private @Nullable Decision decision;
-    private @Nullable Linker linker;
-    private @Nullable Cutter cutter;
-    private @Nullable Steps steps;
+    private @Nullable Rulebook rulebook;
 
     private Rules(Home home, Slice slice) {
         this.home = home;
@@ -120,10 +127,8 @@ public final class Rules {
 
     /** Returns whether the event is done. */
     private boolean takeSteps(long workBudget) {
-        if (steps != null && !steps.isEmpty()) {
-            steps.run(workBudget);
-        }
-        return steps == null || steps.isEmpty();
+        if (decision != null && !decision.steps().isEmpty()) { decision.steps().run(workBudget); }
+return decision == null || decision.steps().isEmpty();
     }
 
     private Decided pause() {
@@ -148,7 +153,8 @@ public final class Rules {
             return;
         }
         if (decision == null) {
-            decision = Decision.over(home, slice, work, buffers);
+            decision = Decision.over(home, slice, work, buffers.drafts, outcomes, buffers.changes);
+rulebook = home.edition() == Edition.CURRENT ? new CurrentRules(decision) : new OldRules(decision);
         }
         decision.profiles().beginEvent();
         loadAndApply(decision, event, identifierKeys);
@@ -161,24 +167,14 @@ public final class Rules {
             outcomes.add(Status.APPLIED);
             return;
         }
-        Draft twin = decision.workspace().twinInTheWay(event.op() == Op.UNLINK || event.op() == Op.BLOCK);
+        Draft twin = decision.workspace().twinInTheWay(event.op() == Op.UNLINK || event.op() == Op.BLOCK || event.op() == Op.PART);
         if (twin != null) {
-            cutter(decision).separate(twin);
-            Objects.requireNonNull(steps).once(() -> loadAndApply(decision, event, identifierKeys));
+            new Splitter(decision).separate(twin);
+decision.steps().once(() -> loadAndApply(decision, event, identifierKeys));
             return;
         }
         prepare(decision, event.op());
-        if (event.is(Flags.STATED)) {
-            new Restater(decision).apply(event.event());
-            return;
-        }
-        switch (event.op()) {
-            case LINK, RELEASE, RETRY -> linker(decision).apply(event);
-            case UNLINK -> cutter(decision).unlink(event.ts());
-            case BLOCK -> cutter(decision).block(event.ts());
-            case PART -> throw new UnsupportedOperationException();
-            case UNBLOCK -> unblock(decision.workspace(), event);
-        }
+        Objects.requireNonNull(rulebook).apply(event);
     }
 
     /** Only a link or a release teaches a profile an address. */
@@ -205,34 +201,5 @@ public final class Rules {
         }
         slice.addOp(hash);
         return true;
-    }
-
-    private void unblock(Workspace workspace, EventCursor event) {
-        long upgradedAt = Trial.upgradeTimeFor(event, home);
-        boolean anyStale = false;
-        for (int i = 0; i < workspace.endCount(); i++) {
-            Identifier identifier = workspace.end(i).identifier();
-            if (home.blocklist().isBlockedAfter(identifier, event.ts(), upgradedAt)) {
-                anyStale = true;
-            } else {
-                home.blocklist().unblock(identifier);
-            }
-        }
-        outcomes.add(anyStale ? Status.STALE : Status.APPLIED);
-    }
-
-    private Linker linker(Decision current) {
-        if (linker == null) {
-            linker = new Linker(current);
-        }
-        return linker;
-    }
-
-    private Cutter cutter(Decision current) {
-        if (cutter == null) {
-            steps = new Steps(work);
-            cutter = new Cutter(current, steps);
-        }
-        return cutter;
     }
 }

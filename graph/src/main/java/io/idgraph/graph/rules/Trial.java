@@ -1,228 +1,88 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.event.EventCursor;
-import io.idgraph.graph.event.Flags;
-import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Kind;
-import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.Level;
 import io.idgraph.graph.policy.Limits;
-import io.idgraph.graph.profile.Marks;
-import io.idgraph.graph.profile.UnlinkedPairs;
+import io.idgraph.graph.policy.Party;
+import io.idgraph.graph.policy.WeakJoins;
+import io.idgraph.graph.profile.History;
+import io.idgraph.graph.profile.LinkFlags;
+import io.idgraph.graph.profile.Member;
+import io.idgraph.graph.profile.Tally;
 import io.idgraph.graph.result.HoldReason;
-import io.idgraph.graph.result.Trust;
-import io.idgraph.graph.state.Home;
-import io.idgraph.graph.state.PairRecord;
-import java.util.concurrent.TimeUnit;
+import io.idgraph.graph.state.Claim;
 import org.jspecify.annotations.Nullable;
 
-/** Judges a pair that is not linked: whether an event tries it, why it is held, and what it then remembers. */
-final class Trial {
-    private final Home home;
-    private final Workspace workspace;
-    private final Work work;
-    private final BlockedBuyers blockedBuyers;
-    private final Waits waits;
-    private final IgnoredTimes ignoredTimes;
+/**
+ * Judges one pair, of which neither end is blocked, against its two profiles as they stand. It changes nothing.
+ *
+ * @param first the end that comes first in an event
+ * @param apart whether the ends are in two profiles
+ */
+public record Trial(Limits limits, Claim claim, Party first, Party second, boolean apart) {
 
-    Trial(Decision decision) {
-        home = decision.home();
-        workspace = decision.workspace();
-        work = decision.work();
-        blockedBuyers = new BlockedBuyers(decision);
-        waits = new Waits(home);
-        ignoredTimes = new IgnoredTimes(home);
+    /** Why the pair must be held, or null. */
+    public @Nullable HoldReason reasonToHold(boolean released) {
+        HoldReason cap = apart ? limits.capBetween(first.profile(), second.profile()) : limits.reasonWithin(first.profile());
+        if (cap != null || released || returnsAsItWas()) { return cap; }
+        if (!apart) { return isContested() && isInsideIntroduction() ? HoldReason.SHARED : null; }
+        if (limits.passTypeLimit(first.profile(), second.profile())) { return HoldReason.TYPE_LIMIT; }
+        if (isShared() && !introduces()) { return HoldReason.SHARED; }
+        boolean needsConfirming = limits.confirmsEmails() && !claim.is(LinkFlags.CONFIRMED | Claim.CUT) && (claim.is(LinkFlags.DOUBTED) || bringsASecond(first) || bringsASecond(second));
+        return needsConfirming ? HoldReason.UNCONFIRMED : null;
     }
 
-    /**
-     * The time that stands in for those that an earlier release did not keep. Two releases never run together, so an
-     * event that this one stamped is newer than all of them, even if it then had to wait for the upgrade.
-     */
-    static long upgradeTimeFor(EventCursor event, Home home) {
-        long since = home.edition() == Edition.THIRD ? home.policy().editionSince() : 0;
-        return event.is(Flags.RECEIVED) ? Math.min(since, event.ts()) : since;
+    /** Whether it is cut, and neither end's profile has since gained anything but uncut browsers. */
+    boolean isIntact() { return claim.cutAt() != 0 && isIntactAt(first) && isIntactAt(second); }
+
+    boolean returnsAsItWas() { return isIntact() && !(claim.is(LinkFlags.PROVISIONAL) && isContested()); }
+
+    /** Whether both profiles have something better than this pair to tell who they are. */
+    boolean isShared() {
+        Level level = level();
+        if (!apart || level == Level.STRONG) { return false; }
+        Tally a = first.profile();
+        Tally b = second.profile();
+        if (limits.weakJoins() == WeakJoins.ANY) { return limits.bothBring(a, b, Kind.LOGIN) || limits.bothBring(a, b, Kind.EMAIL); }
+        // The second is most often a new browser, which settles it.
+        return bringsMoreThan(level, b, a) && bringsMoreThan(level, a, b);
     }
 
-    /** Whether the event tries the pair. Nothing that is older than a retraction does, and no link does so twice. */
-    boolean isDue(EventCursor event, End a, End b, PairRecord pair) {
-        return switch (event.op()) {
-            case RETRY -> pair.isHeld();
-            case RELEASE -> !isThird() || event.ts() >= pair.releasableFrom(upgradeTimeFor(event, home));
-            default -> bringsNews(event, pair) && !(pair.isStored() && ignoredTimes.include(event.ts(), a, b));
-        };
+    /** Whether it is a weak pair within a profile that only an introduction holds together. */
+    boolean isInsideIntroduction() {
+        Tally profile = first.profile();
+        return !apart && profile.count(Kind.LOGIN) > 0 && profile.count(Kind.EMAIL) > 0 && first.person().is(History.INTRODUCED) && level() != Level.STRONG;
     }
 
-    private boolean bringsNews(EventCursor link, PairRecord pair) {
-        return link.ts() > pair.mark()
-                ? !link.is(Flags.UNSURE) || pair.isHeld() || !pair.isStored()
-                : isLateConfirmation(link, pair);
+    /** Held and retracted pairs count, so nothing clears the way for a stranger. */
+    private boolean introduces() {
+        Tally a = first.profile();
+        Tally b = second.profile();
+        if (limits.weakJoins() != WeakJoins.FIRST || !first.kind().isPerson() || !(areLoginAndEmail(a, b) || areLoginAndEmail(b, a))) { return false; }
+        Member through = second.member();
+        return Kind.PERSONAL.stream().allMatch(kind -> through.everPaired(kind) <= 1) && isFreeFor(first.person(), second.person()) && isFreeFor(second.person(), first.person());
     }
 
-    @Nullable
-    HoldReason reasonToHold(EventCursor event, End a, End b, PairRecord before) {
-        if (isBlocked(a) || isBlocked(b)) {
-            return HoldReason.BLOCKED;
-        }
-        Limits limits = home.limits();
-        if (a.sharesProfileWith(b)) {
-            return limits.reasonWithin(a.profile());
-        }
-        if (event.op() == Op.RELEASE) {
-            return limits.capBetween(a.profile(), b.profile());
-        }
-        if (limits.matchesHashes()
-                && a.profile().count(Kind.EMAIL) > 0
-                && b.profile().count(Kind.EMAIL) > 0) {
-            work.addEdgesSeen(a.profile().size() + b.profile().size());
-        }
-        boolean weakEnd = (isWeak(a) || isWeak(b)) && !waits.bringsBackAPiece(event, a, b, before);
-        HoldReason reason = limits.reasonBetween(a.profile(), b.profile(), weakEnd);
-        if (reason == null && weakEnd && waits.hold(event, a, b, before)) {
-            return HoldReason.SHARED;
-        }
-        return reason == null && lacksConfirmation(event, a, b, before) ? HoldReason.UNCONFIRMED : reason;
+    private static boolean areLoginAndEmail(Tally login, Tally email) {
+        return login.count(Kind.LOGIN) == 1 && login.count(Kind.EMAIL) == 0 && email.count(Kind.EMAIL) == 1 && email.count(Kind.LOGIN) == 0;
     }
 
-    /** The record of a pair that the event has tried and held. */
-    PairRecord held(EventCursor event, End a, End b, PairRecord before, HoldReason reason, long mark) {
-        if (!isThird()) {
-            return PairRecord.held(reason, mark, before.wasLinked());
-        }
-        long block =
-                reason == HoldReason.BLOCKED ? blockInTheWay(a, b, before) : before.wasLinked() ? before.block() : 0;
-        Trust trust = trustAfter(event, a, b, before, reason);
-        return before.heldAgain(reason, mark, trust, block, reserves(a, b, before, reason, trust));
+    private static boolean isFreeFor(Member person, Member other) {
+        return person.everPaired(Kind.LOGIN) + person.everPaired(Kind.EMAIL) == 0 && (!History.hasMatch(person.history()) || person.isMatchedWith(other));
     }
 
-    /** A pair reserves its ends from its first try, for as long as nothing but a block or a wait holds it. */
-    private boolean reserves(End a, End b, PairRecord before, HoldReason reason, Trust trust) {
-        if (before.isHeld() && !before.reserves()) {
-            return false;
-        }
-        if (reason == HoldReason.BLOCKED) {
-            return before.reserves() || waits.isGivenByACustomer(a, b, trust) || waits.isGivenByACustomer(b, a, trust);
-        }
-        return reason == HoldReason.SHARED
-                && (before.reserves() || (trust != Trust.DOUBTED && waits.isFirstClaim(a, b)))
-                && home.limits().reasonBetween(a.profile(), b.profile(), true) == null;
+    private boolean bringsMoreThan(Level level, Tally profile, Tally other) {
+        return limits.highestLevel(profile, !limits.hasOnlyEmailsOf(profile, other)).isAbove(level);
     }
 
-    /** A confirmed link counts even if a plain one with the same time, or a later one, has come before it. */
-    private boolean isLateConfirmation(EventCursor link, PairRecord pair) {
-        return isThird()
-                && link.is(Flags.CONFIRMED)
-                && pair.isHeld()
-                && pair.trust() != Trust.CONFIRMED
-                // The link may be the very one that a block has undone.
-                && !pair.wasLinked()
-                && link.ts() > pair.retractedAt();
+    private boolean bringsASecond(Party end) { return end.kind().isContact() && limits.bothBring(first.profile(), second.profile(), end.kind()); }
+
+    private boolean isIntactAt(Party end) {
+        long since = end.member().intactSince();
+        return since != 0 && claim.cutAt() >= since;
     }
 
-    private boolean lacksConfirmation(EventCursor event, End a, End b, PairRecord before) {
-        boolean isRetry = event.op() == Op.RETRY && isThird();
-        // A retry brings no news, so a doubt stands even if the first email has gone meanwhile.
-        boolean inDoubt = isSecondEmail(a, b)
-                || isSecondEmail(b, a)
-                || (event.op() == Op.LINK && isThird() && (isKeptFromALogin(a, b) || isKeptFromALogin(b, a)))
-                || (isRetry && wasInDoubt(before) && home.limits().confirmsEmails());
-        return inDoubt && !isConfirmed(event, before) && !(isRetry && before.wasLinked());
-    }
+    private boolean isContested() { return first.member().is(History.CONTESTED) || second.member().is(History.CONTESTED); }
 
-    private Trust trustAfter(EventCursor event, End a, End b, PairRecord before, HoldReason reason) {
-        if (isConfirmed(event, before)) {
-            return Trust.CONFIRMED;
-        }
-        if (reason == HoldReason.UNCONFIRMED || wasInDoubt(before)) {
-            return Trust.DOUBTED;
-        }
-        if (event.op() == Op.RETRY) {
-            return before.trust();
-        }
-        boolean followsAnEmail = !before.isHeld() && blockedBuyers.followsAHeldEmail(b, a);
-        boolean comesWithAGift = !before.wasLinked() && blockedBuyers.mayBringARecipient(b, a);
-        return followsAnEmail || comesWithAGift || mayBeAFriends(a) || mayBeAFriends(b) ? Trust.DOUBTED : Trust.PLAIN;
-    }
-
-    /** Whether the event offers this end as a second email. Its pair with the buyer's browser is then no better. */
-    private boolean mayBeAFriends(End end) {
-        for (int i = 0; end.kind == Kind.EMAIL && i < workspace.endCount(); i++) {
-            End other = workspace.end(i);
-            if (!other.sharesProfileWith(end) && !isWeak(other) && isSecondEmail(end, other)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /**
-     * Whether the end is a second email for one of the event's logins. Then it is not the partner's either, as when
-     * the buyer uses somebody else's browser.
-     */
-    private boolean isKeptFromALogin(End end, End partner) {
-        for (int i = 0; end.kind == Kind.EMAIL && partner.kind != Kind.LOGIN && i < workspace.endCount(); i++) {
-            End other = workspace.end(i);
-            if (other.kind == Kind.LOGIN && !other.sharesProfileWith(end) && isSecondEmail(end, other)) {
-                return true;
-            }
-        }
-        return blockedBuyers.wouldJoinTheBuyer(end, partner);
-    }
-
-    private static boolean wasInDoubt(PairRecord pair) {
-        return pair.isHeld() && (pair.isDoubted() || pair.reason() == HoldReason.UNCONFIRMED);
-    }
-
-    private boolean isConfirmed(EventCursor event, PairRecord before) {
-        return before.trust() == Trust.CONFIRMED
-                || event.op() == Op.RELEASE
-                || (event.op() == Op.LINK && (event.is(Flags.CONFIRMED) || comesAnotherDay(event, before)));
-    }
-
-    /** A gift is sent once, but a person's own address comes again another day. */
-    private boolean comesAnotherDay(EventCursor link, PairRecord before) {
-        boolean daysAreKnown = !isThird() || (Marks.isDate(before.mark()) && !link.is(Flags.UNSURE));
-        return before.isHeld() && daysAreKnown && day(before.mark()) < day(link.ts()) && !namesACrowd();
-    }
-
-    /** Among many strangers' emails, as at a till, some come again another day too. */
-    private boolean namesACrowd() {
-        for (int i = 0; isThird() && i < workspace.endCount(); i++) {
-            End end = workspace.end(i);
-            UnlinkedPairs unlinked = end.profile().holds().of(end.member);
-            long doubted = unlinked == null ? 0 : unlinked.doubtedEmails();
-            if (doubted > 0 && doubted + end.profile().count(Kind.EMAIL) >= HubWatch.KNOWN_PEOPLE_PER_HUB) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static long day(long ts) {
-        return Math.floorDiv(ts, TimeUnit.DAYS.toMillis(1));
-    }
-
-    /** A pair stays with its block while that lasts, and then passes to the other end's, whose rejoin will try it. */
-    private long blockInTheWay(End a, End b, PairRecord before) {
-        long ofB = home.blocklist().lastBlockOf(b.identifier());
-        return !isBlocked(a) || (isBlocked(b) && ofB == before.block())
-                ? ofB
-                : home.blocklist().lastBlockOf(a.identifier());
-    }
-
-    private boolean isSecondEmail(End end, End other) {
-        return end.kind == Kind.EMAIL
-                && (home.limits().isSecondEmail(end.array, end.offset, other.profile())
-                        || blockedBuyers.followsACutEmail(end, other));
-    }
-
-    private boolean isWeak(End end) {
-        return home.limits().isWeak(end.array, end.offset);
-    }
-
-    private boolean isBlocked(End end) {
-        return end.isBlockedIn(home);
-    }
-
-    private boolean isThird() {
-        return home.edition() == Edition.THIRD;
-    }
+    private Level level() { return first.level(limits).orLower(second.level(limits)); }
 }

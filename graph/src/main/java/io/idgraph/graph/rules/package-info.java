@@ -1,2 +1,2 @@
-/** What events do: the only implementation of marks, holds, merges, splits and profile IDs. */
+/** What events do: which pairs are linked, held or retracted, and which ID a profile gets. */
 package io.idgraph.graph.rules;

@@ -121,7 +121,10 @@ public final class ProfileReader {
         return live == null ? PackedProfile.hasSeen(record.array(), 0) : live.hasSeen();
     }
 
-    private ByteReader reader() {
+    /** The same for histories. */
+public boolean hasHistories() { return live == null ? PackedProfile.hasHistories(record.array(), 0) : live.hasHistories(); }
+
+private ByteReader reader() {
         return new ByteReader(record.array(), 0, record.size());
     }
 }

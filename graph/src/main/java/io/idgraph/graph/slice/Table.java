@@ -8,5 +8,6 @@ public enum Table {
     PAIRS,
     OPS,
     /** Only a spread tenant has it. */
-    LOOKUP
-}
+    LOOKUP,
+/** Pages of the held partners that members have no room to list. */
+HELD }

@@ -73,19 +73,6 @@ public final class Blocklist {
         return number != IdentifierList.ABSENT && blocked.get(number);
     }
 
-    /**
-     * The first few identifiers that were blocked and are not now.
-     *
-     * @param withUndated whether to count those that were unblocked in advance, as a block of an earlier edition looks
-     */
-    public List<Identifier> lifted(int most, boolean withUndated) {
-        return everUnblocked.stream()
-                .filter(number -> !blocked.get(number) && (withUndated || blockPositions.getLong(number) != 0))
-                .limit(most)
-                .mapToObj(number -> identifiers.get(number).canonical())
-                .toList();
-    }
-
     boolean hasSuspects() {
         return !suspected.isEmpty();
     }
@@ -101,7 +88,18 @@ public final class Blocklist {
         suspected.set(numberToEdit(identifier));
     }
 
-    void forgetSuspects() {
+    /** Whether the identifier is neither blocked nor vouched for by an operator. */
+public boolean mayBeBlocked(Identifier identifier) {
+    int number = identifiers.indexOf(identifier);
+    return number == IdentifierList.ABSENT || !(blocked.get(number) || everUnblocked.get(number));
+}
+
+public void acquit(Identifier identifier) {
+    int number = identifiers.indexOf(identifier);
+    if (number != IdentifierList.ABSENT) { suspected.clear(number); }
+}
+
+void forgetSuspects() {
         suspected.clear();
     }
 
@@ -134,11 +132,17 @@ public final class Blocklist {
     }
 
     /**
-     * Whether the identifier is under a block that is newer than this time. One without a time never is.
+ * Unblocks the identifier and returns true, unless its block is newer than this time. One without a time never is.
      *
      * @param upgradedAt stands in for the time of a block from an earlier edition, which kept none
      */
-    public boolean isBlockedAfter(Identifier identifier, long ts, long upgradedAt) {
+    public boolean lift(Identifier identifier, long ts, long upgradedAt) {
+    boolean lifts = !isBlockedAfter(identifier, ts, upgradedAt);
+    if (lifts) { unblock(identifier); }
+    return lifts;
+}
+
+private boolean isBlockedAfter(Identifier identifier, long ts, long upgradedAt) {
         int number = identifiers.indexOf(identifier);
         if (number == IdentifierList.ABSENT || !blocked.get(number)) {
             return false;

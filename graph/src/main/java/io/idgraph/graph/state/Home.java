@@ -4,6 +4,7 @@ import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.result.Counts;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.slice.Scan;
@@ -25,9 +26,7 @@ public final class Home implements AutoCloseable {
         SUMMARY,
         BLOCKLIST,
         GIANTS,
-        LOOKUP_COVERAGE,
-        REFILL
-    }
+        LOOKUP_COVERAGE, REFILL, REPAIRS }
 
     /** The rest of an event that ran out of its budget of work. */
     public interface PausedEvent {
@@ -50,7 +49,8 @@ public final class Home implements AutoCloseable {
     private final Blocklist blocklist;
     private final GiantLine giantLine = new GiantLine();
     private final RepairQueue repairs = new RepairQueue();
-    private final TopList largestProfiles = new TopList();
+    private final SharedRates sharedRates = new SharedRates();
+private final TopList largestProfiles = new TopList();
     private final TopListRefill refillOfLargest = new TopListRefill(largestProfiles);
     private final TopList busiestHubs = new TopList();
     private LookupCoverage lookupCoverage = LookupCoverage.NONE;
@@ -153,6 +153,7 @@ public final class Home implements AutoCloseable {
     public void replacePolicy(Policy next) {
         counters.position++;
         setPolicy(next);
+if (edition().isAtLeast(Edition.FOURTH)) { repairs.takeOverFormer(); }
         if (!policy.autoRepair()) {
             blocklist.forgetSuspects();
             repairs.clear();
@@ -168,7 +169,17 @@ public final class Home implements AutoCloseable {
         repairs.advance(progress);
     }
 
-    public RepairQueue repairs() {
+    /** The same for progress as the log has it, whose form goes with the edition. */
+public void repairsDone(ByteReader progress) {
+    if (edition().isAtLeast(Edition.FOURTH)) { repairsDone(RepairProgress.read(progress)); } else { repairs.former().advance(progress); }
+}
+
+public SharedRates sharedRates() { return sharedRates; }
+
+/** The types whose new pairs are mostly held as shared, which {@code weak_joins: any} would change. */
+public List<String> typesKeptApart() { return policy.weakJoins() == WeakJoins.ANY ? List.of() : sharedRates.mostlyShared(); }
+
+public RepairQueue repairs() {
         return repairs;
     }
 
@@ -240,7 +251,13 @@ public final class Home implements AutoCloseable {
             blocklist.writeTo(out, from, Math.min(blocklist.size(), from + BLOCKLIST_ENTRIES_PER_CHUNK));
             ready.add(out.toBytes());
         }
-        return ready;
+        List<ByteWriter> tasks = new ArrayList<>();
+repairs.writeTo(() -> {
+    tasks.add(new ByteWriter().constant(Chunk.REPAIRS));
+    return tasks.getLast();
+});
+tasks.forEach(chunk -> ready.add(chunk.toBytes()));
+return ready;
     }
 
     private Scan scanOf(ArrayDeque<byte[]> ready) {
@@ -279,7 +296,8 @@ public final class Home implements AutoCloseable {
             case SUMMARY -> readSummary(in);
             case BLOCKLIST -> blocklist.readMore(in);
             case REFILL -> refillOfLargest.restore(in);
-            case GIANTS -> giants.apply(in);
+            case REPAIRS -> repairs.readMore(in);
+case GIANTS -> giants.apply(in);
             case LOOKUP_COVERAGE -> lookupCoverage = LookupCoverage.read(in);
         }
     }
@@ -312,10 +330,11 @@ public final class Home implements AutoCloseable {
         policy.writeTo(out);
         counters.writeTo(out);
         earlyRetractions.writeTo(out);
-        repairs.writeTo(out);
+        repairs.former().writeTo(out);
         largestProfiles.writeTo(out);
         busiestHubs.writeTo(out);
         giantLine.writeTo(out);
+sharedRates.writeTo(out);
         return out.toBytes();
     }
 
@@ -323,11 +342,11 @@ public final class Home implements AutoCloseable {
         setPolicy(Policy.read(in));
         counters.restore(in);
         earlyRetractions.restore(in);
-        repairs.restore(in);
+        repairs.former().restore(in);
         largestProfiles.restore(in);
         busiestHubs.restore(in);
         if (in.hasMore()) { // Version 1 ends here.
-            giantLine.restore(in);
-        }
+            giantLine.restore(in); }
+sharedRates.restore(in);
     }
 }

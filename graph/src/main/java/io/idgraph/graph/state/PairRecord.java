@@ -15,7 +15,8 @@ import io.idgraph.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the pair table keeps for a pair that is not linked. A pair that was retracted without ever being linked or held
+ * What the pair table keeps for a retracted pair, or for one that the first three editions held.
+ * A pair that was retracted without ever being linked or held
  * has {@link PairState#NONE}: it makes nobody a partner.
  *
  * @param reason null unless the pair is held
@@ -54,7 +55,7 @@ public record PairRecord(
     private static final int RESERVES = 32;
     private static final int TRUST_SHIFT = 6;
 
-    /** As the editions before the current one hold a pair. */
+    /** As the first two editions hold a pair. */
     public static PairRecord held(HoldReason reason, long mark, boolean wasLinked) {
         return new PairRecord(PairState.HELD, reason, mark, wasLinked, Trust.UNKNOWN, mark, true, 0, false, false);
     }
@@ -136,7 +137,10 @@ public record PairRecord(
                 held.reserves);
     }
 
-    public boolean isHeld() {
+    /** No link at or below this time counts. A cut pair's may be the very link that its block has undone. */
+public long linksCountAbove() { return isHeld() && !wasLinked ? retractedAt : mark; }
+
+public boolean isHeld() {
         return state == PairState.HELD;
     }
 
@@ -145,7 +149,7 @@ public record PairRecord(
     }
 
     /** The pair with this name and value in the pair table, in its canonical spelling, or null if it is retracted. */
-    public static @Nullable Hold hold(byte[] name, byte[] value) {
+    static @Nullable Hold hold(byte[] name, byte[] value) {
         PairRecord record = of(value);
         if (record.reason == null) {
             return null;

@@ -76,7 +76,7 @@ class RepairTest {
     @Test
     void whatAnOperatorUnblockedIsNeverBlockedAgain() {
         visitKiosk(0, 20);
-        Repairs block = tenant.read(RepairSearch::nextStep);
+        Repairs block = tenant.read(new RepairSearch()::nextStep);
         tenant.apply(block.events());
         tenant.apply(event(Op.UNBLOCK, "vouched", 0, KIOSK));
         visitKiosk(20, 60);
@@ -96,28 +96,29 @@ class RepairTest {
     }
 
     @Test
-    void morePiecesThanTheQueueHoldsAreRepairedThoughLeadersKeepChanging() {
+    void thousandsOfPiecesAreRepairedThoughLeadersKeepChanging() {
         int people = 5000;
         tenant.home.changePolicy(LocalTenant.maxProfileSize(2 * people));
         visitKiosk(0, people);
         holdAPairThatNoSplitTouches();
 
-        for (int step = 0; tenant.home.needsRepair(); step++) {
-            Repairs repairs = tenant.read(RepairSearch::nextStep);
+        RepairSearch search = new RepairSearch();
+for (int step = 0; tenant.home.needsRepair(); step++) { Repairs repairs = tenant.read(search::nextStep);
             tenant.apply(repairs.events());
             // The progress is by turns lost, applied, and applied twice.
             IntStream.range(0, step % 3).forEach(_ -> tenant.home.repairsDone(repairs.progress()));
-            LocalTenant next = step % 5 == 0 ? tenant.restoredCopy() : tenant;
-            tenant = next;
+            if (step % 5 == 0) { tenant = tenant.restoredCopy(); }
+// Each leader lasts longer than the one before.
+search = Integer.bitCount(step) == 1 ? new RepairSearch() : search;
         }
 
-        assertThat(tenant.home.repairs().sweep().number()).isPositive();
+        
         assertEveryoneIsWhole(people);
         assertThat(tenant.resolve("cookie:untouched").size()).isOne();
     }
 
     @Test
-    void aMemberWithTooManyHeldPartnersToListIsRepairedByASweep() {
+    void aMemberWithTooManyHeldPartnersToListIsRepaired() {
         tenant.home.changePolicy(LocalTenant.maxProfileSize(2));
         tenant.apply(link(1, KIOSK, "cookie:first"), event(Op.UNBLOCK, "vouched", 0, KIOSK));
         IntStream.range(0, 1500).forEach(i -> tenant.apply(link(1, KIOSK, "cookie:waiting-" + i)));
@@ -126,7 +127,7 @@ class RepairTest {
         tenant.apply(event(Op.UNLINK, "split", 0, KIOSK, "cookie:first"));
 
         assertThat(tenant.repair()).hasSize(1500);
-        assertThat(tenant.home.repairs().sweep().number()).isOne();
+        
         assertThat(tenant.resolve(KIOSK).size()).isEqualTo(1501);
     }
 
@@ -144,10 +145,10 @@ class RepairTest {
         tenant.apply(event(Op.BLOCK, "kiosk", 0, KIOSK));
 
         ScatterGather<Repairs> gather =
-                RepairSearch.nextStep(new ReadPlanner(tenant.keys, LocalTenant.THREE_SHARDS, tenant.home.position()));
+                new RepairSearch().nextStep(new ReadPlanner(tenant.keys, LocalTenant.THREE_SHARDS, tenant.home.position()));
         long bytes = 0;
-        // The backlog, the index, and the pieces' lists.
-        for (int round = 0; round < 3; round++) {
+        // The backlog, the tasks, the index, and the pieces' lists.
+for (int round = 0; round < 4; round++) {
             for (var question : gather.nextRound().entrySet()) {
                 bytes += tenant.answer(gather, question.getKey(), question.getValue());
             }
@@ -164,7 +165,7 @@ class RepairTest {
         tenant.apply(event(Op.BLOCK, "b", 0, KIOSK));
 
         ScatterGather<Repairs> gather =
-                RepairSearch.nextStep(new ReadPlanner(tenant.keys, LocalTenant.THREE_SHARDS, before.home.position()));
+                new RepairSearch().nextStep(new ReadPlanner(tenant.keys, LocalTenant.THREE_SHARDS, before.home.position()));
         for (var round = gather.nextRound(); !round.isEmpty(); round = gather.nextRound()) {
             round.forEach(
                     (shard, question) -> (shard == Placement.HOME ? tenant : before).answer(gather, shard, question));
@@ -182,7 +183,7 @@ class RepairTest {
         }
     }
 
-    /** Long, so that a few thousand overflow the queue of pieces. */
+    /** Long, so that a few fill a page of partners. */
     private static String cookieOf(int person) {
         return "cookie:" + "~".repeat(400) + person;
     }

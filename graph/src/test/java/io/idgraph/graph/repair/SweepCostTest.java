@@ -20,15 +20,11 @@ class SweepCostTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a member with too many held partners to list is found by a sweep of all the tenant's",
-            withExceptions = AssertionError.class)
     void norIfOneMemberHasThousands() {
         assertThat(stepsToRepairASplit(2000, 20_000)).isLessThanOrEqualTo(2 * stepsToRepairASplit(2000, 0));
     }
 
     @Test
-    @ExpectedToFail(value = "a piece lists at most 2,048 held pairs", withExceptions = AssertionError.class)
     void norIfTenMembersHaveThousandsTogether() {
         assertThat(stepsToRepairASplit(10, 2500, 40_000)).isLessThanOrEqualTo(2 * stepsToRepairASplit(10, 2500, 0));
     }
@@ -49,9 +45,10 @@ class SweepCostTest {
         IntStream.range(0, unrelatedHeldPairs).forEach(i -> tenant.apply(link(1, "login:" + i, "cookie:" + i)));
         tenant.apply(event(Op.UNLINK, "split", 2, KIOSK, "cookie:first"));
 
-        int steps = 0;
+        RepairSearch search = new RepairSearch();
+int steps = 0;
         for (; tenant.home.needsRepair(); steps++) {
-            Repairs repairs = tenant.read(RepairSearch::nextStep);
+            Repairs repairs = tenant.read(search::nextStep);
             tenant.apply(repairs.events());
             tenant.home.repairsDone(repairs.progress());
         }

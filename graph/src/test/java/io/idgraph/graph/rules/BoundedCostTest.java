@@ -52,23 +52,6 @@ class BoundedCostTest {
         assertTurnsAreShort(IntStream.range(0, 50).mapToObj(i -> link(2, KIOSK, "crm:" + i)));
     }
 
-    @Test
-    void anIdThatIsLostKeepsNoCopyOfWhatItHadGained() {
-        Profile giant = new Profile(tenant.keys);
-        for (int i = 0; i < 5000; i++) {
-            byte[] member = Identifier.of("cookie:member-" + i).packed();
-            giant.add(member, 0, member.length, i);
-        }
-        Lineage first = new Lineage();
-        Lineage second = new Lineage();
-
-        first.gain(new Lineage(), giant);
-        second.gain(first, giant);
-
-        assertThat(second.gained.size()).isEqualTo(giant.members().byteSize());
-        assertThat(first.gained.array().length).isLessThan(1000);
-    }
-
     /** Moving the rest of the list for each address takes seconds. */
     @Test
     void addressesFromALongListOfBlockedHashesCostAboutWhatTheHashesDo() {

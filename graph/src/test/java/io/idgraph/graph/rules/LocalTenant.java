@@ -172,8 +172,8 @@ public final class LocalTenant {
     /** Does what a leader does until nothing is left to repair, and returns the events it appended. */
     public List<Event> repair() {
         List<Event> appended = new ArrayList<>();
-        while (home.needsRepair()) {
-            Repairs step = read(RepairSearch::nextStep);
+        RepairSearch search = new RepairSearch();
+while (home.needsRepair()) { Repairs step = read(search::nextStep);
             apply(step.events());
             home.repairsDone(step.progress());
             appended.addAll(step.events().events());

@@ -71,15 +71,15 @@ class ReplayTest {
     @CsvSource({
         "SECOND, true, 1491345170",
         "SECOND, false, 3712126851",
-        "CURRENT, true, 2384335886",
-        "CURRENT, false, 264878999"
+        "THIRD, true, 2384335886",
+        "THIRD, false, 264878999"
     })
     void confirmationsBlocksAndHubsGiveWhatTheirEditionFirstGave(Edition edition, boolean hashed, long expected) {
         Random random = new Random(1);
         LocalTenant tenant = new LocalTenant();
         PolicyChange policy =
                 new PolicyChange(30, Map.of("email_sha256", 2), null, null, null, null).withEmails(true, hashed);
-        tenant.home.changePolicy(edition == Edition.SECOND ? policy.underSecondEdition() : policy);
+        tenant.home.changePolicy(edition == Edition.SECOND ? policy.underSecondEdition() : policy.underThirdEdition());
         CRC32 sum = new CRC32();
         for (int step = 0; step < 8000; step++) {
             Op op = random.nextInt(6) > 0 ? Op.LINK : Op.values()[random.nextInt(6)];

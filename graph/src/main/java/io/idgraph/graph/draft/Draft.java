@@ -1,0 +1,71 @@
+package io.idgraph.graph.draft;
+
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.state.Home;
+
+/** A profile that the current event is working on. Reused from one event, and tenant, to the next. */
+public final class Draft {
+    /** The handle of a profile that is not stored yet. */
+    static final long UNBORN = 0;
+
+    /** Takes a small profile's content. */
+    final Profile spare;
+
+    /** The spare, or the very object that a slice holds. */
+    public Profile profile;
+
+public Lineage lineage = new Lineage();
+    long handle;
+    boolean changed;
+    /** Whether it is big, and yet kept as bytes for want of room. */
+    boolean staysBytes;
+
+    private Edition edition;
+
+    public Draft(Home home) {
+        edition = home.edition();
+        spare = new Profile(home.keys());
+        profile = spare;
+    }
+
+    /** Must come before it is opened, unless it was last used for this tenant. */
+    public Draft in(Home home) {
+        edition = home.edition();
+        spare.members().useKeys(home.keys());
+        return this;
+    }
+
+    public void close() {
+        profile = spare;
+    }
+
+    public void openStored(long storedHandle, Profile stored) {
+        handle = storedHandle;
+        profile = stored;
+        changed = false;
+        staysBytes = false;
+        lineage.startFrom(stored, edition);
+    }
+
+    public void openEmpty() {
+        spare.clear();
+        handle = UNBORN;
+        profile = spare;
+        changed = true;
+        staysBytes = false;
+        lineage.startNew();
+    }
+
+    public boolean isUnborn() {
+        return handle == UNBORN;
+    }
+
+    public boolean isTwinOf(Draft other) {
+        return profile.equals(other.profile.twin());
+    }
+
+    public boolean isLive() {
+        return !profile.equals(spare);
+    }
+}

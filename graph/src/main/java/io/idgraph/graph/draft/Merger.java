@@ -1,0 +1,138 @@
+package io.idgraph.graph.draft;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.identifier.HashedEmails;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.result.Changes;
+import io.idgraph.graph.state.Home;
+
+/** Creates an event's identifiers, merges their profiles, and saves those with what has changed. */
+public final class Merger {
+    private final Home home;
+    private final Workspace workspace;
+    private final ProfileStore profiles;
+    private final IgnoredTimes ignoredTimes;
+    private final Changes.Writer changes;
+    private final Work work;
+
+    public Merger(Decision decision) {
+        home = decision.home();
+        workspace = decision.workspace();
+        profiles = decision.profiles();
+        changes = decision.changes();
+        work = decision.work();
+        ignoredTimes = new IgnoredTimes(home);
+    }
+
+    /** What a link or release does to each identifier, whatever becomes of its pairs. */
+    public void seeEnds(EventCursor event) {
+        for (int i = 0; i < workspace.endCount(); i++) {
+            see(workspace.end(i), seenTimeOf(event));
+            ignoredTimes.note(event, workspace.end(i));
+        }
+    }
+
+    /** The smaller profile moves into the larger, whichever keeps its ID. */
+    public void merge(Draft a, Draft b, boolean aKeepsId) {
+        boolean aIsHost = a.isUnborn() != b.isUnborn() ? b.isUnborn() : a.profile.size() >= b.profile.size();
+        Draft host = aIsHost ? a : b;
+        Draft guest = aIsHost ? b : a;
+
+        mergeIds(aKeepsId ? a : b, aKeepsId ? b : a);
+        if (aKeepsId != aIsHost) {
+            Lineage surviving = guest.lineage;
+            guest.lineage = host.lineage;
+            host.lineage = surviving;
+        }
+        profiles.willChange(host);
+        if (!guest.isUnborn() && !guest.isTwinOf(host)) {
+            profiles.dissolve(guest, host.handle);
+            work.addEdgesSeen(guest.profile.linkedPairs());
+            if (guest.isLive()) {
+                home.spareGiant().offer(guest.profile);
+            }
+        }
+        workspace.pour(guest, host);
+    }
+
+
+    /** Gives a stored profile a new ID when it is saved. The old one redirects. */
+    public void renewId(Draft draft) {
+        profiles.retireId(draft.lineage);
+        draft.lineage.renew(draft.profile);
+    }
+
+    public void save() {
+        long position = home.counters().position;
+        int changeBytes = changes.byteSize();
+        for (int i = 0; i < workspace.draftCount(); i++) {
+            Draft draft = workspace.draft(i);
+            boolean created = draft.isUnborn();
+            if (created || draft.lineage.gainedCount > 0) {
+                draft.profile.setVersion(position);
+            }
+            profiles.save(draft);
+            if (created) {
+                changes.created(position, draft.profile);
+            } else if (draft.lineage.gainedCount > 0) {
+                Lineage lineage = draft.lineage;
+                changes.grownOrMerged(
+                        position,
+                        lineage.formerIds,
+                        lineage.id,
+                        lineage.gainedCount,
+                        lineage.gained,
+                        lineage.replacedHashes);
+            }
+        }
+        work.addBytes(changes.byteSize() - changeBytes);
+        for (int i = 0; i < workspace.endCount(); i++) {
+            profiles.indexIfNew(workspace.end(i));
+        }
+    }
+
+    /** A fast clock must not make a hub look slow, so it counts as far back as it can be ahead. */
+    private static long seenTimeOf(EventCursor event) {
+        boolean mayBeFast = event.is(Flags.UNSURE) && Marks.isDate(event.ts());
+        return event.ts() - (mayBeFast ? Event.UNSURE_AHEAD_MILLIS_MAX : 0);
+    }
+
+    private void see(End end, long ts) {
+        if (!end.exists()) {
+            workspace.create(end, home.counters().identifiers++);
+            if (HashedEmails.isAddress(end.array, end.offset)) {
+                home.blocklist().learnAddress(end.array, end.offset, end.length);
+            }
+        } else if (end.differsFromMember()) {
+            learnAddress(end);
+        }
+        if (home.edition() != Edition.FIRST
+                && (end.draft().isUnborn() || ts > end.profile().seen(end.member))) {
+            profiles.willChange(end.draft());
+            end.profile().raiseSeen(end.member, ts);
+        }
+    }
+
+    private void learnAddress(End end) {
+        profiles.willChange(end.draft());
+        work.addBytes(end.profile().members().byteSize());
+        end.profile().respell(end.member, end.array, end.offset, end.length);
+        end.draft().lineage.gainAddress(end.identifier());
+        home.blocklist().learnAddress(end.array, end.offset, end.length);
+        home.busiestHubs().rename(end.profile().age(end.member), end.identifier());
+    }
+
+    private void mergeIds(Draft survivor, Draft loser) {
+        if (!loser.isUnborn()) {
+            profiles.retireId(loser.lineage);
+        }
+        if (!survivor.isUnborn()) {
+            survivor.lineage.gain(loser.lineage, loser.profile);
+        }
+    }
+
+
+}

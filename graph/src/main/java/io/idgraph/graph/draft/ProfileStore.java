@@ -1,0 +1,166 @@
+package io.idgraph.graph.draft;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.PackedProfile;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.state.Counters;
+import io.idgraph.graph.state.GiantLine;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.TopList;
+import io.idgraph.wire.ByteWriter;
+
+/** Writes drafts back, and keeps the index, the ID table and the tenant's totals in step with them. */
+public final class ProfileStore {
+    private final Home home;
+    private final Slice slice;
+    private final Work work;
+    private final ByteWriter record;
+    private final long[] indexKeys;
+    /** Identifiers of this age and above are born in the current event, and are not in the index yet. */
+    private long firstNewAge;
+
+    public ProfileStore(Home home, Slice slice, Work work, DraftBuffers buffers) {
+        record = buffers.record;
+        indexKeys = buffers.indexKeys;
+        this.home = home;
+        this.slice = slice;
+        this.work = work;
+    }
+
+    public Slice sliceOf(long handle) {
+        return home.giantsOr(slice, handle);
+    }
+
+    public void beginEvent() {
+        firstNewAge = home.counters().identifiers;
+    }
+
+    /** For a big profile that had no room to become live. It is decoded and encoded for each event. */
+    public void keepAsBytes(Draft draft) {
+        draft.staysBytes = true;
+        work.addBytes(draft.profile.bytes());
+    }
+
+    /** Must come before any change to a draft's profile, so that open scans can keep what a live one was. */
+    public void willChange(Draft draft) {
+        if (!draft.changed && draft.isLive()) {
+            sliceOf(draft.handle).beforeChange(draft.handle);
+        }
+        draft.changed = true;
+    }
+
+    /** Gives the members of a profile from before the upgrade their seen times. No redelivery can be later. */
+    public void giveSeenTimes(Draft draft) {
+        if (home.edition() != Edition.FIRST && !draft.profile.hasSeen()) {
+            willChange(draft);
+            for (int member = 0; member < draft.profile.members().slots(); member++) {
+                draft.profile.raiseSeen(member, home.policy().upgradedAt() + Event.AHEAD_MILLIS_MAX);
+            }
+        }
+    }
+
+    /** Has a profile saved, and so brought to the home, if an earlier edition left it in a slice though it is heavy. */
+    public void liftIfHeavy(Draft draft) {
+        if (!draft.isUnborn() && !Slice.isGiant(draft.handle) && GiantLine.isHeavy(draft.profile, home.edition())) {
+            willChange(draft);
+        }
+    }
+
+    /** Stores a draft if it has changed. Its member numbers mean nothing afterwards. */
+    public void save(Draft draft) {
+        if (!draft.changed) {
+            return;
+        }
+        Profile profile = draft.profile;
+        boolean giant = profile.twin() != null || home.giantLine().place(profile, home.edition());
+        if (draft.isUnborn()) {
+            draft.handle = home.counters().newHandle(giant);
+        } else if (Slice.isGiant(draft.handle) != giant) {
+            long handle = Counters.handleAcrossGiantLine(draft.handle);
+            dissolve(draft, handle);
+            draft.handle = handle;
+        }
+        recordId(draft.lineage, profile);
+        store(draft, profile.needsCompacting() ? profile.copy() : profile);
+    }
+
+    private void store(Draft draft, Profile profile) {
+        if (PackedProfile.fits(profile) || draft.staysBytes) {
+            record.resize(0);
+            profile.writeTo(record);
+            sliceOf(draft.handle).putProfile(draft.handle, record.array(), 0, record.size());
+        } else {
+            sliceOf(draft.handle).putProfile(draft.handle, profile.equals(draft.spare) ? profile.copy() : profile);
+        }
+    }
+
+    /** Adds an end to the index if it was born in this event. Its draft must have been saved. */
+    public void indexIfNew(End end) {
+        if (end.exists() && end.profile().age(end.member) >= firstNewAge) {
+            slice.addToIndex(end.key, end.draft().handle);
+        }
+    }
+
+    /** Deletes a draft's record and points its members at another handle. */
+    public void dissolve(Draft draft, long newHandle) {
+        sliceOf(draft.handle).deleteProfile(draft.handle);
+        relabel(draft.profile, draft.handle, newHandle);
+    }
+
+    public void relabel(Profile profile, long from, long to) {
+        IdentifierList members = profile.members();
+        for (int member = 0; member < members.slots(); ) {
+            int count = 0;
+            for (; member < members.slots() && count < indexKeys.length; member++) {
+                if (!members.isHole(member) && profile.age(member) < firstNewAge) {
+                    indexKeys[count++] = members.hash(member);
+                }
+            }
+            if (count > 1) {
+                slice.touch(Table.INDEX, indexKeys, count);
+            }
+            for (int i = 0; i < count; i++) {
+                slice.moveInIndex(indexKeys[i], from, to);
+            }
+        }
+        work.addMembersMoved(profile.size());
+    }
+
+    /** Ends an ID's life in a merge. From now on it follows its recorded owner. */
+    public void retireId(Lineage lineage) {
+        home.largestProfiles().remove(lineage.id, lineage.recordedSize);
+        home.counters().profiles--;
+    }
+
+    private void recordId(Lineage lineage, Profile profile) {
+        if (lineage.id == ProfileIds.NONE) {
+            lineage.id = home.counters().newId();
+            home.counters().profiles++;
+        }
+        profile.setId(lineage.id);
+        recordOwner(lineage, profile);
+        if (profile.size() != lineage.recordedSize) {
+            TopList largest = home.largestProfiles();
+            largest.remove(lineage.id, lineage.recordedSize);
+            if (largest.admits(profile.size())) {
+                largest.put(new TopList.Entry(
+                        lineage.id,
+                        profile.size(),
+                        profile.members().get(home.edition().ownerOf(profile))));
+            }
+        }
+    }
+
+    public void recordOwner(Lineage lineage, Profile profile) {
+        int owner = home.edition().ownerOf(profile);
+        long age = profile.age(owner);
+        if (age != lineage.recordedOwnerAge) {
+            slice.putId(lineage.id, profile.members().hash(owner), age);
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package io.idgraph.graph.draft;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.Pieces;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.result.Changes;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.RepairQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * Turns a profile that has lost edges into its pieces. About the largest piece keeps the record and the handle, so only
+ * the others are moved; the owner's piece keeps the ID, whatever its size.
+ */
+public final class Splitter {
+    private static final int MEMBERS_PER_STEP = 512;
+
+    private final Home home;
+    private final Workspace workspace;
+    private final ProfileStore profiles;
+    private final Changes.Writer changes;
+    private final Work work;
+    private final Draft leaving;
+    private final Steps steps;
+    /** The members that lost an edge, by profile. */
+private final Map<Draft, LooseEnds> looseEnds = new LinkedHashMap<>();
+
+private PieceWatcher watcher = (_, _) -> {};
+private boolean endsTogether;
+
+/** Hears of each piece just before it is saved. */
+public interface PieceWatcher {
+    /** @param splitAt that of the profile from which it came */
+    void pieceMade(Profile piece, long splitAt);
+}
+
+/** Each member once, in the order in which they came loose. */
+private static final class LooseEnds {
+    final IntArrayList members = new IntArrayList();
+    final BitSet known = new BitSet();
+}
+
+    public Splitter(Decision decision) { steps = decision.steps();
+        home = decision.home();
+        workspace = decision.workspace();
+        profiles = decision.profiles();
+        changes = decision.changes();
+        work = decision.work();
+        leaving = new Draft(home);
+    }
+
+    /** Notes that the end has lost an edge. */
+public void loosen(End end) {
+    LooseEnds loose = looseEnds.computeIfAbsent(end.draft(), _ -> new LooseEnds());
+    if (!loose.known.get(end.member)) { loose.known.set(end.member); loose.members.add(end.member); }
+}
+
+/** Adds the steps that split each of the event's profiles once, after all its edges have been removed. */
+public void splitAndSaveAll(PieceWatcher pieceWatcher) {
+    watcher = pieceWatcher;
+    endsTogether = false;
+    steps.repeat(workspace.draftCount(), i -> {
+        Draft draft = workspace.draft(i);
+        LooseEnds loose = looseEnds.remove(draft);
+        splitAndSave(draft, loose == null ? new IntArrayList() : loose.members);
+    });
+}
+
+    /** Whether some two of the event's identifiers have ended up in one profile. */
+    public boolean endsAreTogether() {
+        return endsTogether;
+    }
+
+    private void splitAndSave(Draft draft, IntList loose) { Pieces pieces = new Pieces(draft.profile, loose);
+        steps.until(() -> {
+            boolean allFound = pieces.search();
+            work.addEdgesSeen(pieces.takeEdgesSeen());
+            return allFound;
+        });
+        steps.once(() -> split(draft, pieces));
+    }
+
+    /** Moves one twin out to a record of its own, as its cut would have. No answer changes. The workspace is spoilt. */
+    public void separate(Draft draft) {
+        Profile one = draft.profile;
+        Profile other = Objects.requireNonNull(one.twin());
+        boolean oneLeaves = one.size() == other.size() ? one.id() > other.id() : one.size() < other.size();
+        Profile leaver = oneLeaves ? one : other;
+        Profile stayer = oneLeaves ? other : one;
+        IntList members =
+                IntArrayList.toList(IntStream.range(0, leaver.members().slots()).filter(leaver::has));
+        draft.openStored(draft.handle, stayer);
+        profiles.willChange(draft);
+        leaving.openEmpty();
+        leaving.lineage.startFrom(leaver, home.edition());
+        stayer.takeBackTwin();
+        moveOut(new Pieces(stayer, IntList.of()), members);
+        steps.once(() -> {
+            leaving.profile.setVersion(leaver.version());
+            leaving.profile.setSplitAt(leaver.splitAt());
+            profiles.save(leaving);
+            profiles.relabel(leaving.profile, draft.handle, leaving.handle);
+            stayer.replaceLostOwner();
+            profiles.save(draft);
+        });
+    }
+
+    private void split(Draft draft, Pieces pieces) {
+        if (pieces.leavingCount() == 0) {
+            profiles.save(draft);
+            endsTogether |= countEnds(draft) > 1;
+            return;
+        }
+        long ownerRank = home.edition().ownerRank(draft.profile);
+        changes.beginSplit(home.counters().position, draft.lineage.id);
+        steps.repeat(pieces.leavingCount(), i -> splitOff(draft, pieces, pieces.leaving(i), ownerRank));
+        steps.once(() -> {
+            draft.profile.replaceLostOwner();
+            savePiece(draft, draft, home.edition().ownerRank(draft.profile) == ownerRank);
+            changes.endSplit();
+            endsTogether |= countEnds(draft) > 1;
+        });
+    }
+
+    private void splitOff(Draft draft, Pieces pieces, IntList members, long ownerRank) {
+        leaving.openEmpty();
+        if (pieces.leavingCount() == 1 && mayBeTwins(draft, members.size())) {
+            leaveAsTwin(draft, members);
+        } else {
+            moveOut(pieces, members);
+        }
+        steps.once(() -> saveLeaving(draft, ownerRank));
+    }
+
+    private boolean mayBeTwins(Draft draft, int leavingSize) {
+        return Slice.isGiant(draft.handle)
+                && home.giantLine().allowsTwinOf(Math.min(leavingSize, draft.profile.size() - leavingSize));
+    }
+
+    private void leaveAsTwin(Draft draft, IntList members) {
+        if (!draft.isLive()) {
+            draft.profile = draft.profile.copy();
+        }
+        BitSet set = new BitSet(draft.profile.members().slots());
+        members.forEach((int member) -> set.set(member));
+        leaving.profile = draft.profile.splitOffTwin(set);
+        leaving.handle = draft.handle;
+        work.addEdgesSeen(members.size());
+    }
+
+    private void moveOut(Pieces pieces, IntList members) {
+        if (members.size() > Profile.GIANT_ABOVE) {
+            leaving.profile = home.spareGiant().take(members.size());
+        }
+        pieces.moveMembers(members, leaving.profile);
+        steps.repeat(Math.ceilDiv(members.size(), MEMBERS_PER_STEP), step -> {
+            int end = Math.min(members.size(), (step + 1) * MEMBERS_PER_STEP);
+            for (int i = step * MEMBERS_PER_STEP; i < end; i++) {
+                pieces.moveEdges(members.getInt(i), leaving.profile);
+            }
+            work.addEdgesSeen(pieces.takeEdgesSeen());
+        });
+    }
+
+    private void saveLeaving(Draft draft, long ownerRank) {
+        endsTogether |= releaseMovedEnds(draft) > 1;
+        boolean keepsId = home.edition().ownerRank(leaving.profile) == ownerRank;
+        if (keepsId) {
+            Lineage owners = draft.lineage;
+            draft.lineage = leaving.lineage;
+            leaving.lineage = owners;
+        }
+        savePiece(leaving, draft, keepsId);
+        if (!leaving.isTwinOf(draft)) {
+            profiles.relabel(leaving.profile, draft.handle, leaving.handle);
+        }
+    }
+
+    private void savePiece(Draft piece, Draft source, boolean keepsId) {
+        Profile profile = piece.profile;
+        profile.setVersion(home.counters().position);
+        watcher.pieceMade(profile, source.profile.splitAt());
+        profiles.save(piece);
+        work.addRecordWritten();
+        if (!keepsId) {
+            int changeBytes = changes.byteSize();
+            changes.splitOff(profile);
+            work.addBytes(changes.byteSize() - changeBytes);
+        }
+    }
+
+    /** Detaches the event's identifiers that have just left this profile, and returns how many they are. */
+    private int releaseMovedEnds(Draft draft) {
+        int moved = 0;
+        for (int i = 0; i < workspace.endCount(); i++) {
+            End end = workspace.end(i);
+            if (draft.equals(end.draft) && !draft.profile.has(end.member)) {
+                end.draft = null;
+                moved++;
+            }
+        }
+        return moved;
+    }
+
+    private int countEnds(Draft draft) {
+        int count = 0;
+        for (int i = 0; i < workspace.endCount(); i++) {
+            count += draft.equals(workspace.end(i).draft) ? 1 : 0;
+        }
+        return count;
+    }
+}

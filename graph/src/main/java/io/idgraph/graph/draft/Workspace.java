@@ -1,0 +1,180 @@
+package io.idgraph.graph.draft;
+
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.profile.History;
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.slice.ProfileReader;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.Home;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The current event's identifiers, and the profiles they are in. */
+public final class Workspace {
+    private final Home home;
+    private final Slice slice;
+    private final ProfileStore store;
+    private final ProfileReader reader;
+    private final End[] ends;
+    /** The first {@link #draftCount} are in use. */
+    private final List<Draft> drafts;
+
+    private int endCount;
+    private int draftCount;
+
+    public Workspace(Home home, Slice slice, ProfileStore store, DraftBuffers buffers) {
+        reader = buffers.reader;
+        ends = buffers.ends;
+        drafts = buffers.drafts;
+        this.home = home;
+        this.slice = slice;
+        this.store = store;
+    }
+
+    /** Looks up each of the event's identifiers, and puts them in order of strength. */
+    public void load(EventCursor event, long[] keys) {
+        draftCount = 0;
+        endCount = event.identifierCount();
+        for (int i = 0; i < endCount; i++) {
+
+            ends[i].pointAt(
+                    event.array(), event.identifierOffset(i), event.identifierLength(i), keys[i], home.edition());
+            locate(ends[i]);
+            if (ends[i].exists() && ends[i].profile().twin() != null) {
+                placeInItsTwin(ends[i]);
+            }
+            for (int place = i; place > 0 && ends[place].kind.compareTo(ends[place - 1].kind) < 0; place--) {
+                ObjectArrays.swap(ends, place, place - 1);
+            }
+        }
+    }
+
+    /** {@link Slice#NO_HANDLE} unless all the identifiers are in one profile. */
+    public long handleOfAllEnds() {
+        boolean together = draftCount == 1;
+        for (int i = 0; together && i < endCount; i++) {
+            together = ends[i].exists();
+        }
+        return together ? drafts.getFirst().handle : Slice.NO_HANDLE;
+    }
+
+    /** A twin that must be separated before the event, which could cut it or pour it into a larger profile. */
+    public @Nullable Draft twinInTheWay(boolean eventCuts) {
+        for (int i = 0; i < draftCount; i++) {
+            Draft draft = drafts.get(i);
+            Profile twin = draft.profile.twin();
+            if (twin != null
+                    && (eventCuts || mayMeetLarger(draft.handle, Math.min(draft.profile.size(), twin.size())))) {
+                return draft;
+            }
+        }
+        return null;
+    }
+
+    public int endCount() {
+        return endCount;
+    }
+
+    public End end(int i) {
+        return ends[i];
+    }
+
+    public int draftCount() {
+        return draftCount;
+    }
+
+    public Draft draft(int i) {
+        return drafts.get(i);
+    }
+
+    /** Brings an identifier into being, alone in a profile that is not stored yet. */
+    public void create(End end, long age) {
+        Draft draft = takeDraft();
+        draft.openEmpty();
+        end.placeIn(draft, draft.profile.add(end.array, end.offset, end.length, age));
+if (home.edition().isAtLeast(Edition.FOURTH)) { draft.profile.setHistory(end.member, History.BLANK); }
+    }
+
+    /** Moves all of one draft's members into another, and drops the emptied one. */
+    public void pour(Draft guest, Draft host) {
+        boolean renumbered = host.profile.makeRoomFor(guest.profile);
+        int base = host.profile.members().slots();
+        boolean inOrder = guest.profile.members().slots() == guest.profile.size();
+        host.profile.absorb(guest.profile);
+        for (int i = 0; i < endCount; i++) {
+            End end = ends[i];
+            if (inOrder && guest.equals(end.draft)) {
+                end.placeIn(host, base + end.member);
+            } else if (guest.equals(end.draft) || (renumbered && host.equals(end.draft))) {
+                placeIfMember(end, host);
+            }
+        }
+        Collections.swap(drafts, drafts.indexOf(guest), --draftCount);
+    }
+
+    private void locate(End end) {
+        for (int i = 0, count = slice.candidates(end.key); i < count && !end.exists(); i++) {
+            long handle = slice.candidate(i);
+            int open = indexOfDraft(handle);
+            if (open >= 0) {
+                placeIfMember(end, drafts.get(open));
+            } else if (reader.fetch(store.sliceOf(handle), handle)) {
+                Draft draft = takeDraft();
+                Profile profile = reader.unpack(draft.spare);
+                draft.openStored(handle, profile);
+                if (reader.isBigAsBytes()) {
+                    store.keepAsBytes(draft);
+                }
+                placeIfMember(end, draft);
+                draftCount -= end.exists() ? 0 : 1;
+            }
+        }
+    }
+
+    private void placeInItsTwin(End end) {
+        Profile holder = end.profile().holderOf(end.member);
+        int open = 0;
+        while (open < draftCount && !drafts.get(open).profile.equals(holder)) {
+            open++;
+        }
+        if (open == draftCount) {
+            takeDraft().openStored(end.draft().handle, holder);
+        }
+        end.placeIn(drafts.get(open), end.member);
+    }
+
+    /** New identifiers alone never take in a stored profile, but may swell one that does. */
+    private boolean mayMeetLarger(long handle, int size) {
+        int others = 0;
+        for (int i = 0; i < draftCount; i++) {
+            others += drafts.get(i).handle == handle ? 0 : drafts.get(i).profile.size();
+        }
+        return others > 0 && others + endCount >= size;
+    }
+
+    private static void placeIfMember(End end, Draft draft) {
+        int member = draft.profile.members().indexOf(end.array, end.offset, end.length);
+        if (member != IdentifierList.ABSENT) {
+            end.placeIn(draft, member);
+        }
+    }
+
+    private int indexOfDraft(long handle) {
+        int i = draftCount - 1;
+        while (i >= 0 && drafts.get(i).handle != handle) {
+            i--;
+        }
+        return i;
+    }
+
+    private Draft takeDraft() {
+        if (draftCount == drafts.size()) {
+            drafts.add(new Draft(home));
+        }
+        return drafts.get(draftCount++).in(home);
+    }
+}

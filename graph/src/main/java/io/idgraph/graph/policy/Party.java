@@ -1,0 +1,20 @@
+package io.idgraph.graph.policy;
+
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.profile.Member;
+import io.idgraph.graph.profile.Tally;
+
+/** One end of a pair with its profile, as far as that decides whether the pair may link. */
+public interface Party {
+    Tally profile();
+
+    /** What the end counts as. */
+    Kind kind();
+
+    Level level(Limits limits);
+
+    Member member();
+
+    /** See {@link Member#personOf}. */
+    Member person();
+}

@@ -1,0 +1,65 @@
+package io.idgraph.graph.profile;
+
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/**
+ * What the rules remember of one member, as the bits of a long: how many logins, emails and phones it was ever paired
+ * with, three flags, and its match. The low bits of each count come first, so that most are stored in one byte.
+ */
+public final class History {
+    /** In place of a history, for a member whose profile has not changed since the upgrade to the fourth edition. */
+    public static final long NONE = 0;
+    /** Of a new identifier. Every history has this bit. */
+    public static final long BLANK = 1 << 19;
+
+    /** It was joined with its match by an introduction, and the two have not been linked directly since. */
+    public static final long INTRODUCED = 1 << 7;
+    /** A weak identifier that got a second login, email or phone by a pair not in doubt. It is never cleared. */
+    public static final long CONTESTED = 1 << 8;
+    /** It has enough partners of some type to be a hub, so each confirmation of its pairs must be looked at. */
+    public static final long CROWDED = 1 << 9;
+
+    private static final long LOGINS = 3 | 7 << 10;
+    private static final long EMAILS = 3 << 2 | 7 << 13;
+    private static final long PHONES = 3 << 4 | 7 << 16;
+    private static final int COUNT_MAX = 31;
+    /** Only in the stored form, where it announces the match. */
+    private static final long MATCHED = 1 << 6;
+    private static final int MATCH_SHIFT = 20;
+
+    private History() {}
+
+    public static boolean is(long history, long flag) { return (history & flag) != 0; }
+
+    /** For a login, an email or a phone. It counts up to 31. */
+    public static int everPaired(long history, Kind kind) { return (int) Long.compress(history, bitsOf(kind)); }
+
+    public static long withPartners(long history, Kind kind, long more) {
+        long count = Math.min(COUNT_MAX, everPaired(history, kind) + more);
+        return (history & ~bitsOf(kind)) | Long.expand(count, bitsOf(kind));
+    }
+
+    /** A login's match is the first email that shared its profile, and the reverse. */
+    public static boolean hasMatch(long history) { return history >>> MATCH_SHIFT != 0; }
+
+    public static boolean isMatchOf(long history, long age) { return history >>> MATCH_SHIFT == age + 1; }
+
+    /** A match never changes, so this leaves one alone. */
+    public static long withMatch(long history, long age) { return hasMatch(history) ? history : history | (age + 1) << MATCH_SHIFT; }
+
+    /** A match is about as old as its member, so the difference is stored. */
+    static void write(long history, long age, ByteWriter out) {
+        out.varint((history & (BLANK - 1)) | (hasMatch(history) ? MATCHED : 0));
+        if (hasMatch(history)) { out.zigzag((history >>> MATCH_SHIFT) - 1 - age); }
+    }
+
+    static long read(ByteReader in, long age) {
+        long stored = in.varint();
+        long history = BLANK | (stored & ~MATCHED);
+        return is(stored, MATCHED) ? withMatch(history, age + in.zigzag()) : history;
+    }
+
+    private static long bitsOf(Kind kind) { return kind == Kind.LOGIN ? LOGINS : kind == Kind.EMAIL ? EMAILS : PHONES; }
+}

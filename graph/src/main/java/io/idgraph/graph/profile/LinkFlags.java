@@ -1,0 +1,33 @@
+package io.idgraph.graph.profile;
+
+/** The bits that qualify a linked pair. They are stored, and a packed record has room for no more. */
+public final class LinkFlags {
+    public static final int NONE = 0;
+    public static final int CONFIRMED = 1;
+    public static final int DOUBTED = 2;
+    /** It was linked on the strength of an introduction. */
+    public static final int PROVISIONAL = 4;
+    /** The pair table still has its last retraction, so that older events change nothing. */
+    public static final int ONCE_RETRACTED = 8;
+
+    public static final int ALL = CONFIRMED | DOUBTED | PROVISIONAL | ONCE_RETRACTED;
+
+    private LinkFlags() {}
+
+    /** The flags of a pair with this mark after another link, which is {@code vouched} if it came as confirmed. */
+    public static int afterLink(int flags, long mark, long ts, boolean vouched) {
+        return vouched ? (flags | CONFIRMED) & ~DOUBTED : Marks.isLaterDay(ts, mark) ? flags | CONFIRMED : flags;
+    }
+
+    /**
+     * Whether a repeat may do more to a pair than {@link #afterLink} says. Once false, it stays so while other repeats
+     * raise the mark.
+     *
+     * @param crowded whether an end may be {@link History#CROWDED}
+     */
+    public static boolean needRules(int flags, long mark, long ts, boolean vouched, boolean crowded) {
+        boolean unconfirmed = (flags & CONFIRMED) == 0;
+        if (vouched && (flags & ONCE_RETRACTED) != 0 && (unconfirmed || (flags & DOUBTED) != 0)) { return true; }
+        return crowded && unconfirmed && (vouched || Marks.isLaterDay(ts, mark) || (Marks.isDate(ts) && !Marks.isDate(mark)));
+    }
+}

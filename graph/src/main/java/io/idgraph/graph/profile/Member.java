@@ -1,0 +1,36 @@
+package io.idgraph.graph.profile;
+
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/**
+ * What the rules ask about one member when they judge a pair.
+ *
+ * @param history see {@link History}
+ * @param intactSince see {@link Partners.Count#INTACT_SINCE}
+ */
+public record Member(long age, long history, long intactSince) {
+    public static final Member NOBODY = new Member(-1, History.BLANK, 0);
+
+    public static Member in(Profile profile, int member) {
+        long history = profile.hasHistories() ? profile.history(member) : FormerHistory.of(profile, member, false);
+        return new Member(profile.age(member), history, profile.holds().of(member).get(Partners.Count.INTACT_SINCE));
+    }
+
+    /** The oldest login, else the oldest email, else {@link #NOBODY}. */
+    public static Member personOf(Profile profile) {
+        int person = profile.seniors().oldest(profile.count(Kind.LOGIN) > 0 ? Seniors.Role.LOGIN : Seniors.Role.EMAIL);
+        return person == IdentifierList.ABSENT ? NOBODY : in(profile, person);
+    }
+
+    public boolean is(long flag) { return History.is(history, flag); }
+
+    public int everPaired(Kind kind) { return History.everPaired(history, kind); }
+
+    public boolean isMatchedWith(Member other) { return History.isMatchOf(history, other.age); }
+
+    public static Member read(ByteReader in) { return new Member(in.zigzag(), in.i64(), in.varint()); }
+
+    public void writeTo(ByteWriter out) { out.zigzag(age).i64(history).varint(intactSince); }
+}

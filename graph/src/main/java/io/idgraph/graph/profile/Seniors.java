@@ -1,0 +1,86 @@
+package io.idgraph.graph.profile;
+
+import io.idgraph.graph.identifier.Kind;
+import java.util.Arrays;
+
+/** A profile's oldest member of each role. They are looked for when first asked for, and kept up from then on. */
+public final class Seniors {
+    /** What a member is to its profile. Vendors' types are browsers, and the policy has no say. */
+    public enum Role {
+        LOGIN(0), EMAIL(1), OWN_TYPE(1), PHONE(2), BROWSER(3);
+
+        private final long firstRank;
+
+        Role(long claimToOwn) { firstRank = claimToOwn << 60; }
+    }
+
+    private static final int ROLES = Role.values().length;
+    private static final int UNKNOWN = IdentifierList.ABSENT;
+
+    private final Profile profile;
+    private final int[] oldest = new int[ROLES];
+    private boolean anyKnown;
+
+    Seniors(Profile profile) { this.profile = profile; Arrays.fill(oldest, UNKNOWN); }
+
+    public static boolean isABrowsers(long rank) { return rank >= Role.BROWSER.firstRank; }
+
+    /** The member whom the profile's ID follows. */
+    public int owner() {
+        if (count(Role.LOGIN) > 0) { return oldest(Role.LOGIN); }
+        int email = oldest(Role.EMAIL);
+        int own = oldest(Role.OWN_TYPE);
+        if (email != UNKNOWN || own != UNKNOWN) { return own == UNKNOWN || (email != UNKNOWN && profile.age(email) < profile.age(own)) ? email : own; }
+        return oldest(count(Role.PHONE) > 0 ? Role.PHONE : Role.BROWSER);
+    }
+
+    /** Of two members, the one with the lower rank has the better claim to own. No two ranks are equal. */
+    public long rank(int member) { return roleOf(member).firstRank + profile.age(member); }
+
+    /** {@link IdentifierList#ABSENT} if the profile has none. */
+    public int oldest(Role role) {
+        if (count(role) == 0) { return IdentifierList.ABSENT; }
+        int found = oldest[role.ordinal()];
+        if (found == UNKNOWN || !profile.has(found)) {
+            found = UNKNOWN;
+            for (int member = 0; member < profile.members().slots(); member++) {
+                if ((found == UNKNOWN || profile.age(member) < profile.age(found)) && profile.has(member) && roleOf(member) == role) { found = member; }
+            }
+            oldest[role.ordinal()] = found;
+            anyKnown = true;
+        }
+        return found;
+    }
+
+    void consider(int newcomer) {
+        if (anyKnown) {
+            int role = roleOf(newcomer).ordinal();
+            if (oldest[role] != UNKNOWN && profile.age(newcomer) < profile.age(oldest[role])) { oldest[role] = newcomer; }
+        }
+    }
+
+    void forget() { Arrays.fill(oldest, UNKNOWN); anyKnown = false; }
+
+    private int count(Role role) {
+        return switch (role) {
+            case LOGIN -> profile.count(Kind.LOGIN);
+            case EMAIL -> profile.count(Kind.EMAIL);
+            case PHONE -> profile.count(Kind.PHONE);
+            case OWN_TYPE -> profile.count(Kind.OTHER) - vendors();
+            case BROWSER -> profile.count(Kind.DEVICE) + profile.count(Kind.COOKIE) + vendors();
+        };
+    }
+
+    private int vendors() { return profile.countVendors(Kind.DEVICE) + profile.countVendors(Kind.COOKIE); }
+
+    private Role roleOf(int member) {
+        IdentifierList members = profile.members();
+        return switch (members.countsAs(member)) {
+            case LOGIN -> Role.LOGIN;
+            case EMAIL -> Role.EMAIL;
+            case PHONE -> Role.PHONE;
+            case OTHER -> members.vendorsKind(member) == null ? Role.OWN_TYPE : Role.BROWSER;
+            case DEVICE, COOKIE -> Role.BROWSER;
+        };
+    }
+}

@@ -1,0 +1,100 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.draft.Decision;
+import io.idgraph.graph.draft.Draft;
+import io.idgraph.graph.draft.End;
+import io.idgraph.graph.draft.Rulebook;
+import io.idgraph.graph.draft.Workspace;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.profile.FormerHistory;
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.result.Status;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.RepairTask;
+import org.jspecify.annotations.Nullable;
+
+/** The fourth edition of the rules. */
+final class CurrentRules implements Rulebook {
+    private final Decision decision;
+    private final Home home;
+    private final Workspace workspace;
+    private final Claims claims;
+    // Made when first needed, because most batches are small and cut nothing.
+    private @Nullable Linker linker;
+    private @Nullable Cutter cutter;
+
+    CurrentRules(Decision decision) {
+        this.decision = decision;
+        home = decision.home();
+        workspace = decision.workspace();
+        claims = new Claims(decision);
+    }
+
+    @Override
+    public void apply(EventCursor event) {
+        for (int i = 0; event.op() != Op.UNBLOCK && i < workspace.draftCount(); i++) {
+            if (!workspace.draft(i).profile.hasHistories()) { upgrade(workspace.draft(i)); }
+        }
+        switch (event.op()) {
+            case LINK, RELEASE, RETRY -> linker().apply(event);
+            case UNLINK -> cutter().unlink(event.ts());
+            case BLOCK -> cutter().block(event.ts());
+            case PART -> cutter().part();
+            case UNBLOCK -> unblock(event);
+        }
+    }
+
+    private void unblock(EventCursor event) {
+        long undatedAt = home.policy().timeOfUndatedState(event.ts(), event.is(Flags.RECEIVED));
+        boolean anyStale = false;
+        for (int i = 0; i < workspace.endCount(); i++) {
+            End end = workspace.end(i);
+            if (!home.blocklist().lift(end.identifier(), event.ts(), undatedAt)) {
+                anyStale = true;
+            } else if (end.exists() && home.policy().autoRepair()) {
+                home.repairs().retries().add(new RepairTask(RepairTask.Cause.UNBLOCK, end.identifier(), home.position()));
+            }
+        }
+        decision.outcomes().add(anyStale ? Status.STALE : Status.APPLIED);
+    }
+
+    /** Brings a profile of an earlier edition, and its twin, into this one's form. Nothing is judged. */
+    private void upgrade(Draft draft) {
+        decision.profiles().willChange(draft);
+        Profile profile = draft.profile;
+        IdentifierList members = profile.members();
+        for (int member = 0; member < members.slots(); member++) {
+            if (!members.isHole(member)) {
+                boolean isWeak = home.limits().isWeak(members.array(), members.offset(member));
+                profile.setHistory(member, FormerHistory.of(profile, member, isWeak));
+                profile.holds().set(member, profile.holds().of(member));
+            }
+        }
+        decision.work().addEdgesSeen(members.size() + 2L * profile.edges().size());
+        followNewOwner(profile);
+        Profile twin = profile.twin();
+        if (twin != null) { followNewOwner(twin); }
+    }
+
+    /** The ID stays, though another member may own it now. The first edition let a hashed phone own. */
+    private void followNewOwner(Profile profile) {
+        int owner = profile.seniors().owner();
+        if (owner != profile.owner() || profile.countHashes(Kind.PHONE) > 0) {
+            decision.slice().putId(profile.id(), profile.members().hash(owner), profile.age(owner));
+        }
+    }
+
+    private Linker linker() {
+        if (linker == null) { linker = new Linker(decision, claims); }
+        return linker;
+    }
+
+    private Cutter cutter() {
+        if (cutter == null) { cutter = new Cutter(decision, claims); }
+        return cutter;
+    }
+}

@@ -1,0 +1,112 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.draft.Decision;
+import io.idgraph.graph.draft.Draft;
+import io.idgraph.graph.draft.End;
+import io.idgraph.graph.draft.Merger;
+import io.idgraph.graph.draft.ProfileStore;
+import io.idgraph.graph.draft.Work;
+import io.idgraph.graph.draft.Workspace;
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Level;
+import io.idgraph.graph.profile.History;
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.LinkFlags;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.Seniors;
+import io.idgraph.graph.state.Claim;
+import io.idgraph.graph.state.Home;
+import org.jspecify.annotations.Nullable;
+
+/** What follows once a pair may link: for intact cuts, matches, introductions and IDs. */
+final class Joiner {
+    private final Home home;
+    private final Workspace workspace;
+    private final ProfileStore profiles;
+    private final Claims claims;
+    private final Merger merger;
+    private final Work work;
+
+    Joiner(Decision decision, Claims claims, Merger merger) {
+        this.claims = claims;
+        this.merger = merger;
+        home = decision.home();
+        workspace = decision.workspace();
+        profiles = decision.profiles();
+        work = decision.work();
+    }
+
+    /** Links a pair that has passed its trial, and returns its claim. */
+    Claim link(End a, End b, @Nullable Claim before, Trial trial, boolean released) {
+        if (!released && trial.returnsAsItWas()) {
+            merge(a, b);
+            return claims.link(a, b, before, trial.claim());
+        }
+        boolean introduces = !released && trial.isShared();
+        boolean provisional = introduces || (!released && trial.isInsideIntroduction());
+        if (trial.apart()) {
+            disturb(a.draft(), b.profile());
+            disturb(b.draft(), a.profile());
+        }
+        merge(a, b);
+        Claim linked = claims.link(a, b, before, trial.claim().with(LinkFlags.PROVISIONAL, provisional));
+        Profile profile = a.profile();
+        if (introduces) {
+            setIntroduced(profile, profile.seniors().oldest(Seniors.Role.LOGIN), true);
+            setIntroduced(profile, profile.seniors().oldest(Seniors.Role.EMAIL), true);
+        } else if (History.isMatchOf(a.history(), b.age()) && History.isMatchOf(b.history(), a.age())) {
+            setIntroduced(profile, a.member, false);
+            setIntroduced(profile, b.member, false);
+        }
+        return linked;
+    }
+
+    /** An ID follows its owner. So a profile whose owner is new gets a new ID, unless only browsers have brought one. */
+    void saveAll() {
+        for (int i = 0; i < workspace.draftCount(); i++) {
+            Draft draft = workspace.draft(i);
+            long heir = draft.lineage.ownerRank;
+            if (draft.lineage.gainedCount > 0 && !Seniors.isABrowsers(heir) && home.edition().ownerRank(draft.profile) != heir) { merger.renewId(draft); }
+        }
+        merger.save();
+    }
+
+    /** A profile that is about to gain more than uncut browsers may be somebody else's, so its cuts are judged anew. */
+    private void disturb(Draft draft, Profile gained) {
+        if (draft.profile.mayHaveIntactCuts() && (home.limits().highestLevel(gained, true) != Level.BROWSER || gained.hasCuts())) {
+            profiles.willChange(draft);
+            draft.profile.endIntactCuts();
+            work.addEdgesSeen(draft.profile.size());
+        }
+    }
+
+    private void merge(End a, End b) {
+        if (!a.sharesProfileWith(b)) {
+            match(a.draft(), b.profile());
+            match(b.draft(), a.profile());
+            merger.merge(a.draft(), b.draft(), a.draft().lineage.ownerRank < b.draft().lineage.ownerRank);
+        }
+    }
+
+    /** Logins and emails that share a profile all have their matches, so only a profile with one of the two can lack any. */
+    private void match(Draft draft, Profile other) {
+        Profile profile = draft.profile;
+        boolean hasLogin = profile.count(Kind.LOGIN) > 0;
+        if (hasLogin == profile.count(Kind.EMAIL) > 0) { return; }
+        int match = other.seniors().oldest(hasLogin ? Seniors.Role.EMAIL : Seniors.Role.LOGIN);
+        if (match == IdentifierList.ABSENT) { return; }
+        profiles.willChange(draft);
+        int member = 0;
+        for (int left = profile.count(hasLogin ? Kind.LOGIN : Kind.EMAIL); left > 0; member++) {
+            if (profile.has(member) && profile.members().countsAs(member).isPerson()) {
+                profile.setHistory(member, History.withMatch(profile.history(member), other.age(match)));
+                left--;
+            }
+        }
+        work.addEdgesSeen(member);
+    }
+
+    private static void setIntroduced(Profile profile, int member, boolean introduced) {
+        profile.setHistory(member, (profile.history(member) & ~History.INTRODUCED) | (introduced ? History.INTRODUCED : 0));
+    }
+}

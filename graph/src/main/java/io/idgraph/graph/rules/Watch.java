@@ -1,0 +1,139 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.draft.Decision;
+import io.idgraph.graph.draft.End;
+import io.idgraph.graph.draft.ProfileStore;
+import io.idgraph.graph.draft.Work;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.policy.Level;
+import io.idgraph.graph.profile.History;
+import io.idgraph.graph.profile.LinkFlags;
+import io.idgraph.graph.profile.Neighbours;
+import io.idgraph.graph.profile.Partners;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.RepairTask;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Counts each identifier's partners, and tells automatic repair of hubs and of contested introductions. */
+final class Watch {
+    /** This many logins, emails or phones make a hub. */
+    private static final int PEOPLE_PER_HUB = 20;
+
+    private final Home home;
+    private final ProfileStore profiles;
+    private final Work work;
+    private final PartnerRate partnerRate;
+    // The event's ends that are to be looked at when it is done.
+    private final Set<End> crowded = new LinkedHashSet<>(0);
+    private final Set<End> contested = new LinkedHashSet<>(0);
+
+    Watch(Decision decision) {
+        home = decision.home();
+        profiles = decision.profiles();
+        work = decision.work();
+        partnerRate = new PartnerRate(home);
+    }
+
+    /** Call before a new claim is tried. A pair counts only the first time that it stands. */
+    void countPartners(End a, End b, boolean isFirst, boolean doubted) {
+        count(a, b.kind, isFirst, doubted);
+        count(b, a.kind, isFirst, doubted);
+    }
+
+    /** Call after a pair has been linked or held for the first time ever. */
+    void noteFirstTry(End a, End b, boolean wasApart, boolean heldAsShared) {
+        partnerRate.noteNewPartner(a);
+        partnerRate.noteNewPartner(b);
+        if (wasApart) {
+            noteType(a, heldAsShared);
+            noteType(b, heldAsShared);
+        }
+    }
+
+    void noteConfirmation(End a, End b) {
+        noteIfCrowded(a);
+        noteIfCrowded(b);
+    }
+
+    /** Must come before the profiles are saved. */
+    void finishEvent() {
+        if (home.policy().autoRepair() && !(crowded.isEmpty() && contested.isEmpty())) {
+            crowded.forEach(this::judgeCrowds);
+            contested.forEach(this::queueForParting);
+        }
+        crowded.clear();
+        contested.clear();
+    }
+
+    private void count(End end, Kind partner, boolean isFirst, boolean doubted) {
+        long history = end.history();
+        if (partner.isPersonal()) {
+            history = History.withPartners(history, partner, isFirst ? 1 : 0);
+            if (History.everPaired(history, partner) > 1 && !doubted && home.limits().isWeak(end.array, end.offset)) { history |= History.CONTESTED; }
+        }
+        int most = Math.max(History.everPaired(history, Kind.LOGIN), Math.max(History.everPaired(history, Kind.EMAIL), History.everPaired(history, Kind.PHONE)));
+        history |= most >= PEOPLE_PER_HUB ? History.CROWDED : 0;
+        profiles.willChange(end.draft());
+        end.profile().setHistory(end.member, history);
+        noteIfCrowded(end);
+        if (History.is(history, History.CONTESTED)) { contested.add(end); }
+    }
+
+    private void noteIfCrowded(End end) {
+        if (History.is(end.history(), History.CROWDED)) { crowded.add(end); }
+    }
+
+    private void noteType(End end, boolean heldAsShared) {
+        if (end.kind == Kind.PHONE) {
+            home.sharedRates().note(Kind.PHONE.type(), heldAsShared);
+        } else if (end.kind == Kind.OTHER && end.level(home.limits()) != Level.BROWSER) {
+            home.sharedRates().note(PackedIdentifier.type(end.array, end.offset), heldAsShared);
+        }
+    }
+
+    private void queueForParting(End end) {
+        if (!end.profile().edges().provisionalNeighbours(end.member).isEmpty()) {
+            home.repairs().parts().add(new RepairTask(RepairTask.Cause.CONTEST, end.identifier(), home.position()));
+        }
+    }
+
+    /** Her own confirmation may come just after the pair that made her a suspect. */
+    private void judgeCrowds(End end) {
+        Identifier identifier = end.identifier();
+        if (!home.blocklist().mayBeBlocked(identifier)) { return; }
+        boolean countsPhones = home.policy().limits().getOrDefault(Kind.PHONE.type(), PEOPLE_PER_HUB) < PEOPLE_PER_HUB;
+        if (isHubOf(end, Kind.LOGIN) || isHubOf(end, Kind.EMAIL) || (countsPhones && isHubOf(end, Kind.PHONE))) {
+            home.blocklist().suspect(identifier);
+        } else if (PartnerRate.partnersOf(end) <= home.policy().maxProfileSize()) {
+            home.blocklist().acquit(identifier);
+        }
+    }
+
+    private boolean isHubOf(End end, Kind crowd) { return History.everPaired(end.history(), crowd) >= PEOPLE_PER_HUB && !isSpared(end, crowd); }
+
+    /** A person confirms her own and no other. A till's customers confirm none, or many. */
+    private boolean isSpared(End end, Kind crowd) {
+        if ((crowd == Kind.LOGIN && home.limits().isWeak(end.array, end.offset)) || end.partners().get(Partners.Count.confirmed(crowd)) > 0) { return false; }
+        Profile profile = end.profile();
+        Neighbours neighbours = profile.edges().neighbours();
+        int confirmed = 0;
+        boolean doubted = false;
+        int i = 0;
+        for (int left = profile.count(crowd) - (end.kind == crowd ? 1 : 0); left > 0 && confirmed < 2 && i < neighbours.degree(end.member); i++) {
+            if (profile.members().countsAs(neighbours.neighbour(end.member, i)) == crowd) {
+                left--;
+                int flags = profile.edges().flags(neighbours.edge(end.member, i));
+                if ((flags & LinkFlags.CONFIRMED) != 0) {
+                    confirmed++;
+                    doubted = (flags & LinkFlags.DOUBTED) != 0;
+                }
+            }
+        }
+        work.addEdgesSeen(i);
+        return confirmed == 1 && !doubted;
+    }
+}

@@ -1,0 +1,69 @@
+package io.idgraph.graph.state;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tasks of automatic repair, numbered from 0 in the order in which they came. */
+public final class TaskList {
+    private final ArrayList<RepairTask> tasks = new ArrayList<>(0);
+    private long done;
+    private long earliest = Long.MAX_VALUE;
+    private long bytes;
+
+    TaskList() {}
+
+    /** The number of the first task that waits. */
+    public long done() { return done; }
+
+    /** The number that the next task will get. */
+    public long end() { return done + tasks.size(); }
+
+    /** The lowest position among those that wait, or {@link Long#MAX_VALUE}. */
+    public long earliest() { return earliest; }
+
+    public void add(RepairTask task) {
+        tasks.add(task);
+        earliest = Math.min(earliest, task.position());
+        bytes += task.bytes();
+    }
+
+    /** Those with these numbers that still wait. */
+    public List<RepairTask> between(long from, long to) {
+        int first = Math.clamp(from - done, 0, tasks.size());
+        return List.copyOf(tasks.subList(first, Math.clamp(to - done, first, tasks.size())));
+    }
+
+    boolean isEmpty() { return tasks.isEmpty(); }
+
+    long bytes() { return bytes; }
+
+    void dropBelow(long number) {
+        if (number > done) {
+            long from = Math.min(number, end());
+            replaceAll(from, between(from, end()));
+        }
+    }
+
+    /** Those that stay get new numbers, which voids any search that is under way. */
+    void dropBefore(long position) {
+        replaceAll(end(), tasks.stream().filter(task -> task.position() >= position).toList());
+    }
+
+    void writeTo(ByteWriter out, long from, long to) { out.varint(done).list(between(from, to), RepairTask::writeTo); }
+
+    void readMore(ByteReader in) {
+        done = in.varint();
+        in.list(RepairTask::read).forEach(this::add);
+    }
+
+    private void replaceAll(long firstNumber, List<RepairTask> staying) {
+        tasks.clear();
+        tasks.trimToSize();
+        done = firstNumber;
+        earliest = Long.MAX_VALUE;
+        bytes = 0;
+        staying.forEach(this::add);
+    }
+}
