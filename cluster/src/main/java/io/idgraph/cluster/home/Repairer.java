@@ -25,7 +25,7 @@ final class Repairer {
     private final Sequencer sequencer;
     private final WriteQueue queue;
     private RepairSearch search = new RepairSearch();
-private boolean due;
+    private boolean due;
     private boolean underWay;
     private CompletableFuture<?> queued = CompletableFuture.completedFuture(null);
 
@@ -48,16 +48,17 @@ private boolean due;
     /** Completes once the events head the queue. The tenant must be still until then. */
     CompletableFuture<Void> start(HomeReplica home) {
         RepairSearch current = search;
-// It goes on only after a step that has succeeded.
-search = new RepairSearch();
-return sequencer.inquire(home, current::nextStep).thenAccept(repairs -> {
+        // It goes on only after a step that has succeeded.
+        search = new RepairSearch();
+        return sequencer.inquire(home, current::nextStep).thenAccept(repairs -> {
             due = false;
             underWay = true;
             var done = Command.of(Command.Kind.REPAIRS_DONE, tenant, new ByteWriter().add(repairs.progress()::writeTo));
             Futures.whenDone(save(home, repairs).thenCompose(_ -> sequencer.commitExclusively(done)), (_, thrown) -> {
                 underWay = false;
-                if (thrown == null) { search = current;
-look(home);
+                if (thrown == null) {
+                    search = current;
+                    look(home);
                 }
             });
         });

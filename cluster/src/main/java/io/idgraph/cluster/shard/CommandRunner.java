@@ -21,7 +21,6 @@ import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.state.Home;
-import io.idgraph.graph.state.RepairProgress;
 import io.idgraph.graph.state.TopListRefill;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.rpc.Failure;

@@ -6,9 +6,23 @@ import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
 
 /** What a row of events works with, when they are not mere repeats. */
-public record Decision(Home home, Slice slice, Workspace workspace, ProfileStore profiles, Outcomes.Builder outcomes, Changes.Writer changes, Work work, Steps steps) {
+public record Decision(
+        Home home,
+        Slice slice,
+        Workspace workspace,
+        ProfileStore profiles,
+        Outcomes.Builder outcomes,
+        Changes.Writer changes,
+        Work work,
+        Steps steps) {
 
-    public static Decision over(Home home, Slice slice, Work work, DraftBuffers buffers, Outcomes.Builder outcomes, Changes.Writer changes) {
+    public static Decision over(
+            Home home,
+            Slice slice,
+            Work work,
+            DraftBuffers buffers,
+            Outcomes.Builder outcomes,
+            Changes.Writer changes) {
         ProfileStore profiles = new ProfileStore(home, slice, work, buffers);
         Workspace workspace = new Workspace(home, slice, profiles, buffers);
         return new Decision(home, slice, workspace, profiles, outcomes, changes, work, new Steps(work));

@@ -15,7 +15,7 @@ public final class Draft {
     /** The spare, or the very object that a slice holds. */
     public Profile profile;
 
-public Lineage lineage = new Lineage();
+    public Lineage lineage = new Lineage();
     long handle;
     boolean changed;
     /** Whether it is big, and yet kept as bytes for want of room. */

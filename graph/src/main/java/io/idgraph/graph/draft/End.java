@@ -22,16 +22,17 @@ public final class End implements Party {
     private static final byte[] NOWHERE = {};
 
     public byte[] array = NOWHERE;
-public int offset;
-public int length;
-public long key;
+    public int offset;
+    public int length;
+    public long key;
 
     /** What it counts as. */
     public Kind kind = Kind.OTHER;
 
-    @Nullable Draft draft;
+    @Nullable
+    Draft draft;
 
-public int member;
+    public int member;
 
     public void pointAt(byte[] newArray, int newOffset, int newLength, long newKey, Edition edition) {
         array = newArray;
@@ -71,25 +72,41 @@ public int member;
     }
 
     @Override
-public Profile profile() { return draft().profile; }
+    public Profile profile() {
+        return draft().profile;
+    }
 
-@Override
-public Kind kind() { return kind; }
+    @Override
+    public Kind kind() {
+        return kind;
+    }
 
-@Override
-public Level level(Limits limits) { return limits.levelOf(array, offset); }
+    @Override
+    public Level level(Limits limits) {
+        return limits.levelOf(array, offset);
+    }
 
-@Override
-public Member member() { return Member.in(profile(), member); }
+    @Override
+    public Member member() {
+        return Member.in(profile(), member);
+    }
 
-@Override
-public Member person() { return Member.personOf(profile()); }
+    @Override
+    public Member person() {
+        return Member.personOf(profile());
+    }
 
-public long age() { return profile().age(member); }
+    public long age() {
+        return profile().age(member);
+    }
 
-public long history() { return profile().history(member); }
+    public long history() {
+        return profile().history(member);
+    }
 
-public Partners partners() { return profile().holds().of(member); }
+    public Partners partners() {
+        return profile().holds().of(member);
+    }
 
     public boolean isBlockedIn(Home home) {
         // A blocked identifier is alone in its profile, which spares most ends the search.

@@ -32,26 +32,42 @@ public final class Lineage {
     long recordedOwnerAge;
     /** The size under which the ID may be among the largest profiles. */
     int recordedSize;
-/** The rank of the owner that was showing the ID before the event. */
-public long ownerRank;
+    /** The rank of the owner that was showing the ID before the event. */
+    public long ownerRank;
 
     public void startFrom(Profile profile, Edition edition) {
         startNew();
         id = profile.id();
         formerIds.add(id);
         // A hashed phone may have been the owner until the upgrade, which wrote nothing.
-        boolean inDoubt = (edition == Edition.SECOND || edition == Edition.THIRD) && profile.countHashes(Kind.PHONE) > 0;
+        boolean inDoubt =
+                (edition == Edition.SECOND || edition == Edition.THIRD) && profile.countHashes(Kind.PHONE) > 0;
         recordedOwnerAge = inDoubt ? NO_OWNER : profile.age(edition.ownerOf(profile));
         recordedSize = profile.size();
-ownerRank = edition.ownerRank(profile);
+        ownerRank = edition.ownerRank(profile);
     }
 
-    void startNew() { dropId(); formerIds.clear(); replacedHashes.clear(); }
+    void startNew() {
+        dropId();
+        formerIds.clear();
+        replacedHashes.clear();
+    }
 
-/** All members move to an ID that is yet to be given. */
-void renew(Profile profile) { dropId(); profile.writeMembers(gained); gainedCount = profile.size(); }
+    /** All members move to an ID that is yet to be given. */
+    void renew(Profile profile) {
+        dropId();
+        profile.writeMembers(gained);
+        gainedCount = profile.size();
+    }
 
-private void dropId() { id = ProfileIds.NONE; recordedOwnerAge = NO_OWNER; recordedSize = 0; ownerRank = Long.MAX_VALUE; gained.resize(0); gainedCount = 0; }
+    private void dropId() {
+        id = ProfileIds.NONE;
+        recordedOwnerAge = NO_OWNER;
+        recordedSize = 0;
+        ownerRank = Long.MAX_VALUE;
+        gained.resize(0);
+        gainedCount = 0;
+    }
 
     public void gainAddress(Identifier address) {
         address.writeTo(gained);

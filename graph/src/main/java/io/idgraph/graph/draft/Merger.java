@@ -58,7 +58,6 @@ public final class Merger {
         workspace.pour(guest, host);
     }
 
-
     /** Gives a stored profile a new ID when it is saved. The old one redirects. */
     public void renewId(Draft draft) {
         profiles.retireId(draft.lineage);
@@ -133,6 +132,4 @@ public final class Merger {
             survivor.lineage.gain(loser.lineage, loser.profile);
         }
     }
-
-
 }

@@ -1,12 +1,10 @@
 package io.idgraph.graph.draft;
 
-import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.Pieces;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
-import io.idgraph.graph.state.RepairQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
@@ -30,24 +28,25 @@ public final class Splitter {
     private final Draft leaving;
     private final Steps steps;
     /** The members that lost an edge, by profile. */
-private final Map<Draft, LooseEnds> looseEnds = new LinkedHashMap<>();
+    private final Map<Draft, LooseEnds> looseEnds = new LinkedHashMap<>();
 
-private PieceWatcher watcher = (_, _) -> {};
-private boolean endsTogether;
+    private PieceWatcher watcher = (_, _) -> {};
+    private boolean endsTogether;
 
-/** Hears of each piece just before it is saved. */
-public interface PieceWatcher {
-    /** @param splitAt that of the profile from which it came */
-    void pieceMade(Profile piece, long splitAt);
-}
+    /** Hears of each piece just before it is saved. */
+    public interface PieceWatcher {
+        /** @param splitAt that of the profile from which it came */
+        void pieceMade(Profile piece, long splitAt);
+    }
 
-/** Each member once, in the order in which they came loose. */
-private static final class LooseEnds {
-    final IntArrayList members = new IntArrayList();
-    final BitSet known = new BitSet();
-}
+    /** Each member once, in the order in which they came loose. */
+    private static final class LooseEnds {
+        final IntArrayList members = new IntArrayList();
+        final BitSet known = new BitSet();
+    }
 
-    public Splitter(Decision decision) { steps = decision.steps();
+    public Splitter(Decision decision) {
+        steps = decision.steps();
         home = decision.home();
         workspace = decision.workspace();
         profiles = decision.profiles();
@@ -57,28 +56,32 @@ private static final class LooseEnds {
     }
 
     /** Notes that the end has lost an edge. */
-public void loosen(End end) {
-    LooseEnds loose = looseEnds.computeIfAbsent(end.draft(), _ -> new LooseEnds());
-    if (!loose.known.get(end.member)) { loose.known.set(end.member); loose.members.add(end.member); }
-}
+    public void loosen(End end) {
+        LooseEnds loose = looseEnds.computeIfAbsent(end.draft(), _ -> new LooseEnds());
+        if (!loose.known.get(end.member)) {
+            loose.known.set(end.member);
+            loose.members.add(end.member);
+        }
+    }
 
-/** Adds the steps that split each of the event's profiles once, after all its edges have been removed. */
-public void splitAndSaveAll(PieceWatcher pieceWatcher) {
-    watcher = pieceWatcher;
-    endsTogether = false;
-    steps.repeat(workspace.draftCount(), i -> {
-        Draft draft = workspace.draft(i);
-        LooseEnds loose = looseEnds.remove(draft);
-        splitAndSave(draft, loose == null ? new IntArrayList() : loose.members);
-    });
-}
+    /** Adds the steps that split each of the event's profiles once, after all its edges have been removed. */
+    public void splitAndSaveAll(PieceWatcher pieceWatcher) {
+        watcher = pieceWatcher;
+        endsTogether = false;
+        steps.repeat(workspace.draftCount(), i -> {
+            Draft draft = workspace.draft(i);
+            LooseEnds loose = looseEnds.remove(draft);
+            splitAndSave(draft, loose == null ? new IntArrayList() : loose.members);
+        });
+    }
 
     /** Whether some two of the event's identifiers have ended up in one profile. */
     public boolean endsAreTogether() {
         return endsTogether;
     }
 
-    private void splitAndSave(Draft draft, IntList loose) { Pieces pieces = new Pieces(draft.profile, loose);
+    private void splitAndSave(Draft draft, IntList loose) {
+        Pieces pieces = new Pieces(draft.profile, loose);
         steps.until(() -> {
             boolean allFound = pieces.search();
             work.addEdgesSeen(pieces.takeEdgesSeen());

@@ -96,7 +96,9 @@ public final class Workspace {
         Draft draft = takeDraft();
         draft.openEmpty();
         end.placeIn(draft, draft.profile.add(end.array, end.offset, end.length, age));
-if (home.edition().isAtLeast(Edition.FOURTH)) { draft.profile.setHistory(end.member, History.BLANK); }
+        if (home.edition().isAtLeast(Edition.FOURTH)) {
+            draft.profile.setHistory(end.member, History.BLANK);
+        }
     }
 
     /** Moves all of one draft's members into another, and drops the emptied one. */

@@ -229,8 +229,12 @@ public final class EventBatch {
         /** Copies the event that the cursor is at, which must be a link, and leaves out its ID and all flags but {@link Flags#CONFIRMED}. */
         public void addWithoutId(EventCursor link) {
             int start = link.identifierOffset(0);
-            if (link.is(Flags.CONFIRMED)) { out.u8(LONG_HEADER | Op.LINK.ordinal()).u8(Flags.CONFIRMED).varint(link.identifierCount()); } else { out.u8(Op.LINK.ordinal() << OP_SHIFT | (link.identifierCount() - 1)); }
-out.zigzag(link.ts());
+            if (link.is(Flags.CONFIRMED)) {
+                out.u8(LONG_HEADER | Op.LINK.ordinal()).u8(Flags.CONFIRMED).varint(link.identifierCount());
+            } else {
+                out.u8(Op.LINK.ordinal() << OP_SHIFT | (link.identifierCount() - 1));
+            }
+            out.zigzag(link.ts());
             out.raw(link.array(), start, link.identifierOffset(link.identifierCount()) - start);
             count++;
             hasLinks = true;

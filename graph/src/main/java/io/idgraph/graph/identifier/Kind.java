@@ -20,7 +20,7 @@ public enum Kind {
 
     public static final List<Kind> PERSONAL = List.of(LOGIN, EMAIL, PHONE);
 
-private static final Kind[] ALL = values();
+    private static final Kind[] ALL = values();
 
     private final String type = name().toLowerCase(Locale.ROOT);
 
@@ -38,13 +38,19 @@ private static final Kind[] ALL = values();
         return this == PHONE || this == DEVICE || this == COOKIE;
     }
 
-    public boolean isPerson() { return this == LOGIN || this == EMAIL; }
+    public boolean isPerson() {
+        return this == LOGIN || this == EMAIL;
+    }
 
-public boolean isContact() { return this == EMAIL || this == PHONE; }
+    public boolean isContact() {
+        return this == EMAIL || this == PHONE;
+    }
 
-public boolean isPersonal() { return this == LOGIN || isContact(); }
+    public boolean isPersonal() {
+        return this == LOGIN || isContact();
+    }
 
-/** The type's name. It means nothing for {@link #OTHER}. */
+    /** The type's name. It means nothing for {@link #OTHER}. */
     public String type() {
         return type;
     }

@@ -21,10 +21,6 @@ import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.FormerRepairs;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 /**
  * The events that take links away: unlink and block. All of an event's edges are removed first, and then each profile
@@ -40,7 +36,8 @@ final class Cutter {
     private final Steps steps;
     private final Work work;
 
-    Cutter(Decision decision) { steps = decision.steps();
+    Cutter(Decision decision) {
+        steps = decision.steps();
         home = decision.home();
         workspace = decision.workspace();
         profiles = decision.profiles();
@@ -93,7 +90,7 @@ final class Cutter {
         profiles.willChange(a.draft());
         edges.remove(edge);
         splitter.loosen(a);
-splitter.loosen(b);
+        splitter.loosen(b);
     }
 
     /** An unlink without a date is only known to be as new as the mark. */
@@ -130,14 +127,17 @@ splitter.loosen(b);
             pairs.write(blocked, other, PairRecord.NEVER_SEEN, held);
             splitter.loosen(other);
         });
-        steps.once(() -> edges.isolate(blocked.member)); }
-
-private void queueForRepair(Profile piece, long splitAt) {
-    if (!home.policy().autoRepair() || piece.heldEnds() == 0) { return; }
-    Identifier owner = piece.members().get(home.edition().ownerOf(piece));
-    if (!home.blocklist().isBlocked(owner)) {
-        piece.setSplitAt(home.counters().position);
-        home.repairs().former().add(new FormerRepairs.Piece(owner, home.counters().position));
+        steps.once(() -> edges.isolate(blocked.member));
     }
-}
+
+    private void queueForRepair(Profile piece, long splitAt) {
+        if (!home.policy().autoRepair() || piece.heldEnds() == 0) {
+            return;
+        }
+        Identifier owner = piece.members().get(home.edition().ownerOf(piece));
+        if (!home.blocklist().isBlocked(owner)) {
+            piece.setSplitAt(home.counters().position);
+            home.repairs().former().add(new FormerRepairs.Piece(owner, home.counters().position));
+        }
+    }
 }

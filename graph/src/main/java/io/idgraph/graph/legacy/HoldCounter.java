@@ -15,7 +15,8 @@ final class HoldCounter {
     private static final int LIST_BYTES_MAX = 8192;
 
     private static final byte[] NO_LIST = {};
-    private static final UnlinkedPairs NONE = new UnlinkedPairs(0, 0, 0, 0, NO_LIST, UnlinkedPairs.NO_TIME, 0, 0, 0, 0, Arrivals.NONE);
+    private static final UnlinkedPairs NONE =
+            new UnlinkedPairs(0, 0, 0, 0, NO_LIST, UnlinkedPairs.NO_TIME, 0, 0, 0, 0, Arrivals.NONE);
 
     /** A blocked hub leaves the same on each of its partners, so they share one object. */
     private UnlinkedPairs lastFirstHold = NONE;
@@ -29,12 +30,25 @@ final class HoldCounter {
      * @param earliestMark its mark, if that counts towards {@link UnlinkedPairs#earliestMark}; else {@link Marks#NONE}
      * @param arrivalMark its mark, if that counts towards {@link UnlinkedPairs#arrivals}; else {@link Marks#NONE}
      */
-    record Change(PairState from, PairState to, int moreDoubted, int moreCut, int moreReserved, long earliestMark, long arrivalMark) {
-        int morePartners() { return (to == PairState.NONE ? 0 : 1) - (from == PairState.NONE ? 0 : 1); }
+    record Change(
+            PairState from,
+            PairState to,
+            int moreDoubted,
+            int moreCut,
+            int moreReserved,
+            long earliestMark,
+            long arrivalMark) {
+        int morePartners() {
+            return (to == PairState.NONE ? 0 : 1) - (from == PairState.NONE ? 0 : 1);
+        }
 
-        int moreHeld() { return (to == PairState.HELD ? 1 : 0) - (from == PairState.HELD ? 1 : 0); }
+        int moreHeld() {
+            return (to == PairState.HELD ? 1 : 0) - (from == PairState.HELD ? 1 : 0);
+        }
 
-        Change withoutMarks() { return new Change(from, to, moreDoubted, moreCut, moreReserved, Marks.NONE, Marks.NONE); }
+        Change withoutMarks() {
+            return new Change(from, to, moreDoubted, moreCut, moreReserved, Marks.NONE, Marks.NONE);
+        }
     }
 
     /** Notes a change in the member's pair with the partner at {@code offset}, which counts as {@code kind}. */
@@ -51,13 +65,17 @@ final class HoldCounter {
     }
 
     private static boolean holdsOnly(UnlinkedPairs pairs, byte[] array, int offset, Kind kind) {
-        return pairs.partners() == 1 && pairs.emails() == (kind == Kind.EMAIL ? 1 : 0) && pairs.listBytes() > 0 && PackedIdentifier.equal(pairs.heldList(), 0, array, offset);
+        return pairs.partners() == 1
+                && pairs.emails() == (kind == Kind.EMAIL ? 1 : 0)
+                && pairs.listBytes() > 0
+                && PackedIdentifier.equal(pairs.heldList(), 0, array, offset);
     }
 
     private static UnlinkedPairs after(UnlinkedPairs pairs, byte[] array, int offset, Kind kind, Change change) {
         int more = change.morePartners();
         long mark = change.earliestMark();
-        boolean isEarliest = mark > UnlinkedPairs.NO_TIME && (pairs.earliestMark() == UnlinkedPairs.NO_TIME || mark < pairs.earliestMark());
+        boolean isEarliest = mark > UnlinkedPairs.NO_TIME
+                && (pairs.earliestMark() == UnlinkedPairs.NO_TIME || mark < pairs.earliestMark());
         boolean notesArrival = change.arrivalMark() != Marks.NONE;
         return new UnlinkedPairs(
                 pairs.partners() + more,
@@ -77,13 +95,17 @@ final class HoldCounter {
 
     private static byte[] listAfter(UnlinkedPairs pairs, byte[] array, int offset, Kind kind, Change change) {
         byte[] list = pairs.heldList();
-        if (!pairs.isListed()) { return NO_LIST; }
+        if (!pairs.isListed()) {
+            return NO_LIST;
+        }
         if (change.moreHeld() > 0) {
             boolean isCut = change.moreCut() > 0 && (kind == Kind.LOGIN || kind == Kind.EMAIL);
             int at = isCut || change.moreReserved() > 0 ? PackedList.startOf(list, pairs.reservations()) : list.length;
             return insert(list, at, array, offset);
         }
-        if (change.moreHeld() < 0) { return PackedList.without(list, array, offset); }
+        if (change.moreHeld() < 0) {
+            return PackedList.without(list, array, offset);
+        }
         if (change.moreReserved() < 0) {
             byte[] others = PackedList.without(list, array, offset);
             return insert(others, others.length, array, offset);
@@ -92,6 +114,8 @@ final class HoldCounter {
     }
 
     private static byte[] insert(byte[] list, int at, byte[] array, int offset) {
-        return list.length + PackedIdentifier.length(array, offset) > LIST_BYTES_MAX ? NO_LIST : PackedList.with(list, at, array, offset);
+        return list.length + PackedIdentifier.length(array, offset) > LIST_BYTES_MAX
+                ? NO_LIST
+                : PackedList.with(list, at, array, offset);
     }
 }

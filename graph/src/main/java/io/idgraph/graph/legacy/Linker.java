@@ -6,17 +6,13 @@ import io.idgraph.graph.draft.End;
 import io.idgraph.graph.draft.Merger;
 import io.idgraph.graph.draft.ProfileStore;
 import io.idgraph.graph.draft.Workspace;
-import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
-import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
-import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
-import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.HoldTraits;
 import io.idgraph.graph.result.Outcomes;
@@ -35,7 +31,6 @@ final class Linker {
     private final HubWatch hubs;
     private final Merger merger;
     private final Outcomes.Builder outcomes;
-    
 
     Linker(Decision decision) {
         home = decision.home();
@@ -43,7 +38,7 @@ final class Linker {
         profiles = decision.profiles();
         pairs = new PairStore(decision);
         outcomes = decision.outcomes();
-        
+
         trial = new Trial(decision);
         hubs = new HubWatch(home);
         merger = new Merger(decision);
@@ -51,7 +46,9 @@ final class Linker {
 
     /** Applies the event that is in the workspace. */
     void apply(EventCursor event) {
-        if (event.op() != Op.RETRY) { merger.seeEnds(event); }
+        if (event.op() != Op.RETRY) {
+            merger.seeEnds(event);
+        }
         boolean anyHeld = false;
         boolean anyStale = false;
         for (int i = 0; i < workspace.endCount(); i++) {
@@ -62,7 +59,7 @@ final class Linker {
             }
         }
         merger.save();
-outcomes.add(anyHeld ? Status.HELD : anyStale ? Status.STALE : Status.APPLIED, anyHeld && anyStale);
+        outcomes.add(anyHeld ? Status.HELD : anyStale ? Status.STALE : Status.APPLIED, anyHeld && anyStale);
     }
 
     private Status applyToPair(EventCursor event, int first, int second) {
@@ -111,13 +108,18 @@ outcomes.add(anyHeld ? Status.HELD : anyStale ? Status.STALE : Status.APPLIED, a
             hubs.noteNewPartner(a, b.kind);
             hubs.noteNewPartner(b, a.kind);
         }
-        return held == null ? null : held.traits(); }
+        return held == null ? null : held.traits();
+    }
 
-/** The better owner's ID survives, and the other follows the owner that it has at this moment. */
-private void merge(Draft a, Draft b) {
-    boolean aKeepsId = a.isUnborn() != b.isUnborn() ? b.isUnborn() : home.edition().ownerRank(a.profile) < home.edition().ownerRank(b.profile);
-    Draft loser = aKeepsId ? b : a;
-    if (!loser.isUnborn()) { profiles.recordOwner(loser.lineage, loser.profile); }
-    merger.merge(a, b, aKeepsId);
-}
+    /** The better owner's ID survives, and the other follows the owner that it has at this moment. */
+    private void merge(Draft a, Draft b) {
+        boolean aKeepsId = a.isUnborn() != b.isUnborn()
+                ? b.isUnborn()
+                : home.edition().ownerRank(a.profile) < home.edition().ownerRank(b.profile);
+        Draft loser = aKeepsId ? b : a;
+        if (!loser.isUnborn()) {
+            profiles.recordOwner(loser.lineage, loser.profile);
+        }
+        merger.merge(a, b, aKeepsId);
+    }
 }

@@ -31,7 +31,9 @@ public final class OldRules implements Rulebook {
             case UNLINK -> cutter.unlink(event.ts());
             case BLOCK -> cutter.block(event.ts());
             case UNBLOCK -> unblock(event);
-            default -> throw new MalformedException("no earlier edition has the op " + event.op().text());
+            default ->
+                throw new MalformedException(
+                        "no earlier edition has the op " + event.op().text());
         }
     }
 

@@ -5,7 +5,6 @@ import io.idgraph.graph.draft.End;
 import io.idgraph.graph.draft.ProfileStore;
 import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.policy.Edition;
-import io.idgraph.graph.profile.Holds;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.slice.Slice;
@@ -25,7 +24,12 @@ final class PairStore {
 
     private final HoldCounter counter = new HoldCounter();
 
-PairStore(Decision decision) { home = decision.home(); slice = decision.slice(); profiles = decision.profiles(); work = decision.work(); }
+    PairStore(Decision decision) {
+        home = decision.home();
+        slice = decision.slice();
+        profiles = decision.profiles();
+        work = decision.work();
+    }
 
     /** The record of a pair that is not linked. */
     PairRecord read(End a, End b) {

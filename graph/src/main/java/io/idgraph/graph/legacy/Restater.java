@@ -43,7 +43,7 @@ record Restater(Decision decision) {
             return false;
         }
         PairStore pairs = new PairStore(decision);
-PairRecord before = pairs.read(a, b);
+        PairRecord before = pairs.read(a, b);
         // The ends list a partner by what it was when it came.
         pairs.remove(a, b, before);
         pairs.write(a, b, PairRecord.NEVER_SEEN, hold.record());

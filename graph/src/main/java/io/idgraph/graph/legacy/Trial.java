@@ -46,7 +46,11 @@ final class Trial {
     boolean isDue(EventCursor event, End a, End b, PairRecord pair) {
         return switch (event.op()) {
             case RETRY -> pair.isHeld();
-            case RELEASE -> !isThird() || event.ts() >= pair.releasableFrom(home.policy().timeOfUndatedState(event.ts(), event.is(Flags.RECEIVED)));
+            case RELEASE ->
+                !isThird()
+                        || event.ts()
+                                >= pair.releasableFrom(
+                                        home.policy().timeOfUndatedState(event.ts(), event.is(Flags.RECEIVED)));
             default -> bringsNews(event, pair) && !(pair.isStored() && ignoredTimes.include(event.ts(), a, b));
         };
     }
@@ -210,25 +214,32 @@ final class Trial {
 
     private boolean isSecondEmail(End end, End other) {
         return end.kind == Kind.EMAIL
-                && (hasAnotherEmail(other.profile(), end)
-                        || blockedBuyers.followsACutEmail(end, other));
+                && (hasAnotherEmail(other.profile(), end) || blockedBuyers.followsACutEmail(end, other));
     }
 
     private boolean hasAnotherEmail(Profile profile, End email) {
-    if (!home.limits().confirmsEmails() || profile.count(Kind.LOGIN) == 0 || profile.count(Kind.EMAIL) == 0) { return false; }
-    Set<Identifier> known = home.limits().matchesHashes() ? profile.emailHashes() : null;
-    return known == null || !known.contains(HashedEmails.hashOfAny(email.array, email.offset));
-}
+        if (!home.limits().confirmsEmails() || profile.count(Kind.LOGIN) == 0 || profile.count(Kind.EMAIL) == 0) {
+            return false;
+        }
+        Set<Identifier> known = home.limits().matchesHashes() ? profile.emailHashes() : null;
+        return known == null || !known.contains(HashedEmails.hashOfAny(email.array, email.offset));
+    }
 
-private @Nullable HoldReason reasonBetween(Profile a, Profile b, boolean weakEnd) {
-    Limits limits = home.limits();
-    HoldReason cap = limits.capBetween(a, b);
-    if (cap != null) { return cap; }
-    if (limits.passTypeLimit(a, b)) { return HoldReason.TYPE_LIMIT; }
-    return weakEnd && (limits.bothBring(a, b, Kind.LOGIN) || limits.bothBring(a, b, Kind.EMAIL)) ? HoldReason.SHARED : null;
-}
+    private @Nullable HoldReason reasonBetween(Profile a, Profile b, boolean weakEnd) {
+        Limits limits = home.limits();
+        HoldReason cap = limits.capBetween(a, b);
+        if (cap != null) {
+            return cap;
+        }
+        if (limits.passTypeLimit(a, b)) {
+            return HoldReason.TYPE_LIMIT;
+        }
+        return weakEnd && (limits.bothBring(a, b, Kind.LOGIN) || limits.bothBring(a, b, Kind.EMAIL))
+                ? HoldReason.SHARED
+                : null;
+    }
 
-private boolean isWeak(End end) {
+    private boolean isWeak(End end) {
         return home.limits().isWeak(end.array, end.offset);
     }
 

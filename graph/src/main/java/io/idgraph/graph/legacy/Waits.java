@@ -130,36 +130,49 @@ final class Waits {
         return profile.count(Kind.LOGIN) > 0 || profile.count(Kind.EMAIL) > 0;
     }
 
-/** Whether a block has parted the piece from a person's login, or from her email. */
-private static boolean isCutFrom(Profile piece, Kind kind) {
-    return piece.holds().mayWait() && any(piece, pairs -> pairs.cut(kind) > 0);
-}
-
-/** Whether the other profile has that very login, or email, as far as they are listed. */
-private static boolean isCutFrom(Profile piece, Kind kind, Profile other) {
-    Predicate<Identifier> isOthers = partner -> has(other, partner) && other.members().countsAs(other.members().indexOf(partner)) == kind;
-    return any(piece, pairs -> pairs.cuts() > 0 && anyOf(pairs.heldPartners(pairs.reservations(), pairs.cuts()), isOthers, false));
-}
-
-/** A reserved member with too many held partners to list may be reserved for anybody. */
-private static boolean hasReservation(Profile profile) {
-    return profile.holds().mayWait() && any(profile, pairs -> pairs.reservations() > 0 && anyOf(pairs.heldPartners(0, pairs.reservations()), partner -> !has(profile, partner), true));
-}
-
-private static boolean anyOf(@Nullable List<Identifier> partners, Predicate<Identifier> such, boolean ifUnlisted) {
-    return partners == null ? ifUnlisted : partners.stream().anyMatch(such);
-}
-
-private static boolean any(Profile profile, Predicate<UnlinkedPairs> such) {
-    for (int member = 0; member < profile.members().slots(); member++) {
-        UnlinkedPairs pairs = profile.holds().formerOf(member);
-        if (pairs != null && such.test(pairs) && profile.has(member)) { return true; }
+    /** Whether a block has parted the piece from a person's login, or from her email. */
+    private static boolean isCutFrom(Profile piece, Kind kind) {
+        return piece.holds().mayWait() && any(piece, pairs -> pairs.cut(kind) > 0);
     }
-    return false;
-}
 
-private static boolean has(Profile profile, Identifier identifier) {
-    int member = profile.members().indexOf(identifier);
-    return member != IdentifierList.ABSENT && profile.has(member);
-}
+    /** Whether the other profile has that very login, or email, as far as they are listed. */
+    private static boolean isCutFrom(Profile piece, Kind kind, Profile other) {
+        Predicate<Identifier> isOthers = partner ->
+                has(other, partner) && other.members().countsAs(other.members().indexOf(partner)) == kind;
+        return any(
+                piece,
+                pairs -> pairs.cuts() > 0
+                        && anyOf(pairs.heldPartners(pairs.reservations(), pairs.cuts()), isOthers, false));
+    }
+
+    /** A reserved member with too many held partners to list may be reserved for anybody. */
+    private static boolean hasReservation(Profile profile) {
+        return profile.holds().mayWait()
+                && any(
+                        profile,
+                        pairs -> pairs.reservations() > 0
+                                && anyOf(
+                                        pairs.heldPartners(0, pairs.reservations()),
+                                        partner -> !has(profile, partner),
+                                        true));
+    }
+
+    private static boolean anyOf(@Nullable List<Identifier> partners, Predicate<Identifier> such, boolean ifUnlisted) {
+        return partners == null ? ifUnlisted : partners.stream().anyMatch(such);
+    }
+
+    private static boolean any(Profile profile, Predicate<UnlinkedPairs> such) {
+        for (int member = 0; member < profile.members().slots(); member++) {
+            UnlinkedPairs pairs = profile.holds().formerOf(member);
+            if (pairs != null && such.test(pairs) && profile.has(member)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean has(Profile profile, Identifier identifier) {
+        int member = profile.members().indexOf(identifier);
+        return member != IdentifierList.ABSENT && profile.has(member);
+    }
 }

@@ -39,14 +39,18 @@ public enum Edition {
     /** Of release 0.4.0, in which a browser may join any two things, and a block leaves waits and reservations. */
     THIRD,
     FOURTH {
-    @Override
-    public int ownerOf(Profile profile) { return profile.seniors().owner(); }
+        @Override
+        public int ownerOf(Profile profile) {
+            return profile.seniors().owner();
+        }
 
-    @Override
-    long rank(Profile profile, int member) { return profile.seniors().rank(member); }
-};
+        @Override
+        long rank(Profile profile, int member) {
+            return profile.seniors().rank(member);
+        }
+    };
 
-/** The edition under which new events are logged. */
+    /** The edition under which new events are logged. */
     public static final Edition CURRENT = FOURTH;
 
     public final boolean isAtLeast(Edition other) {

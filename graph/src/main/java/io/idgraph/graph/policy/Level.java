@@ -7,9 +7,15 @@ public enum Level {
     WEAK,
     BROWSER;
 
-    public boolean isAbove(Level other) { return compareTo(other) < 0; }
+    public boolean isAbove(Level other) {
+        return compareTo(other) < 0;
+    }
 
-    public Level orHigher(Level other) { return isAbove(other) ? this : other; }
+    public Level orHigher(Level other) {
+        return isAbove(other) ? this : other;
+    }
 
-    public Level orLower(Level other) { return isAbove(other) ? other : this; }
+    public Level orLower(Level other) {
+        return isAbove(other) ? other : this;
+    }
 }

@@ -1,6 +1,5 @@
 package io.idgraph.graph.policy;
 
-import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
@@ -29,10 +28,10 @@ public final class Limits {
     private final TypeLimit[] typeLimits;
     private final boolean[] weakKinds = new boolean[Kind.values().length];
     private final List<String> weakTypes;
-/** Those that are neither built in nor hashes, and are not weak already as a vendor's. */
-private final List<String> weakOwnTypes;
+    /** Those that are neither built in nor hashes, and are not weak already as a vendor's. */
+    private final List<String> weakOwnTypes;
 
-private final WeakJoins weakJoins;
+    private final WeakJoins weakJoins;
 
     public Limits(Policy policy) {
         edition = policy.edition();
@@ -46,12 +45,19 @@ private final WeakJoins weakJoins;
         weakTypes.stream()
                 .map(type -> kindNamed(type, policy))
                 .forEach(kind -> weakKinds[kind.ordinal()] = kind != Kind.OTHER);
-weakOwnTypes = weakTypes.stream().filter(type -> Kind.of(type) == Kind.OTHER && !type.equals(Kind.EMAIL_HASH) && !type.equals(Kind.PHONE_HASH))
-    .filter(type -> !weakKinds[Objects.requireNonNullElse(VendorTypes.kindOf(type), Kind.OTHER).ordinal()]).toList();
-weakJoins = policy.weakJoins();
-}
+        weakOwnTypes = weakTypes.stream()
+                .filter(type ->
+                        Kind.of(type) == Kind.OTHER && !type.equals(Kind.EMAIL_HASH) && !type.equals(Kind.PHONE_HASH))
+                .filter(type -> !weakKinds[
+                        Objects.requireNonNullElse(VendorTypes.kindOf(type), Kind.OTHER)
+                                .ordinal()])
+                .toList();
+        weakJoins = policy.weakJoins();
+    }
 
-public WeakJoins weakJoins() { return weakJoins; }
+    public WeakJoins weakJoins() {
+        return weakJoins;
+    }
 
     /** Where an address and its hash are one identifier, no result may depend on which of the two has come. */
     private static Kind kindNamed(String type, Policy policy) {
@@ -82,33 +88,48 @@ public WeakJoins weakJoins() { return weakJoins; }
     }
 
     public Level levelOf(byte[] array, int offset) {
-    if (!isWeak(array, offset)) { return Level.STRONG; }
-    Kind kind = edition.kindOf(array, offset);
-    boolean isBrowser = kind == Kind.DEVICE || kind == Kind.COOKIE || (kind == Kind.OTHER && VendorTypes.kindOf(PackedIdentifier.type(array, offset)) != null);
-    return isBrowser ? Level.BROWSER : Level.WEAK;
-}
-
-/** The highest level among a profile's members, with or without its emails. */
-public Level highestLevel(Tally profile, boolean withEmails) {
-    if (profile.count(Kind.LOGIN) > 0 && !weakKinds[Kind.LOGIN.ordinal()]) { return Level.STRONG; }
-    Level level = profile.count(Kind.LOGIN) > 0 ? Level.WEAK : Level.BROWSER;
-    if (withEmails) { level = level.orHigher(highestContact(profile, Kind.EMAIL, Kind.EMAIL_HASH)); }
-    level = level.orHigher(highestContact(profile, Kind.PHONE, Kind.PHONE_HASH));
-    int strong = profile.count(Kind.OTHER) + strongBrowsers(profile, Kind.DEVICE) + strongBrowsers(profile, Kind.COOKIE);
-    for (int i = 0; strong > 0 && i < weakOwnTypes.size(); i++) {
-        int weak = profile.countOwnType(weakOwnTypes.get(i));
-        strong -= weak;
-        level = weak > 0 && VendorTypes.kindOf(weakOwnTypes.get(i)) == null ? level.orHigher(Level.WEAK) : level;
+        if (!isWeak(array, offset)) {
+            return Level.STRONG;
+        }
+        Kind kind = edition.kindOf(array, offset);
+        boolean isBrowser = kind == Kind.DEVICE
+                || kind == Kind.COOKIE
+                || (kind == Kind.OTHER && VendorTypes.kindOf(PackedIdentifier.type(array, offset)) != null);
+        return isBrowser ? Level.BROWSER : Level.WEAK;
     }
-    return strong > 0 ? Level.STRONG : level;
-}
 
-/** The types that are not built in, and whose counts this asks a {@link Tally} for. */
-public List<String> ownTypesCounted() {
-    return Stream.concat(Arrays.stream(typeLimits).filter(limit -> limit.kind == Kind.OTHER).map(TypeLimit::type), weakOwnTypes.stream()).distinct().toList();
-}
+    /** The highest level among a profile's members, with or without its emails. */
+    public Level highestLevel(Tally profile, boolean withEmails) {
+        if (profile.count(Kind.LOGIN) > 0 && !weakKinds[Kind.LOGIN.ordinal()]) {
+            return Level.STRONG;
+        }
+        Level level = profile.count(Kind.LOGIN) > 0 ? Level.WEAK : Level.BROWSER;
+        if (withEmails) {
+            level = level.orHigher(highestContact(profile, Kind.EMAIL, Kind.EMAIL_HASH));
+        }
+        level = level.orHigher(highestContact(profile, Kind.PHONE, Kind.PHONE_HASH));
+        int strong =
+                profile.count(Kind.OTHER) + strongBrowsers(profile, Kind.DEVICE) + strongBrowsers(profile, Kind.COOKIE);
+        for (int i = 0; strong > 0 && i < weakOwnTypes.size(); i++) {
+            int weak = profile.countOwnType(weakOwnTypes.get(i));
+            strong -= weak;
+            level = weak > 0 && VendorTypes.kindOf(weakOwnTypes.get(i)) == null ? level.orHigher(Level.WEAK) : level;
+        }
+        return strong > 0 ? Level.STRONG : level;
+    }
 
-/** Why one more pair may not be linked inside a profile, or null. */
+    /** The types that are not built in, and whose counts this asks a {@link Tally} for. */
+    public List<String> ownTypesCounted() {
+        return Stream.concat(
+                        Arrays.stream(typeLimits)
+                                .filter(limit -> limit.kind == Kind.OTHER)
+                                .map(TypeLimit::type),
+                        weakOwnTypes.stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Why one more pair may not be linked inside a profile, or null. */
     public @Nullable HoldReason reasonWithin(Tally profile) {
         return tooManyPairs(profile.linkedPairs() + 1) ? HoldReason.EDGE_LIMIT : null;
     }
@@ -122,37 +143,44 @@ public List<String> ownTypesCounted() {
     }
 
     /** Whether both profiles have some type, and together more of it than they may. */
-public boolean passTypeLimit(Tally a, Tally b) {
-    for (TypeLimit limit : typeLimits) {
-        if (together(a, b, limit.kind, limit.type) > limit.most) { return true; }
+    public boolean passTypeLimit(Tally a, Tally b) {
+        for (TypeLimit limit : typeLimits) {
+            if (together(a, b, limit.kind, limit.type) > limit.most) {
+                return true;
+            }
+        }
+        return false;
     }
-    return false;
-}
 
-/** Whether the profile has emails, and the other has them all in their other spellings. */
-public boolean hasOnlyEmailsOf(Tally profile, Tally other) {
-    Set<Identifier> own = matchesHashes && profile.count(Kind.EMAIL) > 0 && other.count(Kind.EMAIL) > 0 ? profile.emailHashes() : null;
-    Set<Identifier> others = own == null ? null : other.emailHashes();
-    return others != null && others.containsAll(own);
-}
+    /** Whether the profile has emails, and the other has them all in their other spellings. */
+    public boolean hasOnlyEmailsOf(Tally profile, Tally other) {
+        Set<Identifier> own = matchesHashes && profile.count(Kind.EMAIL) > 0 && other.count(Kind.EMAIL) > 0
+                ? profile.emailHashes()
+                : null;
+        Set<Identifier> others = own == null ? null : other.emailHashes();
+        return others != null && others.containsAll(own);
+    }
 
-private Level highestContact(Tally profile, Kind kind, String hashType) {
-    if (profile.count(kind) == 0) { return Level.BROWSER; }
-    boolean allWeak = weakKinds[kind.ordinal()] || (profile.count(kind) == profile.countHashes(kind) && weakTypes.contains(hashType));
-    return allWeak ? Level.WEAK : Level.STRONG;
-}
+    private Level highestContact(Tally profile, Kind kind, String hashType) {
+        if (profile.count(kind) == 0) {
+            return Level.BROWSER;
+        }
+        boolean allWeak = weakKinds[kind.ordinal()]
+                || (profile.count(kind) == profile.countHashes(kind) && weakTypes.contains(hashType));
+        return allWeak ? Level.WEAK : Level.STRONG;
+    }
 
-/** What devices, or cookies, add to the members of other types if they are strong, or take from them if weak. */
-private int strongBrowsers(Tally profile, Kind kind) {
-    return weakKinds[kind.ordinal()] ? -profile.countVendors(kind) : profile.count(kind);
-}
+    /** What devices, or cookies, add to the members of other types if they are strong, or take from them if weak. */
+    private int strongBrowsers(Tally profile, Kind kind) {
+        return weakKinds[kind.ordinal()] ? -profile.countVendors(kind) : profile.count(kind);
+    }
 
-private boolean tooManyPairs(int linkedPairs) {
+    private boolean tooManyPairs(int linkedPairs) {
         return linkedPairs > LINKED_PAIRS_PER_MEMBER * maxSize;
     }
 
     /** Whether each profile has one of a built-in type that the other lacks. */
-public boolean bothBring(Tally a, Tally b, Kind kind) {
+    public boolean bothBring(Tally a, Tally b, Kind kind) {
         return together(a, b, kind, kind.type()) > 0;
     }
 

@@ -61,14 +61,14 @@ public record Policy(
     }
 
     /**
- * What an event takes for the time of a block or retraction from before the third edition. Two releases never run
- * together, so an event that was stamped on receipt is newer than all of them, even if it had to wait for the upgrade.
- */
-public long timeOfUndatedState(long eventTs, boolean stampedOnReceipt) {
-    return stampedOnReceipt ? Math.min(timesKeptSince, eventTs) : timesKeptSince;
-}
+     * What an event takes for the time of a block or retraction from before the third edition. Two releases never run
+     * together, so an event that was stamped on receipt is newer than all of them, even if it had to wait for the upgrade.
+     */
+    public long timeOfUndatedState(long eventTs, boolean stampedOnReceipt) {
+        return stampedOnReceipt ? Math.min(timesKeptSince, eventTs) : timesKeptSince;
+    }
 
-public Spelling spelling() {
+    public Spelling spelling() {
         return new Spelling(phoneRegion, hashedEmails);
     }
 

@@ -21,8 +21,8 @@ public final class Edges {
 
     private long[] ends;
     private long[] marks;
-private byte[] flags;
-private int provisional;
+    private byte[] flags;
+    private int provisional;
     private int slots;
     private int holes;
     private long changes;
@@ -33,7 +33,7 @@ private int provisional;
     Edges(int capacity) {
         ends = new long[capacity];
         marks = new long[capacity];
-flags = new byte[capacity];
+        flags = new byte[capacity];
     }
 
     public int size() {
@@ -62,33 +62,40 @@ flags = new byte[capacity];
         marks[edge] = Math.max(marks[edge], ts);
     }
 
-    public int flags(int edge) { return flags[edge]; }
-
-public void setFlags(int edge, int newFlags) {
-    provisional += Integer.bitCount(newFlags & LinkFlags.PROVISIONAL) - Integer.bitCount(flags[edge] & LinkFlags.PROVISIONAL);
-    flags[edge] = (byte) newFlags;
-}
-
-/** The neighbours to which a member is linked only provisionally. */
-public IntList provisionalNeighbours(int member) {
-    if (provisional == 0) { return IntList.of(); }
-    Neighbours lists = neighbours();
-    IntList found = new IntArrayList();
-    for (int i = 0; i < lists.degree(member); i++) {
-        if ((flags[lists.edge(member, i)] & LinkFlags.PROVISIONAL) != 0) { found.add(lists.neighbour(member, i)); }
+    public int flags(int edge) {
+        return flags[edge];
     }
-    return found;
-}
 
-/** Links two members that are not linked yet. */
-public void add(int a, int b, long mark, int linkFlags) {
+    public void setFlags(int edge, int newFlags) {
+        provisional += Integer.bitCount(newFlags & LinkFlags.PROVISIONAL)
+                - Integer.bitCount(flags[edge] & LinkFlags.PROVISIONAL);
+        flags[edge] = (byte) newFlags;
+    }
+
+    /** The neighbours to which a member is linked only provisionally. */
+    public IntList provisionalNeighbours(int member) {
+        if (provisional == 0) {
+            return IntList.of();
+        }
+        Neighbours lists = neighbours();
+        IntList found = new IntArrayList();
+        for (int i = 0; i < lists.degree(member); i++) {
+            if ((flags[lists.edge(member, i)] & LinkFlags.PROVISIONAL) != 0) {
+                found.add(lists.neighbour(member, i));
+            }
+        }
+        return found;
+    }
+
+    /** Links two members that are not linked yet. */
+    public void add(int a, int b, long mark, int linkFlags) {
         if (slots == ends.length) {
             reserve(1);
         }
         ends[slots] = join(a, b);
         marks[slots] = mark;
-flags[slots] = LinkFlags.NONE;
-setFlags(slots, linkFlags);
+        flags[slots] = LinkFlags.NONE;
+        setFlags(slots, linkFlags);
         if (neighbours != null) {
             neighbours.add(a, b, slots);
             neighbours.add(b, a, slots);
@@ -164,7 +171,7 @@ setFlags(slots, linkFlags);
     /** Removes an edge but not its entries in the neighbour lists, for when both its ends are leaving. */
     void forget(int edge) {
         setFlags(edge, LinkFlags.NONE);
-ends[edge] = HOLE;
+        ends[edge] = HOLE;
         holes++;
         changes++;
     }
@@ -179,13 +186,15 @@ ends[edge] = HOLE;
                 add(
                         numbers == null ? base + low : numbers[low],
                         numbers == null ? base + high : numbers[high],
-                        source.mark(edge), source.flags(edge));
+                        source.mark(edge),
+                        source.flags(edge));
             }
         }
     }
 
-    void clear() { slots = 0;
-provisional = 0;
+    void clear() {
+        slots = 0;
+        provisional = 0;
         holes = 0;
         outdateNeighbours();
     }
@@ -197,10 +206,12 @@ provisional = 0;
             if (!isHole(edge)) {
                 ends[kept] = join(numbers[low(edge)], numbers[high(edge)]);
                 flags[kept] = flags[edge];
-marks[kept++] = marks[edge]; } }
-slots = kept;
-holes = 0;
-outdateNeighbours();
+                marks[kept++] = marks[edge];
+            }
+        }
+        slots = kept;
+        holes = 0;
+        outdateNeighbours();
     }
 
     void reserve(int more) {
@@ -210,7 +221,7 @@ outdateNeighbours();
         if (slots + more > ends.length) {
             ends = Arrays.copyOf(ends, Growth.capacity(ends.length, slots + more));
             marks = Arrays.copyOf(marks, ends.length);
-flags = Arrays.copyOf(flags, ends.length);
+            flags = Arrays.copyOf(flags, ends.length);
         }
     }
 
@@ -218,13 +229,22 @@ flags = Arrays.copyOf(flags, ends.length);
     void restore(ByteReader in, int count, int members, boolean withFlags) {
         reserve(count);
         for (int i = 0; i < count; i++) {
-            add(ProfileRecord.readMember(in, members), ProfileRecord.readMember(in, members), in.zigzag(), withFlags ? in.u8() & LinkFlags.ALL : LinkFlags.NONE);
+            add(
+                    ProfileRecord.readMember(in, members),
+                    ProfileRecord.readMember(in, members),
+                    in.zigzag(),
+                    withFlags ? in.u8() & LinkFlags.ALL : LinkFlags.NONE);
         }
     }
 
     /** Writes the edges for the long form, in which the members have these numbers. */
-    void writeTo(ByteWriter out, int[] numbers, boolean withFlags) { for (int edge = 0; edge < slots; edge++) { if (!isHole(edge)) { out.varint(numbers[low(edge)]).varint(numbers[high(edge)]).zigzag(marks[edge]);
-if (withFlags) { out.u8(flags[edge]); }
+    void writeTo(ByteWriter out, int[] numbers, boolean withFlags) {
+        for (int edge = 0; edge < slots; edge++) {
+            if (!isHole(edge)) {
+                out.varint(numbers[low(edge)]).varint(numbers[high(edge)]).zigzag(marks[edge]);
+                if (withFlags) {
+                    out.u8(flags[edge]);
+                }
             }
         }
     }

@@ -27,14 +27,19 @@ public final class History {
     private static final int COUNT_MAX = 31;
     /** Only in the stored form, where it announces the match. */
     private static final long MATCHED = 1 << 6;
+
     private static final int MATCH_SHIFT = 20;
 
     private History() {}
 
-    public static boolean is(long history, long flag) { return (history & flag) != 0; }
+    public static boolean is(long history, long flag) {
+        return (history & flag) != 0;
+    }
 
     /** For a login, an email or a phone. It counts up to 31. */
-    public static int everPaired(long history, Kind kind) { return (int) Long.compress(history, bitsOf(kind)); }
+    public static int everPaired(long history, Kind kind) {
+        return (int) Long.compress(history, bitsOf(kind));
+    }
 
     public static long withPartners(long history, Kind kind, long more) {
         long count = Math.min(COUNT_MAX, everPaired(history, kind) + more);
@@ -42,17 +47,25 @@ public final class History {
     }
 
     /** A login's match is the first email that shared its profile, and the reverse. */
-    public static boolean hasMatch(long history) { return history >>> MATCH_SHIFT != 0; }
+    public static boolean hasMatch(long history) {
+        return history >>> MATCH_SHIFT != 0;
+    }
 
-    public static boolean isMatchOf(long history, long age) { return history >>> MATCH_SHIFT == age + 1; }
+    public static boolean isMatchOf(long history, long age) {
+        return history >>> MATCH_SHIFT == age + 1;
+    }
 
     /** A match never changes, so this leaves one alone. */
-    public static long withMatch(long history, long age) { return hasMatch(history) ? history : history | (age + 1) << MATCH_SHIFT; }
+    public static long withMatch(long history, long age) {
+        return hasMatch(history) ? history : history | (age + 1) << MATCH_SHIFT;
+    }
 
     /** A match is about as old as its member, so the difference is stored. */
     static void write(long history, long age, ByteWriter out) {
         out.varint((history & (BLANK - 1)) | (hasMatch(history) ? MATCHED : 0));
-        if (hasMatch(history)) { out.zigzag((history >>> MATCH_SHIFT) - 1 - age); }
+        if (hasMatch(history)) {
+            out.zigzag((history >>> MATCH_SHIFT) - 1 - age);
+        }
     }
 
     static long read(ByteReader in, long age) {
@@ -61,5 +74,7 @@ public final class History {
         return is(stored, MATCHED) ? withMatch(history, age + in.zigzag()) : history;
     }
 
-    private static long bitsOf(Kind kind) { return kind == Kind.LOGIN ? LOGINS : kind == Kind.EMAIL ? EMAILS : PHONES; }
+    private static long bitsOf(Kind kind) {
+        return kind == Kind.LOGIN ? LOGINS : kind == Kind.EMAIL ? EMAILS : PHONES;
+    }
 }

@@ -43,7 +43,9 @@ public final class Holds {
     }
 
     /** Null unless the member's holds are in an earlier edition's form. */
-    public @Nullable UnlinkedPairs formerOf(int member) { return stored(member) instanceof UnlinkedPairs former ? former : null; }
+    public @Nullable UnlinkedPairs formerOf(int member) {
+        return stored(member) instanceof UnlinkedPairs former ? former : null;
+    }
 
     public void set(int member, MemberHolds holds) {
         if (take(member) == null && holds instanceof Partners first && first.partners() > 0) {
@@ -55,17 +57,27 @@ public final class Holds {
     }
 
     /** False if no member has a cut or a reservation in an earlier edition's form. */
-    public boolean mayWait() { return waitingEnds > 0; }
+    public boolean mayWait() {
+        return waitingEnds > 0;
+    }
 
     /** Of the held partners that the members list. */
-    public long listBytes() { return listBytes; }
+    public long listBytes() {
+        return listBytes;
+    }
 
-    long heldEnds() { return heldEnds; }
+    long heldEnds() {
+        return heldEnds;
+    }
 
-    long cutEnds() { return cutEnds; }
+    long cutEnds() {
+        return cutEnds;
+    }
 
     /** How many members may have an intact pair. */
-    int intactMembers() { return intactMembers; }
+    int intactMembers() {
+        return intactMembers;
+    }
 
     long sum(ToLongFunction<MemberHolds> count, IntPredicate ofMember) {
         long sum = 0;
@@ -78,36 +90,62 @@ public final class Holds {
 
     void endIntactCuts(IntPredicate ofMember) {
         for (int member = 0; member < byMember.length && intactMembers > 0; member++) {
-            if (byMember[member] instanceof Partners partners && partners.get(Partners.Count.INTACT_SINCE) != 0 && ofMember.test(member)) {
+            if (byMember[member] instanceof Partners partners
+                    && partners.get(Partners.Count.INTACT_SINCE) != 0
+                    && ofMember.test(member)) {
                 set(member, partners.edit().set(Partners.Count.INTACT_SINCE, 0).done());
             }
         }
     }
 
-    @Nullable MemberHolds stored(int member) { return member < byMember.length ? byMember[member] : null; }
+    @Nullable
+    MemberHolds stored(int member) {
+        return member < byMember.length ? byMember[member] : null;
+    }
 
-    @Nullable MemberHolds take(int member) {
+    @Nullable
+    MemberHolds take(int member) {
         MemberHolds holds = stored(member);
-        if (holds != null) { byMember[member] = null; tally(holds, -1); }
+        if (holds != null) {
+            byMember[member] = null;
+            tally(holds, -1);
+        }
         return holds;
     }
 
     void put(int member, @Nullable MemberHolds holds) {
-        if (holds == null) { return; }
-        if (member >= byMember.length) { byMember = Arrays.copyOf(byMember, Growth.capacity(byMember.length, member + 1)); }
+        if (holds == null) {
+            return;
+        }
+        if (member >= byMember.length) {
+            byMember = Arrays.copyOf(byMember, Growth.capacity(byMember.length, member + 1));
+        }
         byMember[member] = holds;
         tally(holds, 1);
     }
 
     void renumber(int[] numbers) {
-        for (int member = 0; member < Math.min(byMember.length, numbers.length); member++) { put(numbers[member], take(member)); }
+        for (int member = 0; member < Math.min(byMember.length, numbers.length); member++) {
+            put(numbers[member], take(member));
+        }
     }
 
-    void clear() { byMember = EMPTY; members = 0; heldEnds = 0; cutEnds = 0; intactMembers = 0; waitingEnds = 0; contentBytes = 0; listBytes = 0; }
+    void clear() {
+        byMember = EMPTY;
+        members = 0;
+        heldEnds = 0;
+        cutEnds = 0;
+        intactMembers = 0;
+        waitingEnds = 0;
+        contentBytes = 0;
+        listBytes = 0;
+    }
 
     void restore(ByteReader in, int profileSize, boolean withTimes, boolean withHistories) {
         for (int left = in.count(); left > 0; left--) {
-            put(ProfileRecord.readMember(in, profileSize), withHistories ? Partners.read(in) : UnlinkedPairs.read(in, withTimes));
+            put(
+                    ProfileRecord.readMember(in, profileSize),
+                    withHistories ? Partners.read(in) : UnlinkedPairs.read(in, withTimes));
         }
     }
 
@@ -115,14 +153,20 @@ public final class Holds {
         out.varint(members);
         for (int member = 0; member < byMember.length; member++) {
             MemberHolds holds = byMember[member];
-            if (holds != null) { holds.writeTo(out.varint(numberOf.applyAsInt(member)), withTimes); }
+            if (holds != null) {
+                holds.writeTo(out.varint(numberOf.applyAsInt(member)), withTimes);
+            }
         }
     }
 
     /** At least the bytes that {@link #writeTo} needs, apart from the count. */
-    long contentBytes() { return contentBytes; }
+    long contentBytes() {
+        return contentBytes;
+    }
 
-    long heapBytes() { return contentBytes + (long) Integer.BYTES * byMember.length; }
+    long heapBytes() {
+        return contentBytes + (long) Integer.BYTES * byMember.length;
+    }
 
     private void tally(MemberHolds holds, int sign) {
         members += sign;

@@ -81,9 +81,12 @@ public final class IdentifierList {
     }
 
     /** For an identifier of a type that is not built in: what a vendor means by it, or null. */
-@Nullable Kind vendorsKind(int number) { return VendorTypes.kindOf(PackedIdentifier.type(bytes, offsets[number])); }
+    @Nullable
+    Kind vendorsKind(int number) {
+        return VendorTypes.kindOf(PackedIdentifier.type(bytes, offsets[number]));
+    }
 
-public long hash(int number) {
+    public long hash(int number) {
         return keys.identifier(bytes, offsets[number], length(number));
     }
 

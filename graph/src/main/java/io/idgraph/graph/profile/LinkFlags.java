@@ -27,7 +27,11 @@ public final class LinkFlags {
      */
     public static boolean needRules(int flags, long mark, long ts, boolean vouched, boolean crowded) {
         boolean unconfirmed = (flags & CONFIRMED) == 0;
-        if (vouched && (flags & ONCE_RETRACTED) != 0 && (unconfirmed || (flags & DOUBTED) != 0)) { return true; }
-        return crowded && unconfirmed && (vouched || Marks.isLaterDay(ts, mark) || (Marks.isDate(ts) && !Marks.isDate(mark)));
+        if (vouched && (flags & ONCE_RETRACTED) != 0 && (unconfirmed || (flags & DOUBTED) != 0)) {
+            return true;
+        }
+        return crowded
+                && unconfirmed
+                && (vouched || Marks.isLaterDay(ts, mark) || (Marks.isDate(ts) && !Marks.isDate(mark)));
     }
 }

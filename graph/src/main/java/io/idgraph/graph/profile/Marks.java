@@ -15,9 +15,9 @@ public final class Marks {
     /** In 1973. Today's time in seconds is far below it. */
     static final long FIRST_DATE = 100_000_000_000L;
 
-private static final long DAY = TimeUnit.DAYS.toMillis(1);
-/** Added to the number of members if the link came as confirmed. */
-private static final int VOUCHED = 0x80;
+    private static final long DAY = TimeUnit.DAYS.toMillis(1);
+    /** Added to the number of members if the link came as confirmed. */
+    private static final int VOUCHED = 0x80;
 
     private Marks() {}
 
@@ -27,14 +27,21 @@ private static final int VOUCHED = 0x80;
     }
 
     /** By UTC days. */
-public static boolean isLaterDay(long ts, long mark) { return ts > mark && isDate(mark) && mark < startOfDay(ts); }
+    public static boolean isLaterDay(long ts, long mark) {
+        return ts > mark && isDate(mark) && mark < startOfDay(ts);
+    }
 
-static long startOfDay(long ts) { return ts - Math.floorMod(ts, DAY); }
+    static long startOfDay(long ts) {
+        return ts - Math.floorMod(ts, DAY);
+    }
 
-public static void write(long ts, int[] members, int count, boolean vouched, ByteWriter out) { writeMembers(members, count, vouched, out.zigzag(ts)); }
+    public static void write(long ts, int[] members, int count, boolean vouched, ByteWriter out) {
+        writeMembers(members, count, vouched, out.zigzag(ts));
+    }
 
     /** All of {@link #write} but the time. */
-    public static void writeMembers(int[] members, int count, boolean vouched, ByteWriter out) { out.u8(count + (vouched ? VOUCHED : 0));
+    public static void writeMembers(int[] members, int count, boolean vouched, ByteWriter out) {
+        out.u8(count + (vouched ? VOUCHED : 0));
         for (int i = 0; i < count; i++) {
             out.varint(members[i]);
         }
@@ -54,7 +61,7 @@ public static void write(long ts, int[] members, int count, boolean vouched, Byt
         long ts = in.zigzag();
         long members = 0;
         int head = in.u8();
-for (int left = head % VOUCHED; left > 0; left--) {
+        for (int left = head % VOUCHED; left > 0; left--) {
             members |= 1L << in.smallVarint();
         }
         PackedProfile.raiseMarks(record, offset, members, ts, head >= VOUCHED);
@@ -64,7 +71,7 @@ for (int left = head % VOUCHED; left > 0; left--) {
     public static void raise(Profile profile, ByteReader in) {
         long ts = in.zigzag();
         int head = in.u8();
-int[] members = new int[head % VOUCHED];
+        int[] members = new int[head % VOUCHED];
         for (int i = 0; i < members.length; i++) {
             members[i] = in.smallVarint();
         }
@@ -80,8 +87,10 @@ int[] members = new int[head % VOUCHED];
             }
             for (int j = i + 1; j < count; j++) {
                 int edge = edges.find(members[i], members[j]);
-if (profile.hasHistories()) { edges.setFlags(edge, LinkFlags.afterLink(edges.flags(edge), edges.mark(edge), ts, vouched)); }
-edges.raiseMark(edge, ts);
+                if (profile.hasHistories()) {
+                    edges.setFlags(edge, LinkFlags.afterLink(edges.flags(edge), edges.mark(edge), ts, vouched));
+                }
+                edges.raiseMark(edge, ts);
             }
         }
     }

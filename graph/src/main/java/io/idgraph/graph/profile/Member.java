@@ -15,7 +15,8 @@ public record Member(long age, long history, long intactSince) {
 
     public static Member in(Profile profile, int member) {
         long history = profile.hasHistories() ? profile.history(member) : FormerHistory.of(profile, member, false);
-        return new Member(profile.age(member), history, profile.holds().of(member).get(Partners.Count.INTACT_SINCE));
+        return new Member(
+                profile.age(member), history, profile.holds().of(member).get(Partners.Count.INTACT_SINCE));
     }
 
     /** The oldest login, else the oldest email, else {@link #NOBODY}. */
@@ -24,13 +25,23 @@ public record Member(long age, long history, long intactSince) {
         return person == IdentifierList.ABSENT ? NOBODY : in(profile, person);
     }
 
-    public boolean is(long flag) { return History.is(history, flag); }
+    public boolean is(long flag) {
+        return History.is(history, flag);
+    }
 
-    public int everPaired(Kind kind) { return History.everPaired(history, kind); }
+    public int everPaired(Kind kind) {
+        return History.everPaired(history, kind);
+    }
 
-    public boolean isMatchedWith(Member other) { return History.isMatchOf(history, other.age); }
+    public boolean isMatchedWith(Member other) {
+        return History.isMatchOf(history, other.age);
+    }
 
-    public static Member read(ByteReader in) { return new Member(in.zigzag(), in.i64(), in.varint()); }
+    public static Member read(ByteReader in) {
+        return new Member(in.zigzag(), in.i64(), in.varint());
+    }
 
-    public void writeTo(ByteWriter out) { out.zigzag(age).i64(history).varint(intactSince); }
+    public void writeTo(ByteWriter out) {
+        out.zigzag(age).i64(history).varint(intactSince);
+    }
 }

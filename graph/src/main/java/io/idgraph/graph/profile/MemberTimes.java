@@ -6,12 +6,12 @@ import java.util.Arrays;
 final class MemberTimes {
     private long[] ages;
     private long[] seen;
-private long[] histories;
+    private long[] histories;
 
     MemberTimes(int capacity) {
         ages = new long[capacity];
         seen = new long[capacity];
-histories = new long[capacity];
+        histories = new long[capacity];
     }
 
     long age(int member) {
@@ -22,19 +22,23 @@ histories = new long[capacity];
         return seen[member];
     }
 
-    long history(int member) { return histories[member]; }
+    long history(int member) {
+        return histories[member];
+    }
 
-void setHistory(int member, long history) { histories[member] = history; }
+    void setHistory(int member, long history) {
+        histories[member] = history;
+    }
 
-void set(int member, long age, long seenAt, long history) {
+    void set(int member, long age, long seenAt, long history) {
         if (member >= ages.length) {
             ages = Arrays.copyOf(ages, Growth.capacity(ages.length, member + 1));
             seen = Arrays.copyOf(seen, ages.length);
-histories = Arrays.copyOf(histories, ages.length);
+            histories = Arrays.copyOf(histories, ages.length);
         }
         ages[member] = age;
         seen[member] = seenAt;
-histories[member] = history;
+        histories[member] = history;
     }
 
     /** The time is kept within what the packed form holds, so that a profile's form changes nothing. */

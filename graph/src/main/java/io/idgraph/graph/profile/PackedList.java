@@ -14,7 +14,9 @@ public final class PackedList {
     /** Where the identifier in this place starts, or the list's length. */
     public static int startOf(byte[] list, long place) {
         int at = 0;
-        for (long passed = 0; passed < place && at < list.length; passed++) { at += PackedIdentifier.length(list, at); }
+        for (long passed = 0; passed < place && at < list.length; passed++) {
+            at += PackedIdentifier.length(list, at);
+        }
         return at;
     }
 
@@ -29,7 +31,8 @@ public final class PackedList {
     /** The very list, if it has the identifier in neither spelling. */
     public static byte[] without(byte[] list, byte[] array, int offset) {
         for (int at = 0; at < list.length; at += PackedIdentifier.length(list, at)) {
-            if (PackedIdentifier.equal(list, at, array, offset) || HashedEmails.areAddressAndHash(list, at, array, offset)) {
+            if (PackedIdentifier.equal(list, at, array, offset)
+                    || HashedEmails.areAddressAndHash(list, at, array, offset)) {
                 int length = PackedIdentifier.length(list, at);
                 byte[] shorter = Arrays.copyOf(list, list.length - length);
                 System.arraycopy(list, at + length, shorter, at, shorter.length - at);
@@ -41,7 +44,9 @@ public final class PackedList {
 
     static List<Identifier> read(byte[] list, long first, long most) {
         List<Identifier> read = new ArrayList<>();
-        for (int at = startOf(list, first); at < list.length && read.size() < most; at += PackedIdentifier.length(list, at)) {
+        for (int at = startOf(list, first);
+                at < list.length && read.size() < most;
+                at += PackedIdentifier.length(list, at)) {
             read.add(Identifier.at(list, at));
         }
         return read;

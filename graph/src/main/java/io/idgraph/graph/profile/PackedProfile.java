@@ -17,8 +17,8 @@ public final class PackedProfile {
     public static final int MEMBERS_MAX = Long.SIZE;
 
     private static final int MEMBER_BITS = 6;
-private static final int MEMBER_MASK = MEMBERS_MAX - 1;
-private static final int EDGES_MAX = 255;
+    private static final int MEMBER_MASK = MEMBERS_MAX - 1;
+    private static final int EDGES_MAX = 255;
     private static final int CONTENT_BYTES_MAX = 12 * 1024;
     private static final int EDGES_START = 2;
     private static final int SEEN_BYTES = 6;
@@ -32,9 +32,12 @@ private static final int EDGES_MAX = 255;
     }
 
     public static boolean hasSeen(byte[] record, int offset) {
-        return (record[offset] & 0xFF) > MEMBERS_MAX; }
+        return (record[offset] & 0xFF) > MEMBERS_MAX;
+    }
 
-public static boolean hasHistories(byte[] record, int offset) { return (record[offset] & (ProfileRecord.WITH_SEEN - 1)) > ProfileRecord.WITH_HISTORIES; }
+    public static boolean hasHistories(byte[] record, int offset) {
+        return (record[offset] & (ProfileRecord.WITH_SEEN - 1)) > ProfileRecord.WITH_HISTORIES;
+    }
 
     /** Whether the profile is stored as bytes, rather than kept as an object. */
     public static boolean fits(Profile profile) {
@@ -93,7 +96,7 @@ public static boolean hasHistories(byte[] record, int offset) { return (record[o
 
     public static int size(byte[] record, int offset) {
         int size = record[offset] & (ProfileRecord.WITH_SEEN - 1);
-return size > ProfileRecord.WITH_HISTORIES ? size - ProfileRecord.WITH_HISTORIES : size;
+        return size > ProfileRecord.WITH_HISTORIES ? size - ProfileRecord.WITH_HISTORIES : size;
     }
 
     /** The length of the record's first part, in which all its marks and seen times are. */
@@ -111,34 +114,38 @@ return size > ProfileRecord.WITH_HISTORIES ? size - ProfileRecord.WITH_HISTORIES
     }
 
     /** Whether {@link LinkFlags#needRules} holds for a pair among these members. The record must have histories. */
-public static boolean needsRules(byte[] record, int offset, long members, long ts, boolean vouched) {
-    boolean crowded = (record[offset] & ProfileRecord.CROWDED) != 0;
-    for (int i = 0, count = crowded || vouched ? edgeCount(record, offset) : 0; i < count; i++) {
-        long edge = edge(record, offset, i);
-        if (LinkFlags.needRules(flags(edge), edge >> MARK_SHIFT, ts, vouched, crowded) && joins(edge, members) == 1) { return true; }
+    public static boolean needsRules(byte[] record, int offset, long members, long ts, boolean vouched) {
+        boolean crowded = (record[offset] & ProfileRecord.CROWDED) != 0;
+        for (int i = 0, count = crowded || vouched ? edgeCount(record, offset) : 0; i < count; i++) {
+            long edge = edge(record, offset, i);
+            if (LinkFlags.needRules(flags(edge), edge >> MARK_SHIFT, ts, vouched, crowded)
+                    && joins(edge, members) == 1) {
+                return true;
+            }
+        }
+        return false;
     }
-    return false;
-}
 
-/**
- * Raises these members' seen times, and the marks among them, to a time that {@link #holdsMark}, and does to the flags what
- * {@link LinkFlags#afterLink} does. Returns whether anything changed.
- * Which edges those are cannot be guessed, so it does not branch on that.
+    /**
+     * Raises these members' seen times, and the marks among them, to a time that {@link #holdsMark}, and does to the flags what
+     * {@link LinkFlags#afterLink} does. Returns whether anything changed.
+     * Which edges those are cannot be guessed, so it does not branch on that.
      */
-    public static boolean raiseMarks(byte[] record, int offset, long members, long ts, boolean vouched) { long risen = 0;
-long confirmed = hasHistories(record, offset) ? bitsOf(LinkFlags.CONFIRMED) : 0;
-long alwaysSet = vouched ? confirmed : 0;
-long cleared = vouched ? bitsOf(LinkFlags.DOUBTED) : 0;
-long today = Marks.startOfDay(ts);
+    public static boolean raiseMarks(byte[] record, int offset, long members, long ts, boolean vouched) {
+        long risen = 0;
+        long confirmed = hasHistories(record, offset) ? bitsOf(LinkFlags.CONFIRMED) : 0;
+        long alwaysSet = vouched ? confirmed : 0;
+        long cleared = vouched ? bitsOf(LinkFlags.DOUBTED) : 0;
+        long today = Marks.startOfDay(ts);
         for (int i = 0, count = edgeCount(record, offset); i < count; i++) {
             long edge = edge(record, offset, i);
             long mark = edge >> MARK_SHIFT;
-long named = -joins(edge, members);
-long ofAnEarlierDay = ((mark - today) & (Marks.FIRST_DATE - 1 - mark)) >> (Long.SIZE - 1);
-long set = (alwaysSet | (confirmed & ofAnEarlierDay)) & named;
-long after = ((edge + rise(edge, members, ts)) | set) & ~(cleared & named);
-LittleEndian.putLong(record, offset + EDGES_START + Long.BYTES * i, after);
-risen |= after ^ edge;
+            long named = -joins(edge, members);
+            long ofAnEarlierDay = ((mark - today) & (Marks.FIRST_DATE - 1 - mark)) >> (Long.SIZE - 1);
+            long set = (alwaysSet | (confirmed & ofAnEarlierDay)) & named;
+            long after = ((edge + rise(edge, members, ts)) | set) & ~(cleared & named);
+            LittleEndian.putLong(record, offset + EDGES_START + Long.BYTES * i, after);
+            risen |= after ^ edge;
         }
         int seenStart = offset + seenStart(record, offset);
         for (long left = hasSeen(record, offset) ? members : 0; left != 0; left &= left - 1) {
@@ -195,7 +202,10 @@ risen |= after ^ edge;
         for (int edge = 0; edge < edges.slots(); edge++) {
             if (!edges.isHole(edge)) {
                 long mark = Math.max(edges.mark(edge), PACKED_NO_MARK);
-                out.i64(mark << MARK_SHIFT | (long) edges.high(edge) << Byte.SIZE | edges.low(edge) | bitsOf(edges.flags(edge)));
+                out.i64(mark << MARK_SHIFT
+                        | (long) edges.high(edge) << Byte.SIZE
+                        | edges.low(edge)
+                        | bitsOf(edges.flags(edge)));
             }
         }
     }
@@ -213,11 +223,16 @@ risen |= after ^ edge;
     }
 
     private static int high(long edge) {
-        return (int) edge >> Byte.SIZE & MEMBER_MASK; }
+        return (int) edge >> Byte.SIZE & MEMBER_MASK;
+    }
 
-private static int flags(long edge) { return ((int) edge >> MEMBER_BITS & 3) | ((int) edge >> 2 * MEMBER_BITS & 12); }
+    private static int flags(long edge) {
+        return ((int) edge >> MEMBER_BITS & 3) | ((int) edge >> 2 * MEMBER_BITS & 12);
+    }
 
-private static long bitsOf(int flags) { return (flags & 3) << MEMBER_BITS | (flags & 12) << 2 * MEMBER_BITS; }
+    private static long bitsOf(int flags) {
+        return (flags & 3) << MEMBER_BITS | (flags & 12) << 2 * MEMBER_BITS;
+    }
 
     /** 1 if both ends are among the members, else 0. */
     private static int joins(long edge, long members) {

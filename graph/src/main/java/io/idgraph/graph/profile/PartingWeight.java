@@ -34,9 +34,8 @@ public final class PartingWeight {
         for (int member = 0; member < degrees.length; member++) {
             long ends = (long) degrees[member] * members.length(member) + partnerBytes[member];
             weight.offer((long) degrees[member] * BYTES_PER_CUT + COPIES_OF_AN_END * ends);
-            long piece = BYTES_PER_CUT
-                    + members.length(member)
-                    + Math.min(partnerBytes[member], Partners.LIST_BYTES_MAX);
+            long piece =
+                    BYTES_PER_CUT + members.length(member) + Math.min(partnerBytes[member], Partners.LIST_BYTES_MAX);
             weight.piecesOnHeapBytes += RecordTable.keepsOnHeap(piece) ? piece : 0;
         }
         return weight;

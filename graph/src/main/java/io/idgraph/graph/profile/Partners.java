@@ -36,10 +36,14 @@ public final class Partners implements MemberHolds {
         UNLISTED;
 
         /** For a login, an email or a phone. */
-        public static Count confirmed(Kind kind) { return kind == Kind.LOGIN ? CONFIRMED_LOGINS : kind == Kind.EMAIL ? CONFIRMED_EMAILS : CONFIRMED_PHONES; }
+        public static Count confirmed(Kind kind) {
+            return kind == Kind.LOGIN ? CONFIRMED_LOGINS : kind == Kind.EMAIL ? CONFIRMED_EMAILS : CONFIRMED_PHONES;
+        }
 
         /** For an email or a phone. */
-        public static Count cut(Kind kind) { return kind == Kind.EMAIL ? CUT_EMAILS : CUT_PHONES; }
+        public static Count cut(Kind kind) {
+            return kind == Kind.EMAIL ? CUT_EMAILS : CUT_PHONES;
+        }
     }
 
     /** In place of a page's number. */
@@ -57,10 +61,15 @@ public final class Partners implements MemberHolds {
     private final byte[] list;
     private final Arrivals arrivals;
 
-    private Partners(long[] counts, byte[] list, Arrivals arrivals) { this.counts = counts; this.list = list; this.arrivals = arrivals; }
+    private Partners(long[] counts, byte[] list, Arrivals arrivals) {
+        this.counts = counts;
+        this.list = list;
+        this.arrivals = arrivals;
+    }
 
     static Partners of(UnlinkedPairs former) {
-        return new Partners(NONE.counts, former.heldList(), former.arrivals()).edit()
+        return new Partners(NONE.counts, former.heldList(), former.arrivals())
+                .edit()
                 .add(Count.PARTNERS, former.partners())
                 .add(Count.HELD, former.held())
                 .add(Count.CUT_EMAILS, former.cutEmails())
@@ -68,46 +77,77 @@ public final class Partners implements MemberHolds {
                 .done();
     }
 
-    public long get(Count count) { return counts[count.ordinal()]; }
+    public long get(Count count) {
+        return counts[count.ordinal()];
+    }
 
     @Override
-    public long partners() { return get(Count.PARTNERS); }
+    public long partners() {
+        return get(Count.PARTNERS);
+    }
 
     @Override
-    public long held() { return get(Count.HELD); }
+    public long held() {
+        return get(Count.HELD);
+    }
 
-    public List<Identifier> listed() { return PackedList.read(list, 0, Long.MAX_VALUE); }
+    public List<Identifier> listed() {
+        return PackedList.read(list, 0, Long.MAX_VALUE);
+    }
 
     /** The pages are numbered from 1 up to this. Some may be empty. */
-    public long pages() { return Math.ceilDiv(get(Count.FILED_BYTES), PAGE_BYTES); }
+    public long pages() {
+        return Math.ceilDiv(get(Count.FILED_BYTES), PAGE_BYTES);
+    }
 
     /** About when these partners came. */
-    public Arrivals arrivals() { return arrivals; }
+    public Arrivals arrivals() {
+        return arrivals;
+    }
 
     @Override
-    public int listBytes() { return list.length; }
+    public int listBytes() {
+        return list.length;
+    }
 
     @Override
-    public int heapBytes() { return OBJECT_BYTES + list.length + arrivals.heapBytes(); }
+    public int heapBytes() {
+        return OBJECT_BYTES + list.length + arrivals.heapBytes();
+    }
 
-    public Editor edit() { return new Editor(this); }
+    public Editor edit() {
+        return new Editor(this);
+    }
 
-    boolean isLike(Partners other) { return Arrays.equals(counts, other.counts) && Arrays.equals(list, other.list) && arrivals.isEmpty() && other.arrivals.isEmpty(); }
+    boolean isLike(Partners other) {
+        return Arrays.equals(counts, other.counts)
+                && Arrays.equals(list, other.list)
+                && arrivals.isEmpty()
+                && other.arrivals.isEmpty();
+    }
 
     static Partners read(ByteReader in) {
         long[] counts = new long[COUNTS];
         int present = in.smallVarint();
-        if (present >>> COUNTS != 0) { throw new MalformedException("a profile record has an unknown count"); }
-        for (; present != 0; present &= present - 1) { counts[Integer.numberOfTrailingZeros(present)] = in.varint(); }
+        if (present >>> COUNTS != 0) {
+            throw new MalformedException("a profile record has an unknown count");
+        }
+        for (; present != 0; present &= present - 1) {
+            counts[Integer.numberOfTrailingZeros(present)] = in.varint();
+        }
         return new Partners(counts, in.blob(), Arrivals.read(in));
     }
 
     @Override
     public void writeTo(ByteWriter out, boolean withTime) {
         int present = 0;
-        for (int i = 0; i < COUNTS; i++) { present |= counts[i] == 0 ? 0 : 1 << i; }
+        for (int i = 0; i < COUNTS; i++) {
+            present |= counts[i] == 0 ? 0 : 1 << i;
+        }
         out.varint(present);
-        for (; present != 0; present &= present - 1) { out.varint(counts[Integer.numberOfTrailingZeros(present)]); }
+        for (; present != 0; present &= present - 1) {
+            out.varint(counts[Integer.numberOfTrailingZeros(present)]);
+        }
         arrivals.writeTo(out.blob(list));
     }
 
@@ -117,15 +157,28 @@ public final class Partners implements MemberHolds {
         private byte[] list;
         private Arrivals arrivals;
 
-        private Editor(Partners start) { counts = start.counts.clone(); list = start.list; arrivals = start.arrivals; }
+        private Editor(Partners start) {
+            counts = start.counts.clone();
+            list = start.list;
+            arrivals = start.arrivals;
+        }
 
-        public long get(Count count) { return counts[count.ordinal()]; }
+        public long get(Count count) {
+            return counts[count.ordinal()];
+        }
 
-        public Editor set(Count count, long value) { counts[count.ordinal()] = value; return this; }
+        public Editor set(Count count, long value) {
+            counts[count.ordinal()] = value;
+            return this;
+        }
 
-        public Editor add(Count count, long more) { return set(count, get(count) + more); }
+        public Editor add(Count count, long more) {
+            return set(count, get(count) + more);
+        }
 
-        public void noteArrivals(long mark, int more) { arrivals = arrivals.with(mark, more); }
+        public void noteArrivals(long mark, int more) {
+            arrivals = arrivals.with(mark, more);
+        }
 
         /** Adds a held partner. Returns the page in which the caller must file it, or {@link #NOT_FILED}. */
         public long hold(byte[] array, int offset, int length) {
@@ -151,6 +204,8 @@ public final class Partners implements MemberHolds {
             }
         }
 
-        public Partners done() { return new Partners(counts, list, arrivals); }
+        public Partners done() {
+            return new Partners(counts, list, arrivals);
+        }
     }
 }

@@ -38,7 +38,7 @@ public final class Profile implements LargeRecord, Tally {
     private final IdentifierList members;
     private final TypeCounts types;
     private final Seniors seniors;
-private final Edges edges;
+    private final Edges edges;
     private final Holds holds;
     private @Nullable Twins twins;
     private final MemberTimes times;
@@ -68,7 +68,7 @@ private final Edges edges;
         this.holds = holds;
         this.times = times;
         types = new TypeCounts(this);
-seniors = new Seniors(this);
+        seniors = new Seniors(this);
     }
 
     /** Reads a record of either form. */
@@ -139,10 +139,12 @@ seniors = new Seniors(this);
     }
 
     @Override
-public int countVendors(Kind kind) { return types.vendorsOf(kind); }
+    public int countVendors(Kind kind) {
+        return types.vendorsOf(kind);
+    }
 
-@Override
-public int countOwnType(String type) {
+    @Override
+    public int countOwnType(String type) {
         return types.ofOwnType(type);
     }
 
@@ -187,19 +189,32 @@ public int countOwnType(String type) {
 
     /** The held pairs that touch the profile, counting twice those with both ends in it. */
     public long heldEnds() {
-        return twins == null || holds.heldEnds() == 0 ? holds.heldEnds() : holds.sum(MemberHolds::held, this::has); }
+        return twins == null || holds.heldEnds() == 0 ? holds.heldEnds() : holds.sum(MemberHolds::held, this::has);
+    }
 
-/** Whether a member has a held pair that a block has cut. */
-public boolean hasCuts() {
-    return holds.cutEnds() > 0 && (twins == null || holds.sum(each -> each instanceof Partners partners ? partners.get(Partners.Count.CUTS) : 0, this::has) > 0);
-}
+    /** Whether a member has a held pair that a block has cut. */
+    public boolean hasCuts() {
+        return holds.cutEnds() > 0
+                && (twins == null
+                        || holds.sum(
+                                        each -> each instanceof Partners partners
+                                                ? partners.get(Partners.Count.CUTS)
+                                                : 0,
+                                        this::has)
+                                > 0);
+    }
 
-public boolean mayHaveIntactCuts() { return holds.intactMembers() > 0; }
+    public boolean mayHaveIntactCuts() {
+        return holds.intactMembers() > 0;
+    }
 
-public void endIntactCuts() { holds.endIntactCuts(this::has); }
+    public void endIntactCuts() {
+        holds.endIntactCuts(this::has);
+    }
 
     /** Links two members that are not linked yet. */
-    public void link(int a, int b, long mark, int flags) { edges.add(a, b, mark, flags);
+    public void link(int a, int b, long mark, int flags) {
+        edges.add(a, b, mark, flags);
         if (twins != null) {
             twins.notePairs(this, 1);
         }
@@ -232,16 +247,24 @@ public void endIntactCuts() { holds.endIntactCuts(this::has); }
         times.raiseSeen(member, ts);
     }
 
-    public long history(int member) { return times.history(member); }
+    public long history(int member) {
+        return times.history(member);
+    }
 
-public void setHistory(int member, long history) { times.setHistory(member, history); }
+    public void setHistory(int member, long history) {
+        times.setHistory(member, history);
+    }
 
-/** All members have one or none has. The links' flags and the holds' form go with that. */
-public boolean hasHistories() { return history(owner) != History.NONE; }
+    /** All members have one or none has. The links' flags and the holds' form go with that. */
+    public boolean hasHistories() {
+        return history(owner) != History.NONE;
+    }
 
-public Seniors seniors() { return seniors; }
+    public Seniors seniors() {
+        return seniors;
+    }
 
-/** The member with this age, which may be the twin's, or {@link IdentifierList#ABSENT}. */
+    /** The member with this age, which may be the twin's, or {@link IdentifierList#ABSENT}. */
     public int memberAged(long age) {
         if (age(owner) == age) {
             return owner;
@@ -255,7 +278,7 @@ public Seniors seniors() { return seniors; }
     }
 
     /** The owner under the second and third editions. */
-public int owner() {
+    public int owner() {
         return owner;
     }
 
@@ -318,7 +341,7 @@ public int owner() {
         Profile twin = Objects.requireNonNull(twin());
         twins = null;
         types.addAll(twin.types);
-seniors.forget();
+        seniors.forget();
         considerAsOwner(twin.owner);
     }
 
@@ -334,7 +357,7 @@ seniors.forget();
         int[] numbers = members.compact();
         times.renumber(numbers);
         owner = numbers[owner];
-seniors.forget();
+        seniors.forget();
         edges.compact(numbers);
         holds.renumber(numbers);
         return true;
@@ -367,7 +390,7 @@ seniors.forget();
     public void clear() {
         members.clear();
         types.clear();
-seniors.forget();
+        seniors.forget();
         edges.clear();
         holds.clear();
         twins = null;
@@ -394,14 +417,15 @@ seniors.forget();
     }
 
     /** Completes a member whose identifier is in the list already, and returns its number. */
-    int enrol(int member, long age, long seen, long history) { times.set(member, age, seen, history);
+    int enrol(int member, long age, long seen, long history) {
+        times.set(member, age, seen, history);
         if (twins != null) {
             twins.noteMember(this, member);
         }
         types.count(member, 1);
-considerAsOwner(member);
-seniors.consider(member);
-return member;
+        considerAsOwner(member);
+        seniors.consider(member);
+        return member;
     }
 
     /** Moves a member, without its edges, and returns its number there. Call {@link #replaceLostOwner} after. */

@@ -33,10 +33,11 @@ public final class ProfileRecord {
     static final int LONG_FORM = 0;
     static final int WITH_SEEN = 0x80;
     static final int WITH_HISTORIES = 0x40;
-static final int CROWDED = 0x80;
+    static final int CROWDED = 0x80;
 
-/** In place of the number of members. */
-private static final int OTHER_FORM = 0;
+    /** In place of the number of members. */
+    private static final int OTHER_FORM = 0;
+
     private static final int USUAL_BYTES_PER_ENTRY = 14;
 
     private ProfileRecord() {}
@@ -46,14 +47,20 @@ private static final int OTHER_FORM = 0;
         profile.clear();
         int first = in.u8();
         boolean withSeen = first > PackedProfile.MEMBERS_MAX;
-boolean withHistories = first % WITH_SEEN > WITH_HISTORIES;
-int members = first % WITH_SEEN - (withHistories ? WITH_HISTORIES : 0);
+        boolean withHistories = first % WITH_SEEN > WITH_HISTORIES;
+        int members = first % WITH_SEEN - (withHistories ? WITH_HISTORIES : 0);
         boolean packed = members != LONG_FORM;
         if (!packed) {
-            if (!withSeen && in.skipIf(OTHER_FORM)) { readTwins(in, profile); return; }
-withHistories = in.skipIf(OTHER_FORM);
-members = in.count();
-profile.edges().restore(in, in.count(), members, withHistories); } else { PackedProfile.readEdges(in, profile.edges()); }
+            if (!withSeen && in.skipIf(OTHER_FORM)) {
+                readTwins(in, profile);
+                return;
+            }
+            withHistories = in.skipIf(OTHER_FORM);
+            members = in.count();
+            profile.edges().restore(in, in.count(), members, withHistories);
+        } else {
+            PackedProfile.readEdges(in, profile.edges());
+        }
         int seenStart = packed && withSeen ? PackedProfile.skipSeen(in, members) : 0;
         profile.members().restore(in, members);
         profile.setId(in.varint());
@@ -85,7 +92,9 @@ profile.edges().restore(in, in.count(), members, withHistories); } else { Packed
         boolean withSeen = profile.hasSeen();
         int flag = withSeen ? WITH_SEEN : 0;
         if (PackedProfile.fits(profile)) {
-            PackedProfile.writeEdges(profile.edges(), out.u8((profile.hasHistories() ? formWithHistories(profile) : flag) + profile.size()));
+            PackedProfile.writeEdges(
+                    profile.edges(),
+                    out.u8((profile.hasHistories() ? formWithHistories(profile) : flag) + profile.size()));
             if (withSeen) {
                 PackedProfile.writeSeen(profile, out);
             }
@@ -102,8 +111,10 @@ profile.edges().restore(in, in.count(), members, withHistories); } else { Packed
             writeNumbers(twins.second, out);
         }
         out.u8(flag + LONG_FORM);
-if (profile.hasHistories()) { out.u8(OTHER_FORM); }
-profile.edges().writeTo(out.varint(members.size()).varint(edges), numbers, profile.hasHistories());
+        if (profile.hasHistories()) {
+            out.u8(OTHER_FORM);
+        }
+        profile.edges().writeTo(out.varint(members.size()).varint(edges), numbers, profile.hasHistories());
         writeRest(twins == null ? profile : twins.first, withSeen, out);
         profile.holds().writeTo(out, member -> numbers[member], withSeen);
     }
@@ -118,12 +129,14 @@ profile.edges().writeTo(out.varint(members.size()).varint(edges), numbers, profi
     }
 
     private static int formWithHistories(Profile profile) {
-    long all = 0;
-    for (int member = 0; member < profile.size(); member++) { all |= profile.history(member); }
-    return WITH_HISTORIES + (History.is(all, History.CROWDED) ? CROWDED : 0);
-}
+        long all = 0;
+        for (int member = 0; member < profile.size(); member++) {
+            all |= profile.history(member);
+        }
+        return WITH_HISTORIES + (History.is(all, History.CROWDED) ? CROWDED : 0);
+    }
 
-private static void readTwins(ByteReader in, Profile first) {
+    private static void readTwins(ByteReader in, Profile first) {
         BitSet inSecond = BitSet.valueOf(in.blob());
         long id = in.varint();
         long version = in.varint();
@@ -147,8 +160,11 @@ private static void readTwins(ByteReader in, Profile first) {
             if (!members.isHole(member)) {
                 out.varint(profile.age(member));
                 if (withSeen) {
-                    out.zigzag(profile.seen(member)); }
-if (profile.hasHistories()) { History.write(profile.history(member), profile.age(member), out); }
+                    out.zigzag(profile.seen(member));
+                }
+                if (profile.hasHistories()) {
+                    History.write(profile.history(member), profile.age(member), out);
+                }
             }
         }
     }

@@ -7,11 +7,17 @@ import java.util.Arrays;
 public final class Seniors {
     /** What a member is to its profile. Vendors' types are browsers, and the policy has no say. */
     public enum Role {
-        LOGIN(0), EMAIL(1), OWN_TYPE(1), PHONE(2), BROWSER(3);
+        LOGIN(0),
+        EMAIL(1),
+        OWN_TYPE(1),
+        PHONE(2),
+        BROWSER(3);
 
         private final long firstRank;
 
-        Role(long claimToOwn) { firstRank = claimToOwn << 60; }
+        Role(long claimToOwn) {
+            firstRank = claimToOwn << 60;
+        }
     }
 
     private static final int ROLES = Role.values().length;
@@ -21,30 +27,47 @@ public final class Seniors {
     private final int[] oldest = new int[ROLES];
     private boolean anyKnown;
 
-    Seniors(Profile profile) { this.profile = profile; Arrays.fill(oldest, UNKNOWN); }
+    Seniors(Profile profile) {
+        this.profile = profile;
+        Arrays.fill(oldest, UNKNOWN);
+    }
 
-    public static boolean isABrowsers(long rank) { return rank >= Role.BROWSER.firstRank; }
+    public static boolean isABrowsers(long rank) {
+        return rank >= Role.BROWSER.firstRank;
+    }
 
     /** The member whom the profile's ID follows. */
     public int owner() {
-        if (count(Role.LOGIN) > 0) { return oldest(Role.LOGIN); }
+        if (count(Role.LOGIN) > 0) {
+            return oldest(Role.LOGIN);
+        }
         int email = oldest(Role.EMAIL);
         int own = oldest(Role.OWN_TYPE);
-        if (email != UNKNOWN || own != UNKNOWN) { return own == UNKNOWN || (email != UNKNOWN && profile.age(email) < profile.age(own)) ? email : own; }
+        if (email != UNKNOWN || own != UNKNOWN) {
+            return own == UNKNOWN || (email != UNKNOWN && profile.age(email) < profile.age(own)) ? email : own;
+        }
         return oldest(count(Role.PHONE) > 0 ? Role.PHONE : Role.BROWSER);
     }
 
     /** Of two members, the one with the lower rank has the better claim to own. No two ranks are equal. */
-    public long rank(int member) { return roleOf(member).firstRank + profile.age(member); }
+    public long rank(int member) {
+        return roleOf(member).firstRank + profile.age(member);
+    }
 
     /** {@link IdentifierList#ABSENT} if the profile has none. */
     public int oldest(Role role) {
-        if (count(role) == 0) { return IdentifierList.ABSENT; }
+        if (count(role) == 0) {
+            return IdentifierList.ABSENT;
+        }
         int found = oldest[role.ordinal()];
         if (found == UNKNOWN || !profile.has(found)) {
             found = UNKNOWN;
             for (int member = 0; member < profile.members().slots(); member++) {
-                if ((found == UNKNOWN || profile.age(member) < profile.age(found)) && profile.has(member) && roleOf(member) == role) { found = member; }
+                if ((found == UNKNOWN || profile.age(member) < profile.age(found))
+                        && profile.has(member)
+                        && roleOf(member) == role) {
+                    found = member;
+                }
             }
             oldest[role.ordinal()] = found;
             anyKnown = true;
@@ -55,11 +78,16 @@ public final class Seniors {
     void consider(int newcomer) {
         if (anyKnown) {
             int role = roleOf(newcomer).ordinal();
-            if (oldest[role] != UNKNOWN && profile.age(newcomer) < profile.age(oldest[role])) { oldest[role] = newcomer; }
+            if (oldest[role] != UNKNOWN && profile.age(newcomer) < profile.age(oldest[role])) {
+                oldest[role] = newcomer;
+            }
         }
     }
 
-    void forget() { Arrays.fill(oldest, UNKNOWN); anyKnown = false; }
+    void forget() {
+        Arrays.fill(oldest, UNKNOWN);
+        anyKnown = false;
+    }
 
     private int count(Role role) {
         return switch (role) {
@@ -71,7 +99,9 @@ public final class Seniors {
         };
     }
 
-    private int vendors() { return profile.countVendors(Kind.DEVICE) + profile.countVendors(Kind.COOKIE); }
+    private int vendors() {
+        return profile.countVendors(Kind.DEVICE) + profile.countVendors(Kind.COOKIE);
+    }
 
     private Role roleOf(int member) {
         IdentifierList members = profile.members();

@@ -20,9 +20,9 @@ public interface Tally {
     int countHashes(Kind kind);
 
     /** The members of vendors' types that mean a device, or a cookie. They count as {@link Kind#OTHER}. */
-int countVendors(Kind kind);
+    int countVendors(Kind kind);
 
-/** The members of a type that is not built in. */
+    /** The members of a type that is not built in. */
     int countOwnType(String type);
 
     /** The hashes of the members that count as emails, or null if those are over {@link #EMAILS_LISTED_MAX}. */

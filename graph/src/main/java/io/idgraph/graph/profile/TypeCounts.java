@@ -14,7 +14,7 @@ final class TypeCounts {
     private final int[] byKind = new int[KINDS];
     private final int[] hashesByKind = new int[KINDS];
     private final int[] vendorsByKind = new int[KINDS];
-private @Nullable Object2IntOpenHashMap<String> byOwnType;
+    private @Nullable Object2IntOpenHashMap<String> byOwnType;
 
     TypeCounts(Profile profile) {
         this.profile = profile;
@@ -28,9 +28,11 @@ private @Nullable Object2IntOpenHashMap<String> byOwnType;
         return hashesByKind[kind.ordinal()];
     }
 
-    int vendorsOf(Kind kind) { return vendorsByKind[kind.ordinal()]; }
+    int vendorsOf(Kind kind) {
+        return vendorsByKind[kind.ordinal()];
+    }
 
-/** The count of a type that is not built in. */
+    /** The count of a type that is not built in. */
     int ofOwnType(String type) {
         if (of(Kind.OTHER) + hashesOf(Kind.EMAIL) + hashesOf(Kind.PHONE) == 0) {
             return 0;
@@ -53,8 +55,10 @@ private @Nullable Object2IntOpenHashMap<String> byOwnType;
         byKind[counted.ordinal()] += difference;
         hashesByKind[counted.ordinal()] += counted == kind ? 0 : difference;
         Kind vendors = counted == Kind.OTHER ? profile.members().vendorsKind(member) : null;
-if (vendors != null) { vendorsByKind[vendors.ordinal()] += difference; }
-if (byOwnType != null && kind == Kind.OTHER) {
+        if (vendors != null) {
+            vendorsByKind[vendors.ordinal()] += difference;
+        }
+        if (byOwnType != null && kind == Kind.OTHER) {
             byOwnType.addTo(typeOf(member), difference);
         }
     }
@@ -62,14 +66,14 @@ if (byOwnType != null && kind == Kind.OTHER) {
     void addAll(TypeCounts other) {
         Arrays.setAll(byKind, kind -> byKind[kind] + other.byKind[kind]);
         Arrays.setAll(hashesByKind, kind -> hashesByKind[kind] + other.hashesByKind[kind]);
-Arrays.setAll(vendorsByKind, kind -> vendorsByKind[kind] + other.vendorsByKind[kind]);
+        Arrays.setAll(vendorsByKind, kind -> vendorsByKind[kind] + other.vendorsByKind[kind]);
         byOwnType = null;
     }
 
     void clear() {
         Arrays.fill(byKind, 0);
         Arrays.fill(hashesByKind, 0);
-Arrays.fill(vendorsByKind, 0);
+        Arrays.fill(vendorsByKind, 0);
         byOwnType = null;
     }
 

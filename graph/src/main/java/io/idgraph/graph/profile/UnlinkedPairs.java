@@ -17,7 +17,19 @@ import org.jspecify.annotations.Nullable;
  * @param reservations how many of the held pairs reserve their ends for each other
  */
 @SuppressWarnings("ArrayRecordComponent") // Nothing compares them.
-public record UnlinkedPairs(long partners, long logins, long emails, long held, byte[] heldList, long earliestMark, long doubtedEmails, long cutEmails, long cutLogins, long reservations, Arrivals notedArrivals) implements MemberHolds {
+public record UnlinkedPairs(
+        long partners,
+        long logins,
+        long emails,
+        long held,
+        byte[] heldList,
+        long earliestMark,
+        long doubtedEmails,
+        long cutEmails,
+        long cutLogins,
+        long reservations,
+        Arrivals notedArrivals)
+        implements MemberHolds {
     public static final long NO_TIME = 0;
 
     private static final int OBJECT_BYTES = 56;
@@ -29,43 +41,78 @@ public record UnlinkedPairs(long partners, long logins, long emails, long held, 
     private static final int PARTNERS_AT_EARLIEST_MARK_MAX = 200;
 
     /** Only logins and emails are counted by kind. */
-    public long partners(Kind kind) { return kind == Kind.LOGIN ? logins : emails; }
+    public long partners(Kind kind) {
+        return kind == Kind.LOGIN ? logins : emails;
+    }
 
-    public long cut(Kind kind) { return kind == Kind.LOGIN ? cutLogins : cutEmails; }
+    public long cut(Kind kind) {
+        return kind == Kind.LOGIN ? cutLogins : cutEmails;
+    }
 
-    public long cuts() { return cutLogins + cutEmails; }
+    public long cuts() {
+        return cutLogins + cutEmails;
+    }
 
     /** About when these partners came. */
     public Arrivals arrivals() {
-        return earliestMark == NO_TIME ? notedArrivals : notedArrivals.with(earliestMark, (int) Math.min(partners, PARTNERS_AT_EARLIEST_MARK_MAX));
+        return earliestMark == NO_TIME
+                ? notedArrivals
+                : notedArrivals.with(earliestMark, (int) Math.min(partners, PARTNERS_AT_EARLIEST_MARK_MAX));
     }
 
-    public boolean isListed() { return held == 0 || heldList.length > 0; }
+    public boolean isListed() {
+        return held == 0 || heldList.length > 0;
+    }
 
     /** Null if there have been too many to list. */
-    public @Nullable List<Identifier> heldPartners() { return heldPartners(0, Long.MAX_VALUE); }
+    public @Nullable List<Identifier> heldPartners() {
+        return heldPartners(0, Long.MAX_VALUE);
+    }
 
-    public @Nullable List<Identifier> heldPartners(long first, long most) { return isListed() ? PackedList.read(heldList, first, most) : null; }
+    public @Nullable List<Identifier> heldPartners(long first, long most) {
+        return isListed() ? PackedList.read(heldList, first, most) : null;
+    }
 
     @Override
-    public int listBytes() { return heldList.length; }
+    public int listBytes() {
+        return heldList.length;
+    }
 
     @Override
-    public int heapBytes() { return OBJECT_BYTES + heldList.length + notedArrivals.heapBytes(); }
+    public int heapBytes() {
+        return OBJECT_BYTES + heldList.length + notedArrivals.heapBytes();
+    }
 
     static UnlinkedPairs read(ByteReader in, boolean withTime) {
         boolean withArrivals = in.skipIf(WITH_ARRIVALS);
         boolean withReservations = withArrivals && in.skipIf(WITH_RESERVATIONS);
-        return new UnlinkedPairs(in.varint(), in.varint(), in.varint(), in.varint(), in.blob(), withTime ? in.varint() : NO_TIME, withArrivals ? in.varint() : 0, withArrivals ? in.varint() : 0, withArrivals ? in.varint() : 0, withReservations ? in.varint() : 0, withArrivals ? Arrivals.read(in) : Arrivals.NONE);
+        return new UnlinkedPairs(
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.blob(),
+                withTime ? in.varint() : NO_TIME,
+                withArrivals ? in.varint() : 0,
+                withArrivals ? in.varint() : 0,
+                withArrivals ? in.varint() : 0,
+                withReservations ? in.varint() : 0,
+                withArrivals ? Arrivals.read(in) : Arrivals.NONE);
     }
 
     @Override
     public void writeTo(ByteWriter out, boolean withTime) {
         boolean withArrivals = doubtedEmails > 0 || cuts() > 0 || reservations > 0 || !notedArrivals.isEmpty();
-        if (withArrivals) { out.u8(WITH_ARRIVALS); }
-        if (reservations > 0) { out.u8(WITH_RESERVATIONS); }
+        if (withArrivals) {
+            out.u8(WITH_ARRIVALS);
+        }
+        if (reservations > 0) {
+            out.u8(WITH_RESERVATIONS);
+        }
         out.varint(partners).varint(logins).varint(emails).varint(held).blob(heldList);
-        if (withTime) { out.varint(earliestMark); }
+        if (withTime) {
+            out.varint(earliestMark);
+        }
         if (withArrivals) {
             out.varint(doubtedEmails).varint(cutEmails).varint(cutLogins);
             notedArrivals.writeTo(reservations > 0 ? out.varint(reservations) : out);

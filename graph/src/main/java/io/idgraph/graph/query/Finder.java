@@ -40,23 +40,29 @@ public final class Finder<D> {
     }
 
     /**
- * Hands over the details of those identifiers that exist, in their order, once the slices have answered. The tenant must
- * be still until then.
- *
- * @param finders is called once, since the steps of a finder must be added after the taker's
- */
-public static <D> void findAll(Rounds rounds, Supplier<Finder<D>> finders, Collection<Identifier> identifiers, Consumer<Map<Identifier, D>> taker) {
-    Map<Identifier, Finding<D>> findings = new LinkedHashMap<>();
-    rounds.whenAnswered(() -> {
-        Map<Identifier, D> details = new LinkedHashMap<>();
-        findings.forEach((identifier, finding) -> details.compute(identifier, (_, _) -> finding.requireProven().detail()));
-        taker.accept(details);
-    });
-    Finder<D> finder = finders.get();
-    identifiers.forEach(identifier -> findings.computeIfAbsent(identifier, _ -> finder.find(Target.of(rounds.keys, identifier))));
-}
+     * Hands over the details of those identifiers that exist, in their order, once the slices have answered. The tenant must
+     * be still until then.
+     *
+     * @param finders is called once, since the steps of a finder must be added after the taker's
+     */
+    public static <D> void findAll(
+            Rounds rounds,
+            Supplier<Finder<D>> finders,
+            Collection<Identifier> identifiers,
+            Consumer<Map<Identifier, D>> taker) {
+        Map<Identifier, Finding<D>> findings = new LinkedHashMap<>();
+        rounds.whenAnswered(() -> {
+            Map<Identifier, D> details = new LinkedHashMap<>();
+            findings.forEach((identifier, finding) -> details.compute(
+                    identifier, (_, _) -> finding.requireProven().detail()));
+            taker.accept(details);
+        });
+        Finder<D> finder = finders.get();
+        identifiers.forEach(identifier ->
+                findings.computeIfAbsent(identifier, _ -> finder.find(Target.of(rounds.keys, identifier))));
+    }
 
-/** The finding is filled in as replies come. Several targets in one profile share one detail. */
+    /** The finding is filled in as replies come. Several targets in one profile share one detail. */
     public Finding<D> find(Target target) {
         Finding<D> finding = new Finding<>();
         find(target, finding);

@@ -17,8 +17,12 @@ record HeldCursor(long part, long key) {
         int dash = cursor == null ? -1 : cursor.indexOf('-');
         return cursor == null || dash < 1
                 ? new HeldCursor(TABLE, Cursors.parse(cursor, Keys.END))
-                : new HeldCursor(Cursors.parse(cursor.substring(0, dash), Keys.END), Cursors.parse(cursor.substring(dash + 1), Keys.END));
+                : new HeldCursor(
+                        Cursors.parse(cursor.substring(0, dash), Keys.END),
+                        Cursors.parse(cursor.substring(dash + 1), Keys.END));
     }
 
-    String text() { return part == TABLE ? Cursors.text(key) : Cursors.text(part) + "-" + Cursors.text(key); }
+    String text() {
+        return part == TABLE ? Cursors.text(key) : Cursors.text(part) + "-" + Cursors.text(key);
+    }
 }

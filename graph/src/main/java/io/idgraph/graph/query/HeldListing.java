@@ -47,8 +47,11 @@ final class HeldListing {
 
     HeldPage page() {
         Addresses found = Objects.requireNonNull(addresses);
-        if (overtaken || !found.areProven()) { throw new OvertakenException(); }
-        return new HeldPage(found.respelt(), next == null ? null : next.text(), lastBlock, blocked, rounds.commonPosition());
+        if (overtaken || !found.areProven()) {
+            throw new OvertakenException();
+        }
+        return new HeldPage(
+                found.respelt(), next == null ? null : next.text(), lastBlock, blocked, rounds.commonPosition());
     }
 
     private void walk(List<Identifier> touching) {
@@ -67,14 +70,17 @@ final class HeldListing {
         rounds.whenAnswered(() -> {
             overtaken = !findings.getFirst().isProven();
             List<HeldPartners> found = findings.getFirst().detail();
-            if (found == null) { return; }
+            if (found == null) {
+                return;
+            }
             if (from.equals(HeldCursor.START) ? found.getFirst().hasUnlisted() : from.part() == HeldCursor.TABLE) {
                 walk(List.of(identifier));
             } else {
                 readPages(found.getFirst(), Math.max(0, from.part() - 1), PAGES_PER_ROUND, new ArrayList<>());
             }
         });
-        findings.add(new Finder<>(rounds, ReadOp.Detail.HELD_PARTNERS, in -> in.list(HeldPartners::read)).find(Target.of(rounds.keys, identifier)));
+        findings.add(new Finder<>(rounds, ReadOp.Detail.HELD_PARTNERS, in -> in.list(HeldPartners::read))
+                .find(Target.of(rounds.keys, identifier)));
     }
 
     /** Pages may have been emptied, so it reads more until it has enough pairs or has read its share. */
@@ -101,7 +107,8 @@ final class HeldListing {
         SortedMap<Long, List<Pair>> byKey = new TreeMap<>();
         for (Identifier partner : partners) {
             Pair pair = Pair.canonical(member, partner);
-            byKey.computeIfAbsent(pair.key(rounds.keys), _ -> new ArrayList<>(1)).add(pair);
+            byKey.computeIfAbsent(pair.key(rounds.keys), _ -> new ArrayList<>(1))
+                    .add(pair);
         }
         if (next == null) {
             long leftOut = HeldWalk.take(byKey.tailMap(page + 1 == from.part() ? from.key() : 0), limit, wanted);

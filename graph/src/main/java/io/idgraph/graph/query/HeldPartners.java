@@ -27,32 +27,43 @@ public record HeldPartners(Identifier member, long age, List<Identifier> listed,
     public record OfProfile(long id, long version, List<HeldPartners> members, long nextAge) {
         public static final long END = -1;
 
-        public static byte[] question(long fromAge, int bytesMax) { return new ByteWriter().varint(fromAge).varint(bytesMax).toBytes(); }
+        public static byte[] question(long fromAge, int bytesMax) {
+            return new ByteWriter().varint(fromAge).varint(bytesMax).toBytes();
+        }
 
         public static OfProfile read(ByteReader in) {
             long id = in.varint();
             long version = in.varint();
             List<HeldPartners> members = new ArrayList<>();
-            while (in.bool()) { members.add(HeldPartners.read(in)); }
+            while (in.bool()) {
+                members.add(HeldPartners.read(in));
+            }
             return new OfProfile(id, version, members, in.zigzag());
         }
 
         static void answer(Profile profile, ByteReader question, ByteWriter out) {
             long fromAge = question.varint();
             int end = out.size() + Math.min(question.smallVarint(), ProfileResponder.BYTES_LISTED_MAX);
-            int[] members = IntStream.range(0, profile.heldEnds() == 0 ? 0 : profile.members().slots())
-                    .filter(member -> profile.age(member) >= fromAge && profile.has(member) && profile.holds().of(member).held() > 0)
+            int[] members = IntStream.range(
+                            0, profile.heldEnds() == 0 ? 0 : profile.members().slots())
+                    .filter(member -> profile.age(member) >= fromAge
+                            && profile.has(member)
+                            && profile.holds().of(member).held() > 0)
                     .toArray();
             // Ages, unlike numbers, outlast the profile's changes between two parts.
             IntArrays.unstableSort(members, (a, b) -> Long.compare(profile.age(a), profile.age(b)));
             out.varint(profile.id()).varint(profile.version());
             int taken = 0;
-            for (; taken < members.length && (taken == 0 || out.size() < end); taken++) { write(profile, members[taken], out.bool(true)); }
+            for (; taken < members.length && (taken == 0 || out.size() < end); taken++) {
+                write(profile, members[taken], out.bool(true));
+            }
             out.bool(false).zigzag(taken < members.length ? profile.age(members[taken]) : END);
         }
     }
 
-    public static HeldPartners read(ByteReader in) { return new HeldPartners(Identifier.read(in), in.varint(), in.list(Identifier::read), in.varint(), in.bool()); }
+    public static HeldPartners read(ByteReader in) {
+        return new HeldPartners(Identifier.read(in), in.varint(), in.list(Identifier::read), in.varint(), in.bool());
+    }
 
     static void write(Profile profile, int member, ByteWriter out) {
         Partners partners = profile.holds().of(member);
@@ -68,6 +79,7 @@ public record HeldPartners(Identifier member, long age, List<Identifier> listed,
             return;
         }
         var name = new PartnerPage(rounds.keys.identifier(member.packed()), age, page);
-        name.writeTo(rounds.askOwnerOf(name.key(rounds.keys), ReadOp.PARTNER_PAGE, (in, _) -> taker.accept(in.list(Identifier::read))));
+        name.writeTo(rounds.askOwnerOf(
+                name.key(rounds.keys), ReadOp.PARTNER_PAGE, (in, _) -> taker.accept(in.list(Identifier::read))));
     }
 }

@@ -1,14 +1,9 @@
 package io.idgraph.graph.query;
 
-import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.placement.Placement;
-import io.idgraph.graph.query.ReadOp.Detail;
-import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Claim;
-import io.idgraph.graph.state.PairRecord;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -17,12 +12,9 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** One page of held pairs, in the order of their keys, which stays the same however the tenant is spread. */
 public final class HeldWalk {
@@ -40,14 +32,13 @@ public final class HeldWalk {
     private final List<Hold> held = new ArrayList<>();
     private long nextKey;
     private int roundsLeft = ROUNDS_MAX;
-    
 
     /** @param touching unless there are none, only the pairs of these identifiers are taken */
-public HeldWalk(Rounds rounds, long fromKey, int limit, Collection<Identifier> touching) {
+    public HeldWalk(Rounds rounds, long fromKey, int limit, Collection<Identifier> touching) {
         this.rounds = rounds;
         this.limit = limit;
         nextKey = fromKey;
-askNextRange(touching.stream().map(Identifier::canonical).toList());
+        askNextRange(touching.stream().map(Identifier::canonical).toList());
     }
 
     public List<Hold> held() {
@@ -69,7 +60,10 @@ askNextRange(touching.stream().map(Identifier::canonical).toList());
         for (int seen = 0; key < end && found.size() <= room && seen < PAIRS_SEEN_PER_QUESTION; ) {
             key = slice.walkPairs(key, PAIRS_PER_STEP, (pairKey, name, value) -> {
                 Hold pair = pairKey < end ? Claim.hold(name, value) : null;
-                if (pair != null && (touching.isEmpty() || touching.contains(pair.pair().a()) || touching.contains(pair.pair().b()))) {
+                if (pair != null
+                        && (touching.isEmpty()
+                                || touching.contains(pair.pair().a())
+                                || touching.contains(pair.pair().b()))) {
                     found.computeIfAbsent(pairKey, _ -> new ArrayList<>(1)).add(pair);
                 }
             });

@@ -27,23 +27,33 @@ public record Pair(Identifier a, Identifier b) implements Comparable<Pair> {
         return of(one.canonical(), other.canonical());
     }
 
-/** Asks the pair table, and calls the taker if the pair is held. */
-public void ifHeld(Rounds rounds, Consumer<Claim> taker) {
-    ask(rounds, (_, value) -> Optional.ofNullable(Claim.read(value, a.countsAs() == Kind.EMAIL || b.countsAs() == Kind.EMAIL)).ifPresent(taker));
-}
+    /** Asks the pair table, and calls the taker if the pair is held. */
+    public void ifHeld(Rounds rounds, Consumer<Claim> taker) {
+        ask(
+                rounds,
+                (_, value) -> Optional.ofNullable(
+                                Claim.read(value, a.countsAs() == Kind.EMAIL || b.countsAs() == Kind.EMAIL))
+                        .ifPresent(taker));
+    }
 
-/** The same, for the pair as users see it. */
-void ifListedAsHeld(Rounds rounds, Consumer<Hold> taker) {
-    ask(rounds, (name, value) -> Optional.ofNullable(Claim.hold(name, value)).ifPresent(taker));
-}
+    /** The same, for the pair as users see it. */
+    void ifListedAsHeld(Rounds rounds, Consumer<Hold> taker) {
+        ask(
+                rounds,
+                (name, value) -> Optional.ofNullable(Claim.hold(name, value)).ifPresent(taker));
+    }
 
-private void ask(Rounds rounds, BiConsumer<byte[], byte[]> nameAndValue) {
-    long key = key(rounds.keys);
-    byte[] name = PairRecord.name(a.packed(), 0, b.packed(), 0);
-    rounds.askOwnerOf(key, ReadOp.PAIR, (in, _) -> {
-        if (in.bool()) { nameAndValue.accept(name, in.blob()); }
-    }).i64(key).blob(name);
-}
+    private void ask(Rounds rounds, BiConsumer<byte[], byte[]> nameAndValue) {
+        long key = key(rounds.keys);
+        byte[] name = PairRecord.name(a.packed(), 0, b.packed(), 0);
+        rounds.askOwnerOf(key, ReadOp.PAIR, (in, _) -> {
+                    if (in.bool()) {
+                        nameAndValue.accept(name, in.blob());
+                    }
+                })
+                .i64(key)
+                .blob(name);
+    }
 
     long key(Keys keys) {
         return keys.pair(keys.identifier(a.packed()), keys.identifier(b.packed()));

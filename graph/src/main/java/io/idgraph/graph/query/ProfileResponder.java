@@ -7,7 +7,6 @@ import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
-import io.idgraph.graph.profile.UnlinkedPairs;
 import io.idgraph.graph.query.ReadOp.Detail;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
@@ -15,7 +14,6 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -119,9 +117,17 @@ final class ProfileResponder {
                 List<Link> links = Links.nearest(profile, member, ProfileLinks.LINKS_MAX);
                 out.list(links, Link::writeTo).bool(links.size() < profile.linkedPairs());
             }
-case HELD_PARTNERS -> out.list(allFound, (each, to) -> HeldPartners.write(profile, each, to));
-case HELD_PARTNERS_OF_ALL -> HeldPartners.OfProfile.answer(profile, arguments, out);
-case PROVISIONAL -> out.list(allFound.intStream().filter(each -> !profile.edges().provisionalNeighbours(each).isEmpty()).mapToObj(profile.members()::get).toList(), Identifier::writeTo);
+            case HELD_PARTNERS -> out.list(allFound, (each, to) -> HeldPartners.write(profile, each, to));
+            case HELD_PARTNERS_OF_ALL -> HeldPartners.OfProfile.answer(profile, arguments, out);
+            case PROVISIONAL ->
+                out.list(
+                        allFound.intStream()
+                                .filter(each -> !profile.edges()
+                                        .provisionalNeighbours(each)
+                                        .isEmpty())
+                                .mapToObj(profile.members()::get)
+                                .toList(),
+                        Identifier::writeTo);
             case SPELLINGS ->
                 out.list(allFound.intStream().mapToObj(profile.members()::get).toList(), Identifier::writeTo);
             case TALLY -> ProfileTally.write(profile, allFound, arguments, out);

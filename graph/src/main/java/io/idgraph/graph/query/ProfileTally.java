@@ -25,7 +25,17 @@ import org.jspecify.annotations.Nullable;
  * @param counts for each kind, three numbers: the members, the hashes among them, and the vendors' types that mean it
  * @param ends by their canonical spellings
  */
-public record ProfileTally(long id, long splitAt, int size, int linkedPairs, List<Integer> counts, @Nullable Set<Identifier> emailHashes, Map<String, Integer> ownTypes, Member person, Map<Identifier, End> ends) implements Tally {
+public record ProfileTally(
+        long id,
+        long splitAt,
+        int size,
+        int linkedPairs,
+        List<Integer> counts,
+        @Nullable Set<Identifier> emailHashes,
+        Map<String, Integer> ownTypes,
+        Member person,
+        Map<Identifier, End> ends)
+        implements Tally {
     private static final int COUNTS_PER_KIND = 3;
 
     /** @param shown as the profile spells it */
@@ -33,39 +43,68 @@ public record ProfileTally(long id, long splitAt, int size, int linkedPairs, Lis
 
     private record RemoteParty(ProfileTally profile, Identifier shown, Member member) implements Party {
         @Override
-        public Kind kind() { return shown.countsAs(); }
+        public Kind kind() {
+            return shown.countsAs();
+        }
 
         @Override
-        public Level level(Limits limits) { return limits.levelOf(shown.packed(), 0); }
+        public Level level(Limits limits) {
+            return limits.levelOf(shown.packed(), 0);
+        }
 
         @Override
-        public Member person() { return profile.person; }
+        public Member person() {
+            return profile.person;
+        }
     }
 
     public static Finder<ProfileTally> finder(Rounds rounds, Limits limits) {
         List<String> types = limits.ownTypesCounted();
-        byte[] question = new ByteWriter().bool(limits.matchesHashes()).strings(types).toBytes();
+        byte[] question =
+                new ByteWriter().bool(limits.matchesHashes()).strings(types).toBytes();
         return new Finder<>(rounds, ReadOp.Detail.TALLY, question, in -> read(in, types));
     }
 
     static void write(Profile profile, IntList ends, ByteReader question, ByteWriter out) {
-        out.varint(profile.id()).varint(profile.splitAt()).varint(profile.size()).varint(profile.linkedPairs());
+        out.varint(profile.id())
+                .varint(profile.splitAt())
+                .varint(profile.size())
+                .varint(profile.linkedPairs());
         out.varint((long) COUNTS_PER_KIND * Kind.values().length);
-        for (Kind kind : Kind.values()) { out.varint(profile.count(kind)).varint(profile.countHashes(kind)).varint(profile.countVendors(kind)); }
-        out.optional(question.bool() ? profile.emailHashes() : null, (hashes, to) -> to.list(List.copyOf(hashes), Identifier::writeTo));
+        for (Kind kind : Kind.values()) {
+            out.varint(profile.count(kind)).varint(profile.countHashes(kind)).varint(profile.countVendors(kind));
+        }
+        out.optional(
+                question.bool() ? profile.emailHashes() : null,
+                (hashes, to) -> to.list(List.copyOf(hashes), Identifier::writeTo));
         Member.personOf(profile).writeTo(out);
         question.list(ByteReader::string).forEach(type -> out.varint(profile.countOwnType(type)));
-        out.list(ends, (end, to) -> Member.in(profile, end).writeTo(to.raw(profile.members().get(end).packed())));
+        out.list(
+                ends,
+                (end, to) -> Member.in(profile, end)
+                        .writeTo(to.raw(profile.members().get(end).packed())));
     }
 
     private static ProfileTally read(ByteReader in, List<String> types) {
-        ProfileTally tally = new ProfileTally(in.varint(), in.varint(), in.smallVarint(), in.smallVarint(), in.list(ByteReader::smallVarint), in.optional(from -> Set.copyOf(from.list(Identifier::read))), new HashMap<>(), Member.read(in), new HashMap<>());
+        ProfileTally tally = new ProfileTally(
+                in.varint(),
+                in.varint(),
+                in.smallVarint(),
+                in.smallVarint(),
+                in.list(ByteReader::smallVarint),
+                in.optional(from -> Set.copyOf(from.list(Identifier::read))),
+                new HashMap<>(),
+                Member.read(in),
+                new HashMap<>());
         types.forEach(type -> tally.ownTypes.put(type, in.smallVarint()));
-        in.list(from -> new End(Identifier.read(from), Member.read(from))).forEach(end -> tally.ends.put(end.shown.canonical(), end));
+        in.list(from -> new End(Identifier.read(from), Member.read(from)))
+                .forEach(end -> tally.ends.put(end.shown.canonical(), end));
         return tally;
     }
 
-    public Identifier shown(Identifier canonical) { return Objects.requireNonNull(ends.get(canonical)).shown; }
+    public Identifier shown(Identifier canonical) {
+        return Objects.requireNonNull(ends.get(canonical)).shown;
+    }
 
     public Party party(Identifier canonical) {
         End end = Objects.requireNonNull(ends.get(canonical));
@@ -73,14 +112,22 @@ public record ProfileTally(long id, long splitAt, int size, int linkedPairs, Lis
     }
 
     @Override
-    public int count(Kind kind) { return counts.get(COUNTS_PER_KIND * kind.ordinal()); }
+    public int count(Kind kind) {
+        return counts.get(COUNTS_PER_KIND * kind.ordinal());
+    }
 
     @Override
-    public int countHashes(Kind kind) { return counts.get(COUNTS_PER_KIND * kind.ordinal() + 1); }
+    public int countHashes(Kind kind) {
+        return counts.get(COUNTS_PER_KIND * kind.ordinal() + 1);
+    }
 
     @Override
-    public int countVendors(Kind kind) { return counts.get(COUNTS_PER_KIND * kind.ordinal() + 2); }
+    public int countVendors(Kind kind) {
+        return counts.get(COUNTS_PER_KIND * kind.ordinal() + 2);
+    }
 
     @Override
-    public int countOwnType(String type) { return ownTypes.getOrDefault(type, 0); }
+    public int countOwnType(String type) {
+        return ownTypes.getOrDefault(type, 0);
+    }
 }

@@ -8,13 +8,13 @@ public enum ReadOp {
     PAIR,
     HELD_PAIRS,
     LOOKUP_ENTRY,
-PARTNER_PAGE,
+    PARTNER_PAGE,
     // Only a home answers these.
     BLOCKED_PAGE,
     IS_BLOCKED,
     HOTSPOTS,
     REPAIR_BACKLOG,
-RETRY_TASKS,
+    RETRY_TASKS,
     LAST_BLOCK,
     // Both do.
     LARGEST_PROFILES;
@@ -27,10 +27,10 @@ RETRY_TASKS,
         LINKS,
         HELD_PARTNERS,
 
-HELD_PARTNERS_OF_ALL,
+        HELD_PARTNERS_OF_ALL,
         SPELLINGS,
         TALLY,
-/** The members found that have provisional links. */
-PROVISIONAL
+        /** The members found that have provisional links. */
+        PROVISIONAL
     }
 }

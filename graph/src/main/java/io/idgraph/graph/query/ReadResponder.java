@@ -6,12 +6,10 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.lookup.LookupEntry;
 import io.idgraph.graph.lookup.LookupKey;
 import io.idgraph.graph.profile.ProfileIds;
-import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.slice.PartnerPage;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Blocklist;
 import io.idgraph.graph.state.Home;
-import io.idgraph.graph.state.PairRecord;
 import io.idgraph.graph.state.RepairTask;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -38,7 +36,7 @@ public final class ReadResponder {
                 case PROFILE -> profiles.answer(in, out);
                 case LOOKUP_ENTRY -> out.optional(LookupEntry.find(slice, LookupKey.read(in)), LookupEntry::writeTo);
                 case PAIR -> out.optional(slice.pair(in.i64(), in.blob()), (value, to) -> to.blob(value));
-case PARTNER_PAGE -> out.list(PartnerPage.read(in).partnersIn(slice), Identifier::writeTo);
+                case PARTNER_PAGE -> out.list(PartnerPage.read(in).partnersIn(slice), Identifier::writeTo);
                 case LARGEST_PROFILES -> LargestProfiles.answer(slice, in, out);
                 case HELD_PAIRS -> HeldWalk.answer(slice, in, out);
                 default -> throw new MalformedException("not a question for a slice");
@@ -59,8 +57,9 @@ case PARTNER_PAGE -> out.list(PartnerPage.read(in).partnersIn(slice), Identifier
                 case LAST_BLOCK -> out.zigzag(home.blocklist().lastBlockOf(Identifier.read(in)));
                 case LARGEST_PROFILES -> LargestProfiles.answer(home.giants(), in, out);
                 case HOTSPOTS -> hotspots(home).writeTo(out);
-                case RETRY_TASKS -> out.list(home.repairs().retries().between(in.varint(), in.varint()), RepairTask::writeTo);
-case REPAIR_BACKLOG -> RepairBacklog.of(home).writeTo(out);
+                case RETRY_TASKS ->
+                    out.list(home.repairs().retries().between(in.varint(), in.varint()), RepairTask::writeTo);
+                case REPAIR_BACKLOG -> RepairBacklog.of(home).writeTo(out);
                 default -> throw new MalformedException("not a question for a home");
             }
         }

@@ -54,9 +54,14 @@ final class DuePairs {
     private long sweepFrom = NO_SWEEP;
     private long walkKey;
 
-    DuePairs(long firstTask, long endTask) { nextTask = firstTask; this.endTask = endTask; }
+    DuePairs(long firstTask, long endTask) {
+        nextTask = firstTask;
+        this.endTask = endTask;
+    }
 
-    boolean isOver() { return holders.isEmpty() && rests.isEmpty() && nextTask == endTask && !needsWalk(); }
+    boolean isOver() {
+        return holders.isEmpty() && rests.isEmpty() && nextTask == endTask && !needsWalk();
+    }
 
     /**
      * Fills the map as the slices answer. Each pair, in its canonical spelling, comes with {@link #UNBLOCKED}, or else with
@@ -64,7 +69,9 @@ final class DuePairs {
      */
     void findSome(Rounds rounds, Map<Pair, Long> due) {
         rounds.whenAnswered(() -> readHolders(rounds, due));
-        if (!holders.isEmpty()) { return; }
+        if (!holders.isEmpty()) {
+            return;
+        }
         if (!rests.isEmpty()) {
             Rest rest = rests.remove();
             findPieces(rounds, List.of(rest.member), rest.fromAge, LATER_PART_BYTES);
@@ -73,36 +80,62 @@ final class DuePairs {
             nextTask = Math.min(endTask, first + TASKS_PER_STEP);
             List<RepairTask> tasks = new ArrayList<>();
             rounds.whenAnswered(() -> begin(rounds, tasks));
-            rounds.ask(Placement.HOME, ReadOp.RETRY_TASKS, (in, _) -> tasks.addAll(in.list(RepairTask::read))).varint(first).varint(nextTask);
+            rounds.ask(Placement.HOME, ReadOp.RETRY_TASKS, (in, _) -> tasks.addAll(in.list(RepairTask::read)))
+                    .varint(first)
+                    .varint(nextTask);
         } else if (needsWalk()) {
             walk(rounds, due);
         }
     }
 
     private void begin(Rounds rounds, List<RepairTask> tasks) {
-        tasks.stream().filter(task -> task.cause() == RepairTask.Cause.SWEEP).forEach(task -> sweepFrom = Math.min(sweepFrom, task.position()));
+        tasks.stream()
+                .filter(task -> task.cause() == RepairTask.Cause.SWEEP)
+                .forEach(task -> sweepFrom = Math.min(sweepFrom, task.position()));
         findPieces(rounds, membersOf(tasks, RepairTask.Cause.SPLIT), 0, FIRST_PART_BYTES);
-        Finder.findAll(rounds, () -> new Finder<>(rounds, ReadOp.Detail.HELD_PARTNERS, in -> in.list(HeldPartners::read)), membersOf(tasks, RepairTask.Cause.UNBLOCK),
-                found -> found.values().stream().flatMap(List::stream).distinct().forEach(partners -> add(partners, UNBLOCKED)));
+        Finder.findAll(
+                rounds,
+                () -> new Finder<>(rounds, ReadOp.Detail.HELD_PARTNERS, in -> in.list(HeldPartners::read)),
+                membersOf(tasks, RepairTask.Cause.UNBLOCK),
+                found -> found.values().stream()
+                        .flatMap(List::stream)
+                        .distinct()
+                        .forEach(partners -> add(partners, UNBLOCKED)));
     }
 
     static List<Identifier> membersOf(List<RepairTask> tasks, RepairTask.Cause cause) {
-        return tasks.stream().filter(task -> task.cause() == cause).map(task -> Objects.requireNonNull(task.member()).canonical()).distinct().toList();
+        return tasks.stream()
+                .filter(task -> task.cause() == cause)
+                .map(task -> Objects.requireNonNull(task.member()).canonical())
+                .distinct()
+                .toList();
     }
 
     private void findPieces(Rounds rounds, List<Identifier> members, long fromAge, int bytesMax) {
         byte[] question = HeldPartners.OfProfile.question(fromAge, bytesMax);
-        Finder.findAll(rounds, () -> new Finder<>(rounds, ReadOp.Detail.HELD_PARTNERS_OF_ALL, question, HeldPartners.OfProfile::read), members, found -> found.forEach((member, piece) -> {
-            boolean isLarge = piece.nextAge() != HeldPartners.OfProfile.END || piece.members().size() >= HOLDERS_REMEMBERED_FROM || piece.members().stream().anyMatch(each -> each.pages() > 0);
-            if (fromAge == 0 && isLarge && !piecesRead.add(new Version(piece.id(), piece.version()))) { return; }
-            piece.members().forEach(partners -> add(partners, ANY_SPLIT));
-            if (piece.nextAge() != HeldPartners.OfProfile.END) { rests.add(new Rest(member, piece.nextAge())); }
-        }));
+        Finder.findAll(
+                rounds,
+                () -> new Finder<>(rounds, ReadOp.Detail.HELD_PARTNERS_OF_ALL, question, HeldPartners.OfProfile::read),
+                members,
+                found -> found.forEach((member, piece) -> {
+                    boolean isLarge = piece.nextAge() != HeldPartners.OfProfile.END
+                            || piece.members().size() >= HOLDERS_REMEMBERED_FROM
+                            || piece.members().stream().anyMatch(each -> each.pages() > 0);
+                    if (fromAge == 0 && isLarge && !piecesRead.add(new Version(piece.id(), piece.version()))) {
+                        return;
+                    }
+                    piece.members().forEach(partners -> add(partners, ANY_SPLIT));
+                    if (piece.nextAge() != HeldPartners.OfProfile.END) {
+                        rests.add(new Rest(member, piece.nextAge()));
+                    }
+                }));
     }
 
     private void add(HeldPartners partners, long splitFrom) {
         holders.add(new Holder(partners, splitFrom, 0));
-        if (partners.hasUnlisted()) { unlisted.merge(partners.member().canonical(), splitFrom, Math::min); }
+        if (partners.hasUnlisted()) {
+            unlisted.merge(partners.member().canonical(), splitFrom, Math::min);
+        }
     }
 
     private void readHolders(Rounds rounds, Map<Pair, Long> due) {
@@ -110,21 +143,34 @@ final class DuePairs {
             Holder holder = holders.remove();
             HeldPartners partners = holder.partners;
             expected += holder.nextPage == 0 ? 1 + partners.listed().size() : PAIRS_PER_PAGE;
-            partners.ask(rounds, holder.nextPage, page -> page.forEach(partner -> due.merge(Pair.canonical(partners.member(), partner), holder.splitFrom, Math::min)));
-            if (holder.nextPage < partners.pages()) { holders.addFirst(new Holder(partners, holder.splitFrom, holder.nextPage + 1)); }
+            partners.ask(
+                    rounds,
+                    holder.nextPage,
+                    page -> page.forEach(partner ->
+                            due.merge(Pair.canonical(partners.member(), partner), holder.splitFrom, Math::min)));
+            if (holder.nextPage < partners.pages()) {
+                holders.addFirst(new Holder(partners, holder.splitFrom, holder.nextPage + 1));
+            }
         }
     }
 
-    private boolean needsWalk() { return (sweepFrom != NO_SWEEP || !unlisted.isEmpty()) && walkKey < Keys.END; }
+    private boolean needsWalk() {
+        return (sweepFrom != NO_SWEEP || !unlisted.isEmpty()) && walkKey < Keys.END;
+    }
 
     /** What the earlier editions did not list is found only by reading the whole pair table. */
     private void walk(Rounds rounds, Map<Pair, Long> due) {
-        HeldWalk walk = new HeldWalk(rounds, walkKey, PAIRS_PER_STEP, sweepFrom == NO_SWEEP ? unlisted.keySet() : List.of());
+        HeldWalk walk =
+                new HeldWalk(rounds, walkKey, PAIRS_PER_STEP, sweepFrom == NO_SWEEP ? unlisted.keySet() : List.of());
         rounds.whenAnswered(() -> {
             walkKey = walk.nextKey();
             for (Hold hold : walk.held()) {
                 Pair pair = Pair.of(hold.pair().a(), hold.pair().b());
-                due.put(pair, Math.min(unlisted.getOrDefault(pair.a(), sweepFrom), unlisted.getOrDefault(pair.b(), sweepFrom)));
+                due.put(
+                        pair,
+                        Math.min(
+                                unlisted.getOrDefault(pair.a(), sweepFrom),
+                                unlisted.getOrDefault(pair.b(), sweepFrom)));
             }
         });
     }

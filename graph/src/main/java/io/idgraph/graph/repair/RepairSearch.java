@@ -30,17 +30,23 @@ public final class RepairSearch {
     private static final String RETRY_ID_PREFIX = "auto-retry-";
     /** Room for over 100,000 retries. */
     private static final long RETRY_BYTES_MAX = 24 << 20;
+
     private static final long NO_TURN = -1;
 
     private final long retryBytesMax;
     private @Nullable RetryJob job;
     /** The parts that were waiting when the cuts last got their turn. Retries wait for those, but not for later ones. */
     private long turnEndsAt = NO_TURN;
+
     private @Nullable Repairs step;
 
-    public RepairSearch() { this(RETRY_BYTES_MAX); }
+    public RepairSearch() {
+        this(RETRY_BYTES_MAX);
+    }
 
-    RepairSearch(long retryBytesMax) { this.retryBytesMax = retryBytesMax; }
+    RepairSearch(long retryBytesMax) {
+        this.retryBytesMax = retryBytesMax;
+    }
 
     /** The tenant must be still until the result is in, and the events of the step before must have been saved. */
     public ScatterGather<Repairs> nextStep(ReadPlanner reads) {
@@ -54,9 +60,14 @@ public final class RepairSearch {
         boolean cutsWait = !backlog.hubs().isEmpty() || !backlog.parts().isEmpty();
         boolean retriesWait = backlog.retriesDone() < backlog.retriesEnd();
         if (backlog.position() > rounds.position) {
-// The slices may not show the newest tasks' events yet.
-step = new Repairs(EventBatch.of(List.of()), new RepairProgress(backlog.partsDone(), backlog.retriesDone()));
-} else if (cutsWait && (turnEndsAt == NO_TURN || backlog.partsDone() < turnEndsAt || backlog.isFullOfHubs() || !retriesWait)) {
+            // The slices may not show the newest tasks' events yet.
+            step = new Repairs(
+                    EventBatch.of(List.of()), new RepairProgress(backlog.partsDone(), backlog.retriesDone()));
+        } else if (cutsWait
+                && (turnEndsAt == NO_TURN
+                        || backlog.partsDone() < turnEndsAt
+                        || backlog.isFullOfHubs()
+                        || !retriesWait)) {
             turnEndsAt = turnEndsAt == NO_TURN || !retriesWait ? backlog.partsEnd() : turnEndsAt;
             cut(rounds, backlog);
         } else {
@@ -66,12 +77,26 @@ step = new Repairs(EventBatch.of(List.of()), new RepairProgress(backlog.partsDon
     }
 
     private void cut(Rounds rounds, RepairBacklog backlog) {
-        Finder.findAll(rounds, () -> new Finder<>(rounds, ReadOp.Detail.PROVISIONAL, in -> in.list(Identifier::read)), DuePairs.membersOf(backlog.parts(), RepairTask.Cause.CONTEST), found -> {
-            EventBatch.Builder events = new EventBatch.Builder();
-            backlog.hubs().stream().sorted(Retry.BY_TEXT).forEach(hub -> events.add(Op.BLOCK, BLOCK_ID, 0, List.of(hub)));
-            found.values().stream().flatMap(List::stream).distinct().sorted(Retry.BY_TEXT).forEach(contested -> events.add(Op.PART, PART_ID_PREFIX + rounds.position, 0, List.of(contested)));
-            step = new Repairs(events.build(), new RepairProgress(backlog.partsDone() + backlog.parts().size(), backlog.retriesDone()));
-        });
+        Finder.findAll(
+                rounds,
+                () -> new Finder<>(rounds, ReadOp.Detail.PROVISIONAL, in -> in.list(Identifier::read)),
+                DuePairs.membersOf(backlog.parts(), RepairTask.Cause.CONTEST),
+                found -> {
+                    EventBatch.Builder events = new EventBatch.Builder();
+                    backlog.hubs().stream()
+                            .sorted(Retry.BY_TEXT)
+                            .forEach(hub -> events.add(Op.BLOCK, BLOCK_ID, 0, List.of(hub)));
+                    found.values().stream()
+                            .flatMap(List::stream)
+                            .distinct()
+                            .sorted(Retry.BY_TEXT)
+                            .forEach(contested ->
+                                    events.add(Op.PART, PART_ID_PREFIX + rounds.position, 0, List.of(contested)));
+                    step = new Repairs(
+                            events.build(),
+                            new RepairProgress(
+                                    backlog.partsDone() + backlog.parts().size(), backlog.retriesDone()));
+                });
     }
 
     private void retry(Rounds rounds, RepairBacklog backlog) {
@@ -80,7 +105,11 @@ step = new Repairs(EventBatch.of(List.of()), new RepairProgress(backlog.partsDon
         current.step(rounds, retries -> {
             EventBatch.Builder events = new EventBatch.Builder();
             for (Retry retry : retries) {
-                events.add(Op.RETRY, RETRY_ID_PREFIX + retry.seenAt(), retry.mark() == Marks.NONE ? 0 : retry.mark(), List.of(retry.pair().a(), retry.pair().b()));
+                events.add(
+                        Op.RETRY,
+                        RETRY_ID_PREFIX + retry.seenAt(),
+                        retry.mark() == Marks.NONE ? 0 : retry.mark(),
+                        List.of(retry.pair().a(), retry.pair().b()));
             }
             step = new Repairs(events.build(), new RepairProgress(backlog.partsDone(), current.tasksDone()));
             job = current.isDone() ? null : current;

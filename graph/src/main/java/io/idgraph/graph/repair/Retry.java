@@ -12,8 +12,10 @@ import java.util.Comparator;
  * @param pair as its profiles spell it
  * @param seenAt the position at which it was found due
  */
-record Retry(Pair pair, boolean cut, Level level, boolean doubted, long mark, long seenAt) implements Comparable<Retry> {
-    static final Comparator<Identifier> BY_TEXT = (a, b) -> a.type().equals(b.type()) ? a.compareTo(b) : (a.type() + ':').compareTo(b.type() + ':');
+record Retry(Pair pair, boolean cut, Level level, boolean doubted, long mark, long seenAt)
+        implements Comparable<Retry> {
+    static final Comparator<Identifier> BY_TEXT =
+            (a, b) -> a.type().equals(b.type()) ? a.compareTo(b) : (a.type() + ':').compareTo(b.type() + ':');
 
     private static final Comparator<Retry> ORDER = Comparator.comparing((Retry retry) -> !retry.cut)
             .thenComparing(Retry::level)
@@ -24,8 +26,12 @@ record Retry(Pair pair, boolean cut, Level level, boolean doubted, long mark, lo
             .thenComparing(retry -> retry.pair.b(), BY_TEXT);
     private static final int OBJECT_BYTES = 160;
 
-    int bytes() { return OBJECT_BYTES + pair.a().packed().length + pair.b().packed().length; }
+    int bytes() {
+        return OBJECT_BYTES + pair.a().packed().length + pair.b().packed().length;
+    }
 
     @Override
-    public int compareTo(Retry other) { return ORDER.compare(this, other); }
+    public int compareTo(Retry other) {
+        return ORDER.compare(this, other);
+    }
 }

@@ -48,14 +48,20 @@ final class RetryCandidates {
         due.keySet().forEach(pair -> pair.ifHeld(rounds, claim -> held.put(pair, claim)));
         for (Identifier end : endsOf(due.keySet())) {
             end.writeTo(rounds.ask(Placement.HOME, ReadOp.IS_BLOCKED, (in, _) -> {
-                if (in.bool()) { blocked.add(end); }
+                if (in.bool()) {
+                    blocked.add(end);
+                }
             }));
         }
     }
 
     private void askProfiles() {
         held.keySet().removeIf(pair -> blocked.contains(pair.a()) || blocked.contains(pair.b()));
-        Finder.findAll(rounds, () -> ProfileTally.finder(rounds, limits), endsOf(held.keySet()), profiles -> held.forEach((pair, claim) -> judge(pair, claim, profiles)));
+        Finder.findAll(
+                rounds,
+                () -> ProfileTally.finder(rounds, limits),
+                endsOf(held.keySet()),
+                profiles -> held.forEach((pair, claim) -> judge(pair, claim, profiles)));
     }
 
     private void judge(Pair pair, Claim claim, Map<Identifier, ProfileTally> profiles) {
@@ -67,12 +73,22 @@ final class RetryCandidates {
         boolean inOrder = shown.a().equals(ofA.shown(pair.a()));
         Trial trial = new Trial(limits, claim, inOrder ? a : b, inOrder ? b : a, ofA.id() != ofB.id());
         long splitFrom = Objects.requireNonNull(due.get(pair));
-        if (splitFrom == DuePairs.UNBLOCKED || (Math.max(ofA.splitAt(), ofB.splitAt()) >= splitFrom && trial.reasonToHold(false) == null)) {
-            taker.accept(new Retry(shown, claim.is(Claim.CUT), a.level(limits).orLower(b.level(limits)), claim.is(LinkFlags.DOUBTED), claim.mark(), rounds.position));
+        if (splitFrom == DuePairs.UNBLOCKED
+                || (Math.max(ofA.splitAt(), ofB.splitAt()) >= splitFrom && trial.reasonToHold(false) == null)) {
+            taker.accept(new Retry(
+                    shown,
+                    claim.is(Claim.CUT),
+                    a.level(limits).orLower(b.level(limits)),
+                    claim.is(LinkFlags.DOUBTED),
+                    claim.mark(),
+                    rounds.position));
         }
     }
 
     private static List<Identifier> endsOf(Collection<Pair> pairs) {
-        return pairs.stream().flatMap(pair -> Stream.of(pair.a(), pair.b())).distinct().toList();
+        return pairs.stream()
+                .flatMap(pair -> Stream.of(pair.a(), pair.b()))
+                .distinct()
+                .toList();
     }
 }

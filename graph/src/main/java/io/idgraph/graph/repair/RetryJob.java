@@ -42,7 +42,9 @@ final class RetryJob {
     }
 
     /** False if the policy has changed, or the tasks have been dealt with in some other way. */
-    boolean isFor(RepairBacklog backlog) { return backlog.retriesDone() == firstTask && backlog.policy().equals(policy); }
+    boolean isFor(RepairBacklog backlog) {
+        return backlog.retriesDone() == firstTask && backlog.policy().equals(policy);
+    }
 
     /** Hands over the next retries, which may be none, once the slices have answered. */
     void step(Rounds rounds, Consumer<List<Retry>> taker) {
@@ -58,13 +60,18 @@ final class RetryJob {
         }
     }
 
-    boolean isDone() { return pass.isOver() && found.isEmpty() && leftOut == null; }
+    boolean isDone() {
+        return pass.isOver() && found.isEmpty() && leftOut == null;
+    }
 
     /** The number of the first task that still waits. */
-    long tasksDone() { return isDone() ? endTask : firstTask; }
+    long tasksDone() {
+        return isDone() ? endTask : firstTask;
+    }
 
     private void keep(Retry retry) {
-        boolean isForThisPass = (after == null || retry.compareTo(after) > 0) && (leftOut == null || retry.compareTo(leftOut) < 0);
+        boolean isForThisPass =
+                (after == null || retry.compareTo(after) > 0) && (leftOut == null || retry.compareTo(leftOut) < 0);
         bytes += isForThisPass && found.add(retry) ? retry.bytes() : 0;
         while (bytes > bytesMax && found.size() > 1) {
             leftOut = found.removeLast();

@@ -104,7 +104,8 @@ public final class Changes {
         return new Change(position, kind(from, to), from, to, moved, removed);
     }
 
-    private static Change.Kind kind(List<String> from, List<String> to) { return switch (from.size()) {
+    private static Change.Kind kind(List<String> from, List<String> to) {
+        return switch (from.size()) {
             case 0 -> Change.Kind.CREATED;
             case 1 -> to.size() > 1 ? Change.Kind.SPLIT : to.equals(from) ? Change.Kind.GROWN : Change.Kind.MERGED;
             default -> Change.Kind.MERGED;

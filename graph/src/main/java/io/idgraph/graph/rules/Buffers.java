@@ -1,15 +1,10 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.draft.DraftBuffers;
-import io.idgraph.graph.event.Event;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Outcomes;
-import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
-import io.idgraph.wire.ByteWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The working memory of {@link Rules#decide}, passed on from one call to the next, whatever their tenants. Made afresh
@@ -56,7 +51,9 @@ final class Buffers {
         for (int i = 0; i < Math.min(window.length, events + 1); i++) {
             window[i].event.clear();
         }
-if (usedDrafts) { drafts.release(); }
+        if (usedDrafts) {
+            drafts.release();
+        }
         taken = outcomes.byteSize() + changes.byteSize() > RESULT_BYTES_MAX;
         changes.clear();
     }

@@ -43,28 +43,39 @@ final class Claims {
     }
 
     /** Null unless the pair is linked or held. */
-    @Nullable Claim of(End a, End b) {
+    @Nullable
+    Claim of(End a, End b) {
         int edge = a.edgeTo(b);
-        if (edge != Edges.ABSENT) { return Claim.of(a.profile().edges().mark(edge), a.profile().edges().flags(edge)); }
+        if (edge != Edges.ABSENT) {
+            return Claim.of(a.profile().edges().mark(edge), a.profile().edges().flags(edge));
+        }
         byte[] value = knowEachOther(a, b) ? read(a, b, nameOf(a, b)) : null;
         return value == null ? null : Claim.read(value, a.kind == Kind.EMAIL || b.kind == Kind.EMAIL);
     }
 
     /** The last retraction of a pair that has this claim, or {@link PairRecord#NEVER_SEEN}. */
     PairRecord retraction(End a, End b, @Nullable Claim claim) {
-        if (claim != null && claim.is(LinkFlags.ONCE_RETRACTED)) { return Claim.pastIn(Objects.requireNonNull(read(a, b, nameOfPast(a, b)))); }
+        if (claim != null && claim.is(LinkFlags.ONCE_RETRACTED)) {
+            return Claim.pastIn(Objects.requireNonNull(read(a, b, nameOfPast(a, b))));
+        }
         EarlyRetractions early = home.earlyRetractions();
-        boolean mayExist = claim != null ? claim.is(Claim.FORMER_FORM) : knowEachOther(a, b) || (!early.isEmpty() && early.mayContain(keyOf(a, b)));
+        boolean mayExist = claim != null
+                ? claim.is(Claim.FORMER_FORM)
+                : knowEachOther(a, b) || (!early.isEmpty() && early.mayContain(keyOf(a, b)));
         byte[] value = mayExist ? read(a, b, nameOf(a, b)) : null;
         return value == null ? PairRecord.NEVER_SEEN : PairRecord.of(value);
     }
 
     /** Makes way for a claim to a pair that has none, and returns that claim. It must then be held or linked. */
     Claim open(End a, End b, PairRecord retraction, long mark, int flags) {
-        if (!retraction.isStored()) { return Claim.of(mark, flags); }
+        if (!retraction.isStored()) {
+            return Claim.of(mark, flags);
+        }
         slice.deletePair(keyOf(a, b), nameOf(a, b));
         write(a, b, nameOfPast(a, b), Claim.pastEntryOf(retraction));
-        if (retraction.state() == PairState.FORMER) { tellEnds(a, b, null, null, -1, mark); }
+        if (retraction.state() == PairState.FORMER) {
+            tellEnds(a, b, null, null, -1, mark);
+        }
         return Claim.of(mark, flags | LinkFlags.ONCE_RETRACTED);
     }
 
@@ -105,24 +116,33 @@ final class Claims {
     /** If the pair was linked, the caller removes its edge. */
     void retract(End a, End b, @Nullable Claim before, PairRecord retraction) {
         write(a, b, nameOf(a, b), retraction.toBytes());
-        if (retraction.state() == PairState.NONE) { home.earlyRetractions().add(keyOf(a, b)); }
+        if (retraction.state() == PairState.NONE) {
+            home.earlyRetractions().add(keyOf(a, b));
+        }
         if (before != null) {
             tellEnds(a, b, before.isHeld() ? before : null, null, before.isHeld() ? 0 : 1, retraction.mark());
-            if (before.is(LinkFlags.ONCE_RETRACTED)) { slice.deletePair(keyOf(a, b), nameOfPast(a, b)); }
+            if (before.is(LinkFlags.ONCE_RETRACTED)) {
+                slice.deletePair(keyOf(a, b), nameOfPast(a, b));
+            }
         }
     }
 
     /** An earlier edition kept a held pair's retraction in its very record. */
     private Claim inCurrentForm(End a, End b, Claim claim) {
-        if (!claim.is(Claim.FORMER_FORM)) { return claim; }
+        if (!claim.is(Claim.FORMER_FORM)) {
+            return claim;
+        }
         PairRecord former = retraction(a, b, claim);
         boolean matters = former.linksCountAbove() != Marks.NONE;
-        if (matters) { write(a, b, nameOfPast(a, b), Claim.pastEntryOf(former)); }
+        if (matters) {
+            write(a, b, nameOfPast(a, b), Claim.pastEntryOf(former));
+        }
         return claim.with(Claim.FORMER_FORM | Claim.PARTED_A_PERSON, false).with(LinkFlags.ONCE_RETRACTED, matters);
     }
 
     /** Each claim is null unless the pair was, or is, held. Returns the second with its pages. */
-    private @Nullable Claim tellEnds(End a, End b, @Nullable Claim from, @Nullable Claim to, int morePartners, long mark) {
+    private @Nullable Claim tellEnds(
+            End a, End b, @Nullable Claim from, @Nullable Claim to, int morePartners, long mark) {
         End older = a.age() < b.age() ? a : b;
         End younger = older.equals(a) ? b : a;
         var change = new Passage(from, to, morePartners, mark);
@@ -140,7 +160,9 @@ final class Claims {
         Partners before = end.partners();
         Partners.Editor after = before.edit().add(Count.PARTNERS, change.morePartners);
         // Without a time, the lone holds that a blocked hub leaves on its partners are all alike.
-        if (before.partners() > 0 || change.to == null) { after.noteArrivals(change.mark, change.morePartners); }
+        if (before.partners() > 0 || change.to == null) {
+            after.noteArrivals(change.mark, change.morePartners);
+        }
         long page = pageBefore;
         if (change.from == null && change.to != null) {
             page = after.hold(partner.array, partner.offset, partner.length);
@@ -150,7 +172,9 @@ final class Claims {
             }
         } else if (change.from != null && change.to == null) {
             after.unhold(partner.array, partner.offset, page);
-            if (page != Partners.NOT_FILED) { new PartnerPage(end.key, end.age(), page).remove(slice, partner.identifier()); }
+            if (page != Partners.NOT_FILED) {
+                new PartnerPage(end.key, end.age(), page).remove(slice, partner.identifier());
+            }
         }
         count(after, partner.kind, change.from, -1);
         count(after, partner.kind, change.to, 1);
@@ -164,15 +188,21 @@ final class Claims {
     }
 
     private static void count(Partners.Editor partners, Kind kind, @Nullable Claim held, int sign) {
-        if (held == null) { return; }
+        if (held == null) {
+            return;
+        }
         if (held.is(Claim.FORMER_FORM)) {
             boolean wasCounted = held.is(Claim.PARTED_A_PERSON) && kind == Kind.EMAIL;
             partners.set(Count.CUT_EMAILS, Math.max(0, partners.get(Count.CUT_EMAILS) + (wasCounted ? sign : 0)));
             return;
         }
         partners.add(Count.CUTS, held.cutAt() == 0 ? 0 : sign);
-        if (held.is(Claim.CUT) && kind.isContact()) { partners.set(Count.cut(kind), Math.max(0, partners.get(Count.cut(kind)) + sign)); }
-        if (held.is(LinkFlags.CONFIRMED) && kind.isPersonal()) { partners.add(Count.confirmed(kind), sign); }
+        if (held.is(Claim.CUT) && kind.isContact()) {
+            partners.set(Count.cut(kind), Math.max(0, partners.get(Count.cut(kind)) + sign));
+        }
+        if (held.is(LinkFlags.CONFIRMED) && kind.isPersonal()) {
+            partners.add(Count.confirmed(kind), sign);
+        }
     }
 
     private byte @Nullable [] read(End a, End b, byte[] name) {
@@ -188,10 +218,15 @@ final class Claims {
 
     /** False only if the pair is not held, and has not been retracted after it stood. */
     private static boolean knowEachOther(End a, End b) {
-        return a.exists() && b.exists() && a.partners().partners() > 0 && b.partners().partners() > 0;
+        return a.exists()
+                && b.exists()
+                && a.partners().partners() > 0
+                && b.partners().partners() > 0;
     }
 
-    private static byte[] nameOf(End a, End b) { return PairRecord.name(a.array, a.offset, b.array, b.offset); }
+    private static byte[] nameOf(End a, End b) {
+        return PairRecord.name(a.array, a.offset, b.array, b.offset);
+    }
 
     /** No identifier starts with a byte so high. */
     private byte[] nameOfPast(End a, End b) {
@@ -200,5 +235,7 @@ final class Claims {
         return new ByteWriter().u8(0xFF).i64(hash.high()).i64(hash.low()).toBytes();
     }
 
-    private long keyOf(End a, End b) { return slice.keys().pair(a.key, b.key); }
+    private long keyOf(End a, End b) {
+        return slice.keys().pair(a.key, b.key);
+    }
 }

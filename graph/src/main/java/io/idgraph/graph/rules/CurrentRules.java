@@ -37,7 +37,9 @@ final class CurrentRules implements Rulebook {
     @Override
     public void apply(EventCursor event) {
         for (int i = 0; event.op() != Op.UNBLOCK && i < workspace.draftCount(); i++) {
-            if (!workspace.draft(i).profile.hasHistories()) { upgrade(workspace.draft(i)); }
+            if (!workspace.draft(i).profile.hasHistories()) {
+                upgrade(workspace.draft(i));
+            }
         }
         switch (event.op()) {
             case LINK, RELEASE, RETRY -> linker().apply(event);
@@ -56,7 +58,9 @@ final class CurrentRules implements Rulebook {
             if (!home.blocklist().lift(end.identifier(), event.ts(), undatedAt)) {
                 anyStale = true;
             } else if (end.exists() && home.policy().autoRepair()) {
-                home.repairs().retries().add(new RepairTask(RepairTask.Cause.UNBLOCK, end.identifier(), home.position()));
+                home.repairs()
+                        .retries()
+                        .add(new RepairTask(RepairTask.Cause.UNBLOCK, end.identifier(), home.position()));
             }
         }
         decision.outcomes().add(anyStale ? Status.STALE : Status.APPLIED);
@@ -77,7 +81,9 @@ final class CurrentRules implements Rulebook {
         decision.work().addEdgesSeen(members.size() + 2L * profile.edges().size());
         followNewOwner(profile);
         Profile twin = profile.twin();
-        if (twin != null) { followNewOwner(twin); }
+        if (twin != null) {
+            followNewOwner(twin);
+        }
     }
 
     /** The ID stays, though another member may own it now. The first edition let a hashed phone own. */
@@ -89,12 +95,16 @@ final class CurrentRules implements Rulebook {
     }
 
     private Linker linker() {
-        if (linker == null) { linker = new Linker(decision, claims); }
+        if (linker == null) {
+            linker = new Linker(decision, claims);
+        }
         return linker;
     }
 
     private Cutter cutter() {
-        if (cutter == null) { cutter = new Cutter(decision, claims); }
+        if (cutter == null) {
+            cutter = new Cutter(decision, claims);
+        }
         return cutter;
     }
 }

@@ -55,7 +55,9 @@ final class Cutter {
 
     void unlink(long ts) {
         for (int i = 0; i < workspace.endCount(); i++) {
-            for (int j = i + 1; j < workspace.endCount(); j++) { retract(workspace.end(i), workspace.end(j), ts); }
+            for (int j = i + 1; j < workspace.endCount(); j++) {
+                retract(workspace.end(i), workspace.end(j), ts);
+            }
         }
         splitter.splitAndSaveAll((piece, _) -> queueForRetries(piece, home.position()));
         steps.once(() -> outcomes.addUnlink(splitter.endsAreTogether()));
@@ -65,7 +67,9 @@ final class Cutter {
         steps.repeat(workspace.endCount(), i -> {
             End end = workspace.end(i);
             home.blocklist().block(end.identifier(), home.position(), ts);
-            if (end.exists() && end.profile().size() > 1) { cutAllLinks(end); }
+            if (end.exists() && end.profile().size() > 1) {
+                cutAllLinks(end);
+            }
         });
         splitter.splitAndSaveAll((piece, _) -> queueForRetries(piece, home.position()));
         steps.once(() -> outcomes.add(Status.APPLIED));
@@ -88,8 +92,14 @@ final class Cutter {
         long mark = Math.max(ts, claim == null ? past.mark() : claim.mark());
         PairRecord retraction = PairRecord.retracted(claim == null ? past.state() : PairState.FORMER, mark, false);
         // An unlink without a date is only known to be as new as the mark.
-        claims.retract(a, b, claim, Marks.isDate(ts) ? retraction.withRetractionAt(Math.max(ts, past.retractedAt())) : retraction);
-        if (claim != null && !claim.isHeld()) { removeEdge(a, b); }
+        claims.retract(
+                a,
+                b,
+                claim,
+                Marks.isDate(ts) ? retraction.withRetractionAt(Math.max(ts, past.retractedAt())) : retraction);
+        if (claim != null && !claim.isHeld()) {
+            removeEdge(a, b);
+        }
     }
 
     private void cutAllLinks(End blocked) {
@@ -122,7 +132,8 @@ final class Cutter {
 
     private End neighbourOf(End end, int member) {
         IdentifierList members = end.profile().members();
-        neighbour.pointAt(members.array(), members.offset(member), members.length(member), members.hash(member), home.edition());
+        neighbour.pointAt(
+                members.array(), members.offset(member), members.length(member), members.hash(member), home.edition());
         neighbour.placeIn(end.draft(), member);
         return neighbour;
     }
@@ -130,11 +141,15 @@ final class Cutter {
     /** The task of a split that still waits names only one of the pieces that a part makes of its profile. */
     private void passOnEarlierSplit(Profile piece, long splitAt) {
         piece.setSplitAt(splitAt);
-        if (splitAt >= home.repairs().retries().earliest()) { queueForRetries(piece, splitAt); }
+        if (splitAt >= home.repairs().retries().earliest()) {
+            queueForRetries(piece, splitAt);
+        }
     }
 
     private void queueForRetries(Profile piece, long position) {
-        if (!home.policy().autoRepair() || piece.heldEnds() == 0) { return; }
+        if (!home.policy().autoRepair() || piece.heldEnds() == 0) {
+            return;
+        }
         Identifier owner = piece.members().get(piece.seniors().owner());
         if (!home.blocklist().isBlocked(owner) && !holdsOnlyBlocked(piece)) {
             piece.setSplitAt(position);
@@ -144,11 +159,16 @@ final class Cutter {
 
     /** Most pieces of a blocked hub do, and its unblock will retry those pairs. */
     private boolean holdsOnlyBlocked(Profile piece) {
-        if (piece.size() > MEMBERS_SCREENED_MAX) { return false; }
+        if (piece.size() > MEMBERS_SCREENED_MAX) {
+            return false;
+        }
         long blocked = 0;
         for (int member = 0; member < piece.members().slots(); member++) {
-            List<Identifier> listed = piece.has(member) ? piece.holds().of(member).listed() : List.of();
-            for (Identifier partner : listed) { blocked += home.blocklist().isBlocked(partner) ? 1 : 0; }
+            List<Identifier> listed =
+                    piece.has(member) ? piece.holds().of(member).listed() : List.of();
+            for (Identifier partner : listed) {
+                blocked += home.blocklist().isBlocked(partner) ? 1 : 0;
+            }
         }
         return blocked == piece.heldEnds();
     }

@@ -33,39 +33,60 @@ final class Doubts {
     /** For a new pair. The <i>subject</i> is the link's first identifier, whose own pairs have been handled first. */
     boolean include(End a, End b) {
         End subject = workspace.end(0);
-        if (!home.limits().confirmsEmails() || !subject.kind.isPerson() || !(b.kind.isContact() || (a.kind.isContact() && !a.equals(subject)))) { return false; }
+        if (!home.limits().confirmsEmails()
+                || !subject.kind.isPerson()
+                || !(b.kind.isContact() || (a.kind.isContact() && !a.equals(subject)))) {
+            return false;
+        }
         boolean knowsA = knows(subject, a);
         End stranger = knowsA ? b : a;
-        if (knowsA == knows(subject, b) || !stranger.kind.isContact() || isKnownByOtherSpelling(subject, stranger)) { return false; }
-        return knowsOneOf(subject, stranger.kind) || (stranger.kind == Kind.EMAIL && (isIntroducedToAnother(subject, stranger) || isIntroducedToAnother(stranger, subject)));
+        if (knowsA == knows(subject, b) || !stranger.kind.isContact() || isKnownByOtherSpelling(subject, stranger)) {
+            return false;
+        }
+        return knowsOneOf(subject, stranger.kind)
+                || (stranger.kind == Kind.EMAIL
+                        && (isIntroducedToAnother(subject, stranger) || isIntroducedToAnother(stranger, subject)));
     }
 
     private boolean knows(End subject, End end) {
-        if (end.equals(subject)) { return true; }
+        if (end.equals(subject)) {
+            return true;
+        }
         Claim claim = claims.of(subject, end);
         return claim != null && (!claim.isHeld() || claim.is(Claim.CUT));
     }
 
     private boolean knowsOneOf(End subject, Kind kind) {
-        return subject.kind == kind || subject.partners().get(Partners.Count.cut(kind)) > 0 || isLinkedWith(subject, kind, _ -> true);
+        return subject.kind == kind
+                || subject.partners().get(Partners.Count.cut(kind)) > 0
+                || isLinkedWith(subject, kind, _ -> true);
     }
 
     /** Where an address and its hash are two identifiers, they are still one email. */
     private boolean isKnownByOtherSpelling(End subject, End stranger) {
-        if (!home.limits().matchesHashes() || stranger.kind != Kind.EMAIL) { return false; }
+        if (!home.limits().matchesHashes() || stranger.kind != Kind.EMAIL) {
+            return false;
+        }
         Identifier hash = HashedEmails.hashOfAny(stranger.array, stranger.offset);
         IdentifierList members = subject.profile().members();
-        IntPredicate isSame = member -> HashedEmails.hashOfAny(members.array(), members.offset(member)).equals(hash);
+        IntPredicate isSame = member ->
+                HashedEmails.hashOfAny(members.array(), members.offset(member)).equals(hash);
         return (subject.kind == Kind.EMAIL && isSame.test(subject.member)) || isLinkedWith(subject, Kind.EMAIL, isSame);
     }
 
     private boolean isLinkedWith(End subject, Kind kind, IntPredicate such) {
         Profile profile = subject.profile();
-        if (profile.count(kind) == 0 || History.everPaired(subject.history(), kind) == 0) { return false; }
+        if (profile.count(kind) == 0 || History.everPaired(subject.history(), kind) == 0) {
+            return false;
+        }
         Neighbours neighbours = profile.edges().neighbours();
         int degree = neighbours.degree(subject.member);
         int i = 0;
-        while (i < degree && !(profile.members().countsAs(neighbours.neighbour(subject.member, i)) == kind && such.test(neighbours.neighbour(subject.member, i)))) { i++; }
+        while (i < degree
+                && !(profile.members().countsAs(neighbours.neighbour(subject.member, i)) == kind
+                        && such.test(neighbours.neighbour(subject.member, i)))) {
+            i++;
+        }
         work.addEdgesSeen(i);
         return i < degree;
     }

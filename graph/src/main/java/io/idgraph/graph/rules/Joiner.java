@@ -66,14 +66,19 @@ final class Joiner {
         for (int i = 0; i < workspace.draftCount(); i++) {
             Draft draft = workspace.draft(i);
             long heir = draft.lineage.ownerRank;
-            if (draft.lineage.gainedCount > 0 && !Seniors.isABrowsers(heir) && home.edition().ownerRank(draft.profile) != heir) { merger.renewId(draft); }
+            if (draft.lineage.gainedCount > 0
+                    && !Seniors.isABrowsers(heir)
+                    && home.edition().ownerRank(draft.profile) != heir) {
+                merger.renewId(draft);
+            }
         }
         merger.save();
     }
 
     /** A profile that is about to gain more than uncut browsers may be somebody else's, so its cuts are judged anew. */
     private void disturb(Draft draft, Profile gained) {
-        if (draft.profile.mayHaveIntactCuts() && (home.limits().highestLevel(gained, true) != Level.BROWSER || gained.hasCuts())) {
+        if (draft.profile.mayHaveIntactCuts()
+                && (home.limits().highestLevel(gained, true) != Level.BROWSER || gained.hasCuts())) {
             profiles.willChange(draft);
             draft.profile.endIntactCuts();
             work.addEdgesSeen(draft.profile.size());
@@ -92,9 +97,13 @@ final class Joiner {
     private void match(Draft draft, Profile other) {
         Profile profile = draft.profile;
         boolean hasLogin = profile.count(Kind.LOGIN) > 0;
-        if (hasLogin == profile.count(Kind.EMAIL) > 0) { return; }
+        if (hasLogin == profile.count(Kind.EMAIL) > 0) {
+            return;
+        }
         int match = other.seniors().oldest(hasLogin ? Seniors.Role.EMAIL : Seniors.Role.LOGIN);
-        if (match == IdentifierList.ABSENT) { return; }
+        if (match == IdentifierList.ABSENT) {
+            return;
+        }
         profiles.willChange(draft);
         int member = 0;
         for (int left = profile.count(hasLogin ? Kind.LOGIN : Kind.EMAIL); left > 0; member++) {
@@ -107,6 +116,7 @@ final class Joiner {
     }
 
     private static void setIntroduced(Profile profile, int member, boolean introduced) {
-        profile.setHistory(member, (profile.history(member) & ~History.INTRODUCED) | (introduced ? History.INTRODUCED : 0));
+        profile.setHistory(
+                member, (profile.history(member) & ~History.INTRODUCED) | (introduced ? History.INTRODUCED : 0));
     }
 }

@@ -31,14 +31,14 @@ final class Linker {
     private final Watch watch;
     private final IgnoredTimes ignoredTimes;
     private final Outcomes.Builder outcomes;
-private final Work work;
+    private final Work work;
 
     Linker(Decision decision, Claims claims) {
         this.claims = claims;
         home = decision.home();
         workspace = decision.workspace();
         outcomes = decision.outcomes();
-work = decision.work();
+        work = decision.work();
         doubts = new Doubts(decision, claims);
         merger = new Merger(decision);
         joiner = new Joiner(decision, claims, merger);
@@ -48,7 +48,9 @@ work = decision.work();
 
     /** Applies the event that is in the workspace. */
     void apply(EventCursor event) {
-        if (event.op() != Op.RETRY) { merger.seeEnds(event); }
+        if (event.op() != Op.RETRY) {
+            merger.seeEnds(event);
+        }
         boolean anyHeld = false;
         boolean anyStale = false;
         for (int i = 0; i < workspace.endCount(); i++) {
@@ -81,12 +83,16 @@ work = decision.work();
 
     private @Nullable Claim linkAnew(EventCursor link, End a, End b) {
         PairRecord past = claims.retraction(a, b, null);
-        if (link.ts() <= past.mark()) { return null; }
+        if (link.ts() <= past.mark()) {
+            return null;
+        }
         if (past.isStored() && (link.is(Flags.UNSURE) || ignoredTimes.include(link.ts(), a, b))) {
             claims.retract(a, b, null, past.afterUnsureLink(link.ts()));
             return null;
         }
-        int flags = link.is(Flags.CONFIRMED) ? LinkFlags.CONFIRMED : doubts.include(a, b) ? LinkFlags.DOUBTED : LinkFlags.NONE;
+        int flags = link.is(Flags.CONFIRMED)
+                ? LinkFlags.CONFIRMED
+                : doubts.include(a, b) ? LinkFlags.DOUBTED : LinkFlags.NONE;
         return claimAnew(a, b, past, claims.open(a, b, past, link.ts(), flags), false);
     }
 
@@ -96,19 +102,34 @@ work = decision.work();
         // A fast clock makes no later day.
         long sureTs = link.is(Flags.UNSURE) ? before.mark() : link.ts();
         Claim claim = before.with(link.ts(), LinkFlags.afterLink(before.flags(), before.mark(), sureTs, vouched));
-        boolean isNews = link.ts() > before.mark() || (claim.flags() != before.flags() && link.ts() > claims.retraction(a, b, before).linksCountAbove());
-        if (!isNews || (before.isHeld() && ignoredTimes.include(link.ts(), a, b))) { return before; }
-        if (claim.is(LinkFlags.CONFIRMED) && !before.is(LinkFlags.CONFIRMED)) { watch.noteConfirmation(a, b); }
+        boolean isNews = link.ts() > before.mark()
+                || (claim.flags() != before.flags()
+                        && link.ts() > claims.retraction(a, b, before).linksCountAbove());
+        if (!isNews || (before.isHeld() && ignoredTimes.include(link.ts(), a, b))) {
+            return before;
+        }
+        if (claim.is(LinkFlags.CONFIRMED) && !before.is(LinkFlags.CONFIRMED)) {
+            watch.noteConfirmation(a, b);
+        }
         return before.isHeld() ? attempt(a, b, before, claim, false) : claims.update(a, b, before, claim);
     }
 
     private @Nullable Claim release(EventCursor release, End a, End b, @Nullable Claim before) {
         PairRecord past = claims.retraction(a, b, before);
-        if (release.ts() < past.releasableFrom(home.policy().timeOfUndatedState(release.ts(), release.is(Flags.RECEIVED)))) { return before; }
-        if (before == null) {
-            return claimAnew(a, b, past, claims.open(a, b, past, Math.max(past.mark(), release.ts()), LinkFlags.CONFIRMED), true);
+        if (release.ts()
+                < past.releasableFrom(home.policy().timeOfUndatedState(release.ts(), release.is(Flags.RECEIVED)))) {
+            return before;
         }
-        Claim claim = before.with(release.ts(), (before.flags() | LinkFlags.CONFIRMED) & ~(LinkFlags.DOUBTED | LinkFlags.PROVISIONAL));
+        if (before == null) {
+            return claimAnew(
+                    a,
+                    b,
+                    past,
+                    claims.open(a, b, past, Math.max(past.mark(), release.ts()), LinkFlags.CONFIRMED),
+                    true);
+        }
+        Claim claim = before.with(
+                release.ts(), (before.flags() | LinkFlags.CONFIRMED) & ~(LinkFlags.DOUBTED | LinkFlags.PROVISIONAL));
         watch.noteConfirmation(a, b);
         return before.isHeld() ? attempt(a, b, before, claim, true) : claims.update(a, b, before, claim);
     }
@@ -118,25 +139,41 @@ work = decision.work();
         boolean apart = !a.sharesProfileWith(b);
         watch.countPartners(a, b, isFirst, claim.is(LinkFlags.DOUBTED));
         Claim tried = attempt(a, b, null, claim, released);
-        if (isFirst) { watch.noteFirstTry(a, b, apart, tried.reason() == HoldReason.SHARED); }
+        if (isFirst) {
+            watch.noteFirstTry(a, b, apart, tried.reason() == HoldReason.SHARED);
+        }
         return tried;
     }
 
     /** Links the pair, or holds it. */
     private Claim attempt(End a, End b, @Nullable Claim before, Claim claim, boolean released) {
         Trial trial = new Trial(home.limits(), claim, a, b, !a.sharesProfileWith(b));
-        if (home.limits().matchesHashes() && trial.apart() && a.profile().count(Kind.EMAIL) > 0 && b.profile().count(Kind.EMAIL) > 0) {
+        if (home.limits().matchesHashes()
+                && trial.apart()
+                && a.profile().count(Kind.EMAIL) > 0
+                && b.profile().count(Kind.EMAIL) > 0) {
             work.addEdgesSeen(a.profile().size() + b.profile().size());
         }
-        HoldReason reason = a.isBlockedIn(home) || b.isBlockedIn(home) ? HoldReason.BLOCKED : trial.reasonToHold(released);
-        if (reason == null) { return joiner.link(a, b, before, trial, released); }
-        long block = reason == HoldReason.BLOCKED ? blockInTheWay(a, b, claim) : claim.is(Claim.CUT) ? claim.block() : 0;
-        return claims.hold(a, b, before, claim.heldAs(reason, block).with(LinkFlags.PROVISIONAL, claim.is(LinkFlags.PROVISIONAL) && trial.isIntact()));
+        HoldReason reason =
+                a.isBlockedIn(home) || b.isBlockedIn(home) ? HoldReason.BLOCKED : trial.reasonToHold(released);
+        if (reason == null) {
+            return joiner.link(a, b, before, trial, released);
+        }
+        long block =
+                reason == HoldReason.BLOCKED ? blockInTheWay(a, b, claim) : claim.is(Claim.CUT) ? claim.block() : 0;
+        return claims.hold(
+                a,
+                b,
+                before,
+                claim.heldAs(reason, block)
+                        .with(LinkFlags.PROVISIONAL, claim.is(LinkFlags.PROVISIONAL) && trial.isIntact()));
     }
 
     /** A pair stays with its block while that lasts, and then passes to the other end's. */
     private long blockInTheWay(End a, End b, Claim claim) {
         long ofB = home.blocklist().lastBlockOf(b.identifier());
-        return !a.isBlockedIn(home) || (b.isBlockedIn(home) && ofB == claim.block()) ? ofB : home.blocklist().lastBlockOf(a.identifier());
+        return !a.isBlockedIn(home) || (b.isBlockedIn(home) && ofB == claim.block())
+                ? ofB
+                : home.blocklist().lastBlockOf(a.identifier());
     }
 }

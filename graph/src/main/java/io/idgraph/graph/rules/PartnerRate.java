@@ -19,24 +19,38 @@ final class PartnerRate {
 
     private final Home home;
 
-    PartnerRate(Home home) { this.home = home; }
+    PartnerRate(Home home) {
+        this.home = home;
+    }
 
     /** All that it was ever paired with. */
-    static long partnersOf(End end) { return end.profile().edges().degree(end.member) + end.partners().partners(); }
+    static long partnersOf(End end) {
+        return end.profile().edges().degree(end.member) + end.partners().partners();
+    }
 
     void noteNewPartner(End end) {
         long atMost = end.profile().size() - 1 + end.partners().partners();
-        if (!home.busiestHubs().admits(atMost) && !areTooMany(atMost)) { return; }
+        if (!home.busiestHubs().admits(atMost) && !areTooMany(atMost)) {
+            return;
+        }
         long partners = partnersOf(end);
-        if (home.busiestHubs().admits(partners)) { home.busiestHubs().put(new TopList.Entry(end.age(), partners, end.identifier())); }
-        if (areTooMany(partners) && home.blocklist().maySuspect(end.identifier()) && !mayBeOnePersons(end, partners)) { home.blocklist().suspect(end.identifier()); }
+        if (home.busiestHubs().admits(partners)) {
+            home.busiestHubs().put(new TopList.Entry(end.age(), partners, end.identifier()));
+        }
+        if (areTooMany(partners) && home.blocklist().maySuspect(end.identifier()) && !mayBeOnePersons(end, partners)) {
+            home.blocklist().suspect(end.identifier());
+        }
     }
 
-    private boolean areTooMany(long partners) { return home.policy().autoRepair() && partners > home.policy().maxProfileSize(); }
+    private boolean areTooMany(long partners) {
+        return home.policy().autoRepair() && partners > home.policy().maxProfileSize();
+    }
 
     /** One person gathers cookies for years, and a block would shatter them. */
     private boolean mayBeOnePersons(End end, long partners) {
-        if (end.kind != Kind.EMAIL && end.profile().count(Kind.LOGIN) == 0) { return false; }
+        if (end.kind != Kind.EMAIL && end.profile().count(Kind.LOGIN) == 0) {
+            return false;
+        }
         long excess = partners - home.policy().maxProfileSize();
         boolean isDue = (excess - 1) % (1 + end.profile().edges().degree(end.member) / MARKS_READ_PER_PARTNER) == 0;
         return !isDue || partners * TimeUnit.DAYS.toMillis(1) / PARTNERS_A_DAY_MAX <= millisOfPartners(end);
@@ -46,7 +60,11 @@ final class PartnerRate {
     private static long millisOfPartners(End end) {
         Edges edges = end.profile().edges();
         Neighbours neighbours = edges.neighbours();
-        long[] marks = IntStream.range(0, neighbours.degree(end.member)).mapToLong(i -> edges.mark(neighbours.edge(end.member, i))).filter(Marks::isDate).sorted().toArray();
+        long[] marks = IntStream.range(0, neighbours.degree(end.member))
+                .mapToLong(i -> edges.mark(neighbours.edge(end.member, i)))
+                .filter(Marks::isDate)
+                .sorted()
+                .toArray();
         long seen = end.profile().seen(end.member);
         return seen - Math.min(seen, end.partners().arrivals().startWith(marks));
     }

@@ -67,7 +67,7 @@ public final class Repeats {
             return false;
         }
         boolean confirms = edition.isAtLeast(Edition.FOURTH);
-if (confirms ? !reader.hasHistories() : edition != Edition.FIRST && !reader.hasSeen()) {
+        if (confirms ? !reader.hasHistories() : edition != Edition.FIRST && !reader.hasSeen()) {
             return false; // The record has yet to be given room for them.
         }
         int count = link.identifierCount();
@@ -83,17 +83,23 @@ if (confirms ? !reader.hasHistories() : edition != Edition.FIRST && !reader.hasS
 
         Profile live = reader.live();
         boolean vouched = confirms && link.is(Flags.CONFIRMED);
-return live == null ? allLinkedInRecord(count, link.ts(), confirms, vouched) : allLinked(live, count, link.ts(), confirms, vouched);
+        return live == null
+                ? allLinkedInRecord(count, link.ts(), confirms, vouched)
+                : allLinked(live, count, link.ts(), confirms, vouched);
     }
 
-    private boolean allLinkedInRecord(int count, long ts, boolean confirms, boolean vouched) { byte[] record = reader.packed();
-if (confirms && PackedProfile.needsRules(record, 0, packedMembers, ts, vouched)) { return false; }
+    private boolean allLinkedInRecord(int count, long ts, boolean confirms, boolean vouched) {
+        byte[] record = reader.packed();
+        if (confirms && PackedProfile.needsRules(record, 0, packedMembers, ts, vouched)) {
+            return false;
+        }
         // The record is a copy, so this changes nothing until it is written back.
         marksRise = PackedProfile.raiseMarks(record, 0, packedMembers, ts, vouched);
         return PackedProfile.countEdges(record, 0, packedMembers) == count * (count - 1) / 2;
     }
 
-    private boolean allLinked(Profile live, int count, long ts, boolean confirms, boolean vouched) { Edges edges = live.edges();
+    private boolean allLinked(Profile live, int count, long ts, boolean confirms, boolean vouched) {
+        Edges edges = live.edges();
         marksRise = false;
         for (int i = 0; i < count; i++) {
             marksRise |= live.hasSeen() && live.seen(members[i]) < ts;
@@ -103,9 +109,12 @@ if (confirms && PackedProfile.needsRules(record, 0, packedMembers, ts, vouched))
                     return false;
                 }
                 int flags = edges.flags(edge);
-boolean crowded = History.is(live.history(members[i]) | live.history(members[j]), History.CROWDED);
-if (confirms && LinkFlags.needRules(flags, edges.mark(edge), ts, vouched, crowded)) { return false; }
-marksRise |= edges.mark(edge) < ts || (vouched && LinkFlags.afterLink(flags, edges.mark(edge), ts, true) != flags);
+                boolean crowded = History.is(live.history(members[i]) | live.history(members[j]), History.CROWDED);
+                if (confirms && LinkFlags.needRules(flags, edges.mark(edge), ts, vouched, crowded)) {
+                    return false;
+                }
+                marksRise |= edges.mark(edge) < ts
+                        || (vouched && LinkFlags.afterLink(flags, edges.mark(edge), ts, true) != flags);
             }
         }
         return true;

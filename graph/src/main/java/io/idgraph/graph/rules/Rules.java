@@ -127,8 +127,10 @@ public final class Rules {
 
     /** Returns whether the event is done. */
     private boolean takeSteps(long workBudget) {
-        if (decision != null && !decision.steps().isEmpty()) { decision.steps().run(workBudget); }
-return decision == null || decision.steps().isEmpty();
+        if (decision != null && !decision.steps().isEmpty()) {
+            decision.steps().run(workBudget);
+        }
+        return decision == null || decision.steps().isEmpty();
     }
 
     private Decided pause() {
@@ -154,7 +156,7 @@ return decision == null || decision.steps().isEmpty();
         }
         if (decision == null) {
             decision = Decision.over(home, slice, work, buffers.drafts, outcomes, buffers.changes);
-rulebook = home.edition() == Edition.CURRENT ? new CurrentRules(decision) : new OldRules(decision);
+            rulebook = home.edition() == Edition.CURRENT ? new CurrentRules(decision) : new OldRules(decision);
         }
         decision.profiles().beginEvent();
         loadAndApply(decision, event, identifierKeys);
@@ -167,10 +169,11 @@ rulebook = home.edition() == Edition.CURRENT ? new CurrentRules(decision) : new 
             outcomes.add(Status.APPLIED);
             return;
         }
-        Draft twin = decision.workspace().twinInTheWay(event.op() == Op.UNLINK || event.op() == Op.BLOCK || event.op() == Op.PART);
+        Draft twin = decision.workspace()
+                .twinInTheWay(event.op() == Op.UNLINK || event.op() == Op.BLOCK || event.op() == Op.PART);
         if (twin != null) {
             new Splitter(decision).separate(twin);
-decision.steps().once(() -> loadAndApply(decision, event, identifierKeys));
+            decision.steps().once(() -> loadAndApply(decision, event, identifierKeys));
             return;
         }
         prepare(decision, event.op());

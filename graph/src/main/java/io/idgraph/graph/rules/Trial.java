@@ -23,27 +23,46 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
 
     /** Why the pair must be held, or null. */
     public @Nullable HoldReason reasonToHold(boolean released) {
-        HoldReason cap = apart ? limits.capBetween(first.profile(), second.profile()) : limits.reasonWithin(first.profile());
-        if (cap != null || released || returnsAsItWas()) { return cap; }
-        if (!apart) { return isContested() && isInsideIntroduction() ? HoldReason.SHARED : null; }
-        if (limits.passTypeLimit(first.profile(), second.profile())) { return HoldReason.TYPE_LIMIT; }
-        if (isShared() && !introduces()) { return HoldReason.SHARED; }
-        boolean needsConfirming = limits.confirmsEmails() && !claim.is(LinkFlags.CONFIRMED | Claim.CUT) && (claim.is(LinkFlags.DOUBTED) || bringsASecond(first) || bringsASecond(second));
+        HoldReason cap =
+                apart ? limits.capBetween(first.profile(), second.profile()) : limits.reasonWithin(first.profile());
+        if (cap != null || released || returnsAsItWas()) {
+            return cap;
+        }
+        if (!apart) {
+            return isContested() && isInsideIntroduction() ? HoldReason.SHARED : null;
+        }
+        if (limits.passTypeLimit(first.profile(), second.profile())) {
+            return HoldReason.TYPE_LIMIT;
+        }
+        if (isShared() && !introduces()) {
+            return HoldReason.SHARED;
+        }
+        boolean needsConfirming = limits.confirmsEmails()
+                && !claim.is(LinkFlags.CONFIRMED | Claim.CUT)
+                && (claim.is(LinkFlags.DOUBTED) || bringsASecond(first) || bringsASecond(second));
         return needsConfirming ? HoldReason.UNCONFIRMED : null;
     }
 
     /** Whether it is cut, and neither end's profile has since gained anything but uncut browsers. */
-    boolean isIntact() { return claim.cutAt() != 0 && isIntactAt(first) && isIntactAt(second); }
+    boolean isIntact() {
+        return claim.cutAt() != 0 && isIntactAt(first) && isIntactAt(second);
+    }
 
-    boolean returnsAsItWas() { return isIntact() && !(claim.is(LinkFlags.PROVISIONAL) && isContested()); }
+    boolean returnsAsItWas() {
+        return isIntact() && !(claim.is(LinkFlags.PROVISIONAL) && isContested());
+    }
 
     /** Whether both profiles have something better than this pair to tell who they are. */
     boolean isShared() {
         Level level = level();
-        if (!apart || level == Level.STRONG) { return false; }
+        if (!apart || level == Level.STRONG) {
+            return false;
+        }
         Tally a = first.profile();
         Tally b = second.profile();
-        if (limits.weakJoins() == WeakJoins.ANY) { return limits.bothBring(a, b, Kind.LOGIN) || limits.bothBring(a, b, Kind.EMAIL); }
+        if (limits.weakJoins() == WeakJoins.ANY) {
+            return limits.bothBring(a, b, Kind.LOGIN) || limits.bothBring(a, b, Kind.EMAIL);
+        }
         // The second is most often a new browser, which settles it.
         return bringsMoreThan(level, b, a) && bringsMoreThan(level, a, b);
     }
@@ -51,38 +70,59 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
     /** Whether it is a weak pair within a profile that only an introduction holds together. */
     boolean isInsideIntroduction() {
         Tally profile = first.profile();
-        return !apart && profile.count(Kind.LOGIN) > 0 && profile.count(Kind.EMAIL) > 0 && first.person().is(History.INTRODUCED) && level() != Level.STRONG;
+        return !apart
+                && profile.count(Kind.LOGIN) > 0
+                && profile.count(Kind.EMAIL) > 0
+                && first.person().is(History.INTRODUCED)
+                && level() != Level.STRONG;
     }
 
     /** Held and retracted pairs count, so nothing clears the way for a stranger. */
     private boolean introduces() {
         Tally a = first.profile();
         Tally b = second.profile();
-        if (limits.weakJoins() != WeakJoins.FIRST || !first.kind().isPerson() || !(areLoginAndEmail(a, b) || areLoginAndEmail(b, a))) { return false; }
+        if (limits.weakJoins() != WeakJoins.FIRST
+                || !first.kind().isPerson()
+                || !(areLoginAndEmail(a, b) || areLoginAndEmail(b, a))) {
+            return false;
+        }
         Member through = second.member();
-        return Kind.PERSONAL.stream().allMatch(kind -> through.everPaired(kind) <= 1) && isFreeFor(first.person(), second.person()) && isFreeFor(second.person(), first.person());
+        return Kind.PERSONAL.stream().allMatch(kind -> through.everPaired(kind) <= 1)
+                && isFreeFor(first.person(), second.person())
+                && isFreeFor(second.person(), first.person());
     }
 
     private static boolean areLoginAndEmail(Tally login, Tally email) {
-        return login.count(Kind.LOGIN) == 1 && login.count(Kind.EMAIL) == 0 && email.count(Kind.EMAIL) == 1 && email.count(Kind.LOGIN) == 0;
+        return login.count(Kind.LOGIN) == 1
+                && login.count(Kind.EMAIL) == 0
+                && email.count(Kind.EMAIL) == 1
+                && email.count(Kind.LOGIN) == 0;
     }
 
     private static boolean isFreeFor(Member person, Member other) {
-        return person.everPaired(Kind.LOGIN) + person.everPaired(Kind.EMAIL) == 0 && (!History.hasMatch(person.history()) || person.isMatchedWith(other));
+        return person.everPaired(Kind.LOGIN) + person.everPaired(Kind.EMAIL) == 0
+                && (!History.hasMatch(person.history()) || person.isMatchedWith(other));
     }
 
     private boolean bringsMoreThan(Level level, Tally profile, Tally other) {
-        return limits.highestLevel(profile, !limits.hasOnlyEmailsOf(profile, other)).isAbove(level);
+        return limits.highestLevel(profile, !limits.hasOnlyEmailsOf(profile, other))
+                .isAbove(level);
     }
 
-    private boolean bringsASecond(Party end) { return end.kind().isContact() && limits.bothBring(first.profile(), second.profile(), end.kind()); }
+    private boolean bringsASecond(Party end) {
+        return end.kind().isContact() && limits.bothBring(first.profile(), second.profile(), end.kind());
+    }
 
     private boolean isIntactAt(Party end) {
         long since = end.member().intactSince();
         return since != 0 && claim.cutAt() >= since;
     }
 
-    private boolean isContested() { return first.member().is(History.CONTESTED) || second.member().is(History.CONTESTED); }
+    private boolean isContested() {
+        return first.member().is(History.CONTESTED) || second.member().is(History.CONTESTED);
+    }
 
-    private Level level() { return first.level(limits).orLower(second.level(limits)); }
+    private Level level() {
+        return first.level(limits).orLower(second.level(limits));
+    }
 }

@@ -73,18 +73,28 @@ final class Watch {
         long history = end.history();
         if (partner.isPersonal()) {
             history = History.withPartners(history, partner, isFirst ? 1 : 0);
-            if (History.everPaired(history, partner) > 1 && !doubted && home.limits().isWeak(end.array, end.offset)) { history |= History.CONTESTED; }
+            if (History.everPaired(history, partner) > 1
+                    && !doubted
+                    && home.limits().isWeak(end.array, end.offset)) {
+                history |= History.CONTESTED;
+            }
         }
-        int most = Math.max(History.everPaired(history, Kind.LOGIN), Math.max(History.everPaired(history, Kind.EMAIL), History.everPaired(history, Kind.PHONE)));
+        int most = Math.max(
+                History.everPaired(history, Kind.LOGIN),
+                Math.max(History.everPaired(history, Kind.EMAIL), History.everPaired(history, Kind.PHONE)));
         history |= most >= PEOPLE_PER_HUB ? History.CROWDED : 0;
         profiles.willChange(end.draft());
         end.profile().setHistory(end.member, history);
         noteIfCrowded(end);
-        if (History.is(history, History.CONTESTED)) { contested.add(end); }
+        if (History.is(history, History.CONTESTED)) {
+            contested.add(end);
+        }
     }
 
     private void noteIfCrowded(End end) {
-        if (History.is(end.history(), History.CROWDED)) { crowded.add(end); }
+        if (History.is(end.history(), History.CROWDED)) {
+            crowded.add(end);
+        }
     }
 
     private void noteType(End end, boolean heldAsShared) {
@@ -104,7 +114,9 @@ final class Watch {
     /** Her own confirmation may come just after the pair that made her a suspect. */
     private void judgeCrowds(End end) {
         Identifier identifier = end.identifier();
-        if (!home.blocklist().mayBeBlocked(identifier)) { return; }
+        if (!home.blocklist().mayBeBlocked(identifier)) {
+            return;
+        }
         boolean countsPhones = home.policy().limits().getOrDefault(Kind.PHONE.type(), PEOPLE_PER_HUB) < PEOPLE_PER_HUB;
         if (isHubOf(end, Kind.LOGIN) || isHubOf(end, Kind.EMAIL) || (countsPhones && isHubOf(end, Kind.PHONE))) {
             home.blocklist().suspect(identifier);
@@ -113,17 +125,24 @@ final class Watch {
         }
     }
 
-    private boolean isHubOf(End end, Kind crowd) { return History.everPaired(end.history(), crowd) >= PEOPLE_PER_HUB && !isSpared(end, crowd); }
+    private boolean isHubOf(End end, Kind crowd) {
+        return History.everPaired(end.history(), crowd) >= PEOPLE_PER_HUB && !isSpared(end, crowd);
+    }
 
     /** A person confirms her own and no other. A till's customers confirm none, or many. */
     private boolean isSpared(End end, Kind crowd) {
-        if ((crowd == Kind.LOGIN && home.limits().isWeak(end.array, end.offset)) || end.partners().get(Partners.Count.confirmed(crowd)) > 0) { return false; }
+        if ((crowd == Kind.LOGIN && home.limits().isWeak(end.array, end.offset))
+                || end.partners().get(Partners.Count.confirmed(crowd)) > 0) {
+            return false;
+        }
         Profile profile = end.profile();
         Neighbours neighbours = profile.edges().neighbours();
         int confirmed = 0;
         boolean doubted = false;
         int i = 0;
-        for (int left = profile.count(crowd) - (end.kind == crowd ? 1 : 0); left > 0 && confirmed < 2 && i < neighbours.degree(end.member); i++) {
+        for (int left = profile.count(crowd) - (end.kind == crowd ? 1 : 0);
+                left > 0 && confirmed < 2 && i < neighbours.degree(end.member);
+                i++) {
             if (profile.members().countsAs(neighbours.neighbour(end.member, i)) == crowd) {
                 left--;
                 int flags = profile.edges().flags(neighbours.edge(end.member, i));

@@ -162,7 +162,8 @@ public final class Mutations {
             Meaning meaning = switch (kind) {
                 case PUT, DELETE -> tableOf(head) == Table.PROFILES ? Meaning.RESHAPES_PROFILE : null;
                 case PUT_MARKED -> Meaning.REPLACES_MARKS;
-                case PUT_ENTRY, DELETE_ENTRY -> tableOf(head) == Table.PAIRS || tableOf(head) == Table.OPS ? Meaning.SETS_ENTRY : null;
+                case PUT_ENTRY, DELETE_ENTRY ->
+                    tableOf(head) == Table.PAIRS || tableOf(head) == Table.OPS ? Meaning.SETS_ENTRY : null;
                 case RAISE_MARKS -> Meaning.RAISES_MARKS;
                 case ADD_TO_INDEX, MOVE_IN_INDEX, REMOVE_FROM_INDEX, DROP_RANGE, EXPECT -> null;
             };

@@ -122,9 +122,11 @@ public final class ProfileReader {
     }
 
     /** The same for histories. */
-public boolean hasHistories() { return live == null ? PackedProfile.hasHistories(record.array(), 0) : live.hasHistories(); }
+    public boolean hasHistories() {
+        return live == null ? PackedProfile.hasHistories(record.array(), 0) : live.hasHistories();
+    }
 
-private ByteReader reader() {
+    private ByteReader reader() {
         return new ByteReader(record.array(), 0, record.size());
     }
 }

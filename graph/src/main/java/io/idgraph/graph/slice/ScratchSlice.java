@@ -127,7 +127,8 @@ public final class ScratchSlice extends Slice {
     @Override
     void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {
         if (table != Table.HELD) { // The rules never read it.
-super.setEntry(table, key, name, value); }
+            super.setEntry(table, key, name, value);
+        }
         Mutations.setEntry(mutation, table, key, name, value);
         entryChanges.take(key, mutation);
     }

@@ -9,5 +9,6 @@ public enum Table {
     OPS,
     /** Only a spread tenant has it. */
     LOOKUP,
-/** Pages of the held partners that members have no room to list. */
-HELD }
+    /** Pages of the held partners that members have no room to list. */
+    HELD
+}

@@ -89,17 +89,19 @@ public final class Blocklist {
     }
 
     /** Whether the identifier is neither blocked nor vouched for by an operator. */
-public boolean mayBeBlocked(Identifier identifier) {
-    int number = identifiers.indexOf(identifier);
-    return number == IdentifierList.ABSENT || !(blocked.get(number) || everUnblocked.get(number));
-}
+    public boolean mayBeBlocked(Identifier identifier) {
+        int number = identifiers.indexOf(identifier);
+        return number == IdentifierList.ABSENT || !(blocked.get(number) || everUnblocked.get(number));
+    }
 
-public void acquit(Identifier identifier) {
-    int number = identifiers.indexOf(identifier);
-    if (number != IdentifierList.ABSENT) { suspected.clear(number); }
-}
+    public void acquit(Identifier identifier) {
+        int number = identifiers.indexOf(identifier);
+        if (number != IdentifierList.ABSENT) {
+            suspected.clear(number);
+        }
+    }
 
-void forgetSuspects() {
+    void forgetSuspects() {
         suspected.clear();
     }
 
@@ -132,17 +134,19 @@ void forgetSuspects() {
     }
 
     /**
- * Unblocks the identifier and returns true, unless its block is newer than this time. One without a time never is.
+     * Unblocks the identifier and returns true, unless its block is newer than this time. One without a time never is.
      *
      * @param upgradedAt stands in for the time of a block from an earlier edition, which kept none
      */
     public boolean lift(Identifier identifier, long ts, long upgradedAt) {
-    boolean lifts = !isBlockedAfter(identifier, ts, upgradedAt);
-    if (lifts) { unblock(identifier); }
-    return lifts;
-}
+        boolean lifts = !isBlockedAfter(identifier, ts, upgradedAt);
+        if (lifts) {
+            unblock(identifier);
+        }
+        return lifts;
+    }
 
-private boolean isBlockedAfter(Identifier identifier, long ts, long upgradedAt) {
+    private boolean isBlockedAfter(Identifier identifier, long ts, long upgradedAt) {
         int number = identifiers.indexOf(identifier);
         if (number == IdentifierList.ABSENT || !blocked.get(number)) {
             return false;

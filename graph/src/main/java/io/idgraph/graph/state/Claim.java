@@ -25,7 +25,14 @@ import org.jspecify.annotations.Nullable;
  * @param cutAt the position at which it was cut, or 0 if it is not cut or an earlier edition cut it
  * @param pageOfOlder where its older end has filed it, or {@link Partners#NOT_FILED}
  */
-public record Claim(@Nullable HoldReason reason, long mark, int flags, long block, long cutAt, long pageOfOlder, long pageOfYounger) {
+public record Claim(
+        @Nullable HoldReason reason,
+        long mark,
+        int flags,
+        long block,
+        long cutAt,
+        long pageOfOlder,
+        long pageOfYounger) {
     /** A block has cut it, and it has not linked since. */
     public static final int CUT = 16;
     /** It is stored as a {@link PairRecord}, so its ends have counted less of it. */
@@ -37,35 +44,52 @@ public record Claim(@Nullable HoldReason reason, long mark, int flags, long bloc
     private static final int FORM = 3;
     /** Starts an entry that has the {@link PairRecord} from before a pair came to stand again. */
     private static final int PAST = 4;
+
     private static final HoldReason[] REASONS = HoldReason.values();
 
     /** One that is linked, or has yet to be tried. */
-    public static Claim of(long mark, int flags) { return new Claim(null, mark, flags, 0, 0, Partners.NOT_FILED, Partners.NOT_FILED); }
+    public static Claim of(long mark, int flags) {
+        return new Claim(null, mark, flags, 0, 0, Partners.NOT_FILED, Partners.NOT_FILED);
+    }
 
     /** The pair with this value in the pair table, or null if that is not a held pair's. */
     public static @Nullable Claim read(byte[] value, boolean hasEmail) {
         ByteReader in = new ByteReader(value);
-        if (in.skipIf(FORM)) { return new Claim(in.constant(REASONS), in.zigzag(), in.u8(), next(in), next(in), next(in), next(in)); }
+        if (in.skipIf(FORM)) {
+            return new Claim(in.constant(REASONS), in.zigzag(), in.u8(), next(in), next(in), next(in), next(in));
+        }
         PairRecord former = value[0] == PAST ? PairRecord.NEVER_SEEN : PairRecord.of(value);
         return former.isHeld() ? from(former, hasEmail) : null;
     }
 
     /** The pair with this name and value in the pair table, in its canonical spelling, or null unless it is held. */
     public static @Nullable Hold hold(byte[] name, byte[] value) {
-        if (value[0] < FORM) { return PairRecord.hold(name, value); }
+        if (value[0] < FORM) {
+            return PairRecord.hold(name, value);
+        }
         Claim claim = read(value, false);
-        if (claim == null) { return null; }
+        if (claim == null) {
+            return null;
+        }
         ByteReader ends = new ByteReader(name);
         HeldPair pair = HeldPair.of(Identifier.read(ends), Identifier.read(ends), Objects.requireNonNull(claim.reason));
         return new Hold(pair, claim.mark == Marks.NONE ? null : claim.mark, claim.is(CUT), claim.trust(), claim.block);
     }
 
-    public static byte[] pastEntryOf(PairRecord past) { return new ByteWriter().u8(PAST).raw(past.toBytes()).toBytes(); }
+    public static byte[] pastEntryOf(PairRecord past) {
+        return new ByteWriter().u8(PAST).raw(past.toBytes()).toBytes();
+    }
 
-    public static PairRecord pastIn(byte[] entry) { return PairRecord.of(Arrays.copyOfRange(entry, 1, entry.length)); }
+    public static PairRecord pastIn(byte[] entry) {
+        return PairRecord.of(Arrays.copyOfRange(entry, 1, entry.length));
+    }
 
     public byte[] toBytes() {
-        ByteWriter out = new ByteWriter(24).u8(FORM).constant(Objects.requireNonNull(reason)).zigzag(mark).u8(flags);
+        ByteWriter out = new ByteWriter(24)
+                .u8(FORM)
+                .constant(Objects.requireNonNull(reason))
+                .zigzag(mark)
+                .u8(flags);
         int end = out.size();
         for (long number : new long[] {block, cutAt, pageOfOlder, pageOfYounger}) {
             out.varint(number);
@@ -74,32 +98,58 @@ public record Claim(@Nullable HoldReason reason, long mark, int flags, long bloc
         return Arrays.copyOf(out.array(), end);
     }
 
-    public boolean isHeld() { return reason != null; }
+    public boolean isHeld() {
+        return reason != null;
+    }
 
-    public boolean is(int flag) { return (flags & flag) != 0; }
+    public boolean is(int flag) {
+        return (flags & flag) != 0;
+    }
 
-    public HoldTraits traits() { return new HoldTraits(Objects.requireNonNull(reason), trust(), is(CUT), false, false); }
+    public HoldTraits traits() {
+        return new HoldTraits(Objects.requireNonNull(reason), trust(), is(CUT), false, false);
+    }
 
-    public Claim with(int flag, boolean set) { return with(mark, set ? flags | flag : flags & ~flag); }
+    public Claim with(int flag, boolean set) {
+        return with(mark, set ? flags | flag : flags & ~flag);
+    }
 
     /** The mark only rises. */
-    public Claim with(long ts, int newFlags) { return new Claim(reason, Math.max(mark, ts), newFlags, block, cutAt, pageOfOlder, pageOfYounger); }
+    public Claim with(long ts, int newFlags) {
+        return new Claim(reason, Math.max(mark, ts), newFlags, block, cutAt, pageOfOlder, pageOfYounger);
+    }
 
-    public Claim heldAs(HoldReason newReason, long newBlock) { return new Claim(newReason, mark, flags, newBlock, cutAt, pageOfOlder, pageOfYounger); }
+    public Claim heldAs(HoldReason newReason, long newBlock) {
+        return new Claim(newReason, mark, flags, newBlock, cutAt, pageOfOlder, pageOfYounger);
+    }
 
-    public Claim cutBy(long position) { return new Claim(HoldReason.BLOCKED, mark, flags | CUT, position, position, pageOfOlder, pageOfYounger); }
+    public Claim cutBy(long position) {
+        return new Claim(HoldReason.BLOCKED, mark, flags | CUT, position, position, pageOfOlder, pageOfYounger);
+    }
 
-    public Claim filedIn(long ofOlder, long ofYounger) { return new Claim(reason, mark, flags, block, cutAt, ofOlder, ofYounger); }
+    public Claim filedIn(long ofOlder, long ofYounger) {
+        return new Claim(reason, mark, flags, block, cutAt, ofOlder, ofYounger);
+    }
 
-    private Trust trust() { return is(LinkFlags.CONFIRMED) ? Trust.CONFIRMED : is(LinkFlags.DOUBTED) ? Trust.DOUBTED : Trust.PLAIN; }
+    private Trust trust() {
+        return is(LinkFlags.CONFIRMED) ? Trust.CONFIRMED : is(LinkFlags.DOUBTED) ? Trust.DOUBTED : Trust.PLAIN;
+    }
 
     /** A pair from before doubts were kept may be a gift's, if it has an email. */
     private static Claim from(PairRecord former, boolean hasEmail) {
         boolean confirmed = former.trust() == Trust.CONFIRMED;
-        boolean doubted = former.isDoubted() || former.reason() == HoldReason.UNCONFIRMED || (former.trust() == Trust.UNKNOWN && hasEmail && !former.wasLinked());
-        int flags = FORMER_FORM | (confirmed ? LinkFlags.CONFIRMED : doubted ? LinkFlags.DOUBTED : 0) | (former.wasLinked() ? CUT : 0) | (former.partedAPerson() ? PARTED_A_PERSON : 0);
-        return new Claim(former.reason(), former.mark(), flags, former.block(), 0, Partners.NOT_FILED, Partners.NOT_FILED);
+        boolean doubted = former.isDoubted()
+                || former.reason() == HoldReason.UNCONFIRMED
+                || (former.trust() == Trust.UNKNOWN && hasEmail && !former.wasLinked());
+        int flags = FORMER_FORM
+                | (confirmed ? LinkFlags.CONFIRMED : doubted ? LinkFlags.DOUBTED : 0)
+                | (former.wasLinked() ? CUT : 0)
+                | (former.partedAPerson() ? PARTED_A_PERSON : 0);
+        return new Claim(
+                former.reason(), former.mark(), flags, former.block(), 0, Partners.NOT_FILED, Partners.NOT_FILED);
     }
 
-    private static long next(ByteReader in) { return in.hasMore() ? in.varint() : 0; }
+    private static long next(ByteReader in) {
+        return in.hasMore() ? in.varint() : 0;
+    }
 }

@@ -35,7 +35,8 @@ public final class FormerRepairs {
             return new Sweep(in.varint(), in.varint(), in.varint(), in.varint());
         }
 
-        void writeTo(ByteWriter out) { out.varint(number).varint(splitFrom).varint(splitTo).varint(nextKey);
+        void writeTo(ByteWriter out) {
+            out.varint(number).varint(splitFrom).varint(splitTo).varint(nextKey);
         }
 
         boolean isOver() {
@@ -69,12 +70,12 @@ public final class FormerRepairs {
     }
 
     /** Replays an entry that says how far repair had got. */
-void advance(ByteReader progress) {
-long done = progress.varint();
-long sweepNumber = progress.varint();
-long sweptTo = progress.varint();
-long needsSweepFrom = progress.varint();
-boolean isNews = done > piecesDone;
+    void advance(ByteReader progress) {
+        long done = progress.varint();
+        long sweepNumber = progress.varint();
+        long sweptTo = progress.varint();
+        long needsSweepFrom = progress.varint();
+        boolean isNews = done > piecesDone;
         for (; piecesDone < done && !pieces.isEmpty(); piecesDone++) {
             nameBytes -= pieces.remove().member.packed().length;
         }
@@ -92,9 +93,11 @@ boolean isNews = done > piecesDone;
         return Math.min(pieces.isEmpty() ? Long.MAX_VALUE : pieces.getFirst().position, earliestToSweep());
     }
 
-    List<Piece> pieces() { return List.copyOf(pieces); }
+    List<Piece> pieces() {
+        return List.copyOf(pieces);
+    }
 
-long earliestToSweep() {
+    long earliestToSweep() {
         long earliest = sweep.isOver() ? Long.MAX_VALUE : sweep.splitFrom;
         return nextSweepFrom == NO_SWEEP ? earliest : Math.min(earliest, nextSweepFrom);
     }

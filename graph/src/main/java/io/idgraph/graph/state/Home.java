@@ -26,7 +26,10 @@ public final class Home implements AutoCloseable {
         SUMMARY,
         BLOCKLIST,
         GIANTS,
-        LOOKUP_COVERAGE, REFILL, REPAIRS }
+        LOOKUP_COVERAGE,
+        REFILL,
+        REPAIRS
+    }
 
     /** The rest of an event that ran out of its budget of work. */
     public interface PausedEvent {
@@ -50,7 +53,7 @@ public final class Home implements AutoCloseable {
     private final GiantLine giantLine = new GiantLine();
     private final RepairQueue repairs = new RepairQueue();
     private final SharedRates sharedRates = new SharedRates();
-private final TopList largestProfiles = new TopList();
+    private final TopList largestProfiles = new TopList();
     private final TopListRefill refillOfLargest = new TopListRefill(largestProfiles);
     private final TopList busiestHubs = new TopList();
     private LookupCoverage lookupCoverage = LookupCoverage.NONE;
@@ -153,7 +156,9 @@ private final TopList largestProfiles = new TopList();
     public void replacePolicy(Policy next) {
         counters.position++;
         setPolicy(next);
-if (edition().isAtLeast(Edition.FOURTH)) { repairs.takeOverFormer(); }
+        if (edition().isAtLeast(Edition.FOURTH)) {
+            repairs.takeOverFormer();
+        }
         if (!policy.autoRepair()) {
             blocklist.forgetSuspects();
             repairs.clear();
@@ -170,16 +175,24 @@ if (edition().isAtLeast(Edition.FOURTH)) { repairs.takeOverFormer(); }
     }
 
     /** The same for progress as the log has it, whose form goes with the edition. */
-public void repairsDone(ByteReader progress) {
-    if (edition().isAtLeast(Edition.FOURTH)) { repairsDone(RepairProgress.read(progress)); } else { repairs.former().advance(progress); }
-}
+    public void repairsDone(ByteReader progress) {
+        if (edition().isAtLeast(Edition.FOURTH)) {
+            repairsDone(RepairProgress.read(progress));
+        } else {
+            repairs.former().advance(progress);
+        }
+    }
 
-public SharedRates sharedRates() { return sharedRates; }
+    public SharedRates sharedRates() {
+        return sharedRates;
+    }
 
-/** The types whose new pairs are mostly held as shared, which {@code weak_joins: any} would change. */
-public List<String> typesKeptApart() { return policy.weakJoins() == WeakJoins.ANY ? List.of() : sharedRates.mostlyShared(); }
+    /** The types whose new pairs are mostly held as shared, which {@code weak_joins: any} would change. */
+    public List<String> typesKeptApart() {
+        return policy.weakJoins() == WeakJoins.ANY ? List.of() : sharedRates.mostlyShared();
+    }
 
-public RepairQueue repairs() {
+    public RepairQueue repairs() {
         return repairs;
     }
 
@@ -252,12 +265,12 @@ public RepairQueue repairs() {
             ready.add(out.toBytes());
         }
         List<ByteWriter> tasks = new ArrayList<>();
-repairs.writeTo(() -> {
-    tasks.add(new ByteWriter().constant(Chunk.REPAIRS));
-    return tasks.getLast();
-});
-tasks.forEach(chunk -> ready.add(chunk.toBytes()));
-return ready;
+        repairs.writeTo(() -> {
+            tasks.add(new ByteWriter().constant(Chunk.REPAIRS));
+            return tasks.getLast();
+        });
+        tasks.forEach(chunk -> ready.add(chunk.toBytes()));
+        return ready;
     }
 
     private Scan scanOf(ArrayDeque<byte[]> ready) {
@@ -297,7 +310,7 @@ return ready;
             case BLOCKLIST -> blocklist.readMore(in);
             case REFILL -> refillOfLargest.restore(in);
             case REPAIRS -> repairs.readMore(in);
-case GIANTS -> giants.apply(in);
+            case GIANTS -> giants.apply(in);
             case LOOKUP_COVERAGE -> lookupCoverage = LookupCoverage.read(in);
         }
     }
@@ -334,7 +347,7 @@ case GIANTS -> giants.apply(in);
         largestProfiles.writeTo(out);
         busiestHubs.writeTo(out);
         giantLine.writeTo(out);
-sharedRates.writeTo(out);
+        sharedRates.writeTo(out);
         return out.toBytes();
     }
 
@@ -346,7 +359,8 @@ sharedRates.writeTo(out);
         largestProfiles.restore(in);
         busiestHubs.restore(in);
         if (in.hasMore()) { // Version 1 ends here.
-            giantLine.restore(in); }
-sharedRates.restore(in);
+            giantLine.restore(in);
+        }
+        sharedRates.restore(in);
     }
 }

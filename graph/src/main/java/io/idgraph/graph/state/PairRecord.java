@@ -138,9 +138,11 @@ public record PairRecord(
     }
 
     /** No link at or below this time counts. A cut pair's may be the very link that its block has undone. */
-public long linksCountAbove() { return isHeld() && !wasLinked ? retractedAt : mark; }
+    public long linksCountAbove() {
+        return isHeld() && !wasLinked ? retractedAt : mark;
+    }
 
-public boolean isHeld() {
+    public boolean isHeld() {
         return state == PairState.HELD;
     }
 

@@ -15,15 +15,23 @@ public final class RepairQueue {
 
     RepairQueue() {}
 
-    public TaskList parts() { return parts; }
+    public TaskList parts() {
+        return parts;
+    }
 
-    public TaskList retries() { return retries; }
+    public TaskList retries() {
+        return retries;
+    }
 
     /** Empty once the tenant is under the fourth edition. */
-    public FormerRepairs former() { return former; }
+    public FormerRepairs former() {
+        return former;
+    }
 
     /** The position of the earliest event whose repair still waits, or {@link Long#MAX_VALUE}. */
-    public long earliestSplit() { return Math.min(former.earliestSplit(), Math.min(parts.earliest(), retries.earliest())); }
+    public long earliestSplit() {
+        return Math.min(former.earliestSplit(), Math.min(parts.earliest(), retries.earliest()));
+    }
 
     /** For a replayed log, which queues every task again. */
     public void dropSplitsBefore(long position) {
@@ -32,7 +40,9 @@ public final class RepairQueue {
         retries.dropBefore(position);
     }
 
-    boolean isEmpty() { return parts.isEmpty() && retries.isEmpty(); }
+    boolean isEmpty() {
+        return parts.isEmpty() && retries.isEmpty();
+    }
 
     void advance(RepairProgress progress) {
         parts.dropBelow(progress.partsDone());
@@ -40,8 +50,12 @@ public final class RepairQueue {
     }
 
     void takeOverFormer() {
-        former.pieces().forEach(piece -> retries.add(new RepairTask(RepairTask.Cause.SPLIT, piece.member(), piece.position())));
-        if (former.earliestToSweep() != Long.MAX_VALUE) { retries.add(new RepairTask(RepairTask.Cause.SWEEP, null, former.earliestToSweep())); }
+        former.pieces()
+                .forEach(
+                        piece -> retries.add(new RepairTask(RepairTask.Cause.SPLIT, piece.member(), piece.position())));
+        if (former.earliestToSweep() != Long.MAX_VALUE) {
+            retries.add(new RepairTask(RepairTask.Cause.SWEEP, null, former.earliestToSweep()));
+        }
         former.clear();
     }
 
@@ -50,7 +64,9 @@ public final class RepairQueue {
         advance(new RepairProgress(parts.end(), retries.end()));
     }
 
-    long bytes() { return former.bytes() + parts.bytes() + retries.bytes(); }
+    long bytes() {
+        return former.bytes() + parts.bytes() + retries.bytes();
+    }
 
     /** Writes all but the former repairs, in parts for {@link #readMore}. */
     void writeTo(Supplier<ByteWriter> nextChunk) {
@@ -61,5 +77,7 @@ public final class RepairQueue {
         }
     }
 
-    void readMore(ByteReader in) { (in.bool() ? parts : retries).readMore(in); }
+    void readMore(ByteReader in) {
+        (in.bool() ? parts : retries).readMore(in);
+    }
 }

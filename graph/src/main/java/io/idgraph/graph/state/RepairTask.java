@@ -25,9 +25,15 @@ public record RepairTask(Cause cause, @Nullable Identifier member, long position
 
     private static final int OBJECT_BYTES = 80;
 
-    public static RepairTask read(ByteReader in) { return new RepairTask(in.constant(Cause.values()), in.optional(Identifier::read), in.varint()); }
+    public static RepairTask read(ByteReader in) {
+        return new RepairTask(in.constant(Cause.values()), in.optional(Identifier::read), in.varint());
+    }
 
-    public void writeTo(ByteWriter out) { out.constant(cause).optional(member, Identifier::writeTo).varint(position); }
+    public void writeTo(ByteWriter out) {
+        out.constant(cause).optional(member, Identifier::writeTo).varint(position);
+    }
 
-    int bytes() { return OBJECT_BYTES + (member == null ? 0 : member.packed().length); }
+    int bytes() {
+        return OBJECT_BYTES + (member == null ? 0 : member.packed().length);
+    }
 }

@@ -16,7 +16,10 @@ public final class SharedRates {
     /** Both counts are halved here, so that old habits fade. */
     private static final int PAIRS_MAX = 1024;
 
-    private static final class Rate { int pairs; int shared; }
+    private static final class Rate {
+        int pairs;
+        int shared;
+    }
 
     private final Map<String, Rate> byType = new TreeMap<>();
 
@@ -25,16 +28,27 @@ public final class SharedRates {
     /** Notes a new pair between two profiles that has an end of this type. */
     public void note(String type, boolean heldAsShared) {
         Rate rate = byType.size() < TYPES_MAX ? byType.computeIfAbsent(type, _ -> new Rate()) : byType.get(type);
-        if (rate == null) { return; }
+        if (rate == null) {
+            return;
+        }
         rate.shared += heldAsShared ? 1 : 0;
-        if (++rate.pairs == PAIRS_MAX) { rate.pairs /= 2; rate.shared /= 2; }
+        if (++rate.pairs == PAIRS_MAX) {
+            rate.pairs /= 2;
+            rate.shared /= 2;
+        }
     }
 
     List<String> mostlyShared() {
-        return byType.entrySet().stream().filter(type -> type.getValue().pairs >= PAIRS_MIN && 2 * type.getValue().shared > type.getValue().pairs).map(Map.Entry::getKey).toList();
+        return byType.entrySet().stream()
+                .filter(type ->
+                        type.getValue().pairs >= PAIRS_MIN && 2 * type.getValue().shared > type.getValue().pairs)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
-    void writeTo(ByteWriter out) { byType.forEach((type, rate) -> out.string(type).varint(rate.pairs).varint(rate.shared)); }
+    void writeTo(ByteWriter out) {
+        byType.forEach((type, rate) -> out.string(type).varint(rate.pairs).varint(rate.shared));
+    }
 
     void restore(ByteReader in) {
         while (in.hasMore()) {

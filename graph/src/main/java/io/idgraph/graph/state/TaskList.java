@@ -15,13 +15,19 @@ public final class TaskList {
     TaskList() {}
 
     /** The number of the first task that waits. */
-    public long done() { return done; }
+    public long done() {
+        return done;
+    }
 
     /** The number that the next task will get. */
-    public long end() { return done + tasks.size(); }
+    public long end() {
+        return done + tasks.size();
+    }
 
     /** The lowest position among those that wait, or {@link Long#MAX_VALUE}. */
-    public long earliest() { return earliest; }
+    public long earliest() {
+        return earliest;
+    }
 
     public void add(RepairTask task) {
         tasks.add(task);
@@ -35,9 +41,13 @@ public final class TaskList {
         return List.copyOf(tasks.subList(first, Math.clamp(to - done, first, tasks.size())));
     }
 
-    boolean isEmpty() { return tasks.isEmpty(); }
+    boolean isEmpty() {
+        return tasks.isEmpty();
+    }
 
-    long bytes() { return bytes; }
+    long bytes() {
+        return bytes;
+    }
 
     void dropBelow(long number) {
         if (number > done) {
@@ -48,10 +58,14 @@ public final class TaskList {
 
     /** Those that stay get new numbers, which voids any search that is under way. */
     void dropBefore(long position) {
-        replaceAll(end(), tasks.stream().filter(task -> task.position() >= position).toList());
+        replaceAll(
+                end(),
+                tasks.stream().filter(task -> task.position() >= position).toList());
     }
 
-    void writeTo(ByteWriter out, long from, long to) { out.varint(done).list(between(from, to), RepairTask::writeTo); }
+    void writeTo(ByteWriter out, long from, long to) {
+        out.varint(done).list(between(from, to), RepairTask::writeTo);
+    }
 
     void readMore(ByteReader in) {
         done = in.varint();

@@ -11,8 +11,12 @@ class LineageTest {
     @Test
     void anIdThatIsLostKeepsNoCopyOfWhatItHadGained() {
         Profile giant = new Profile(new Keys(1));
-        for (int i = 0; i < 5000; i++) { byte[] member = Identifier.of("cookie:member-" + i).packed(); giant.add(member, 0, member.length, i); }
-        Lineage first = new Lineage(); Lineage second = new Lineage();
+        for (int i = 0; i < 5000; i++) {
+            byte[] member = Identifier.of("cookie:member-" + i).packed();
+            giant.add(member, 0, member.length, i);
+        }
+        Lineage first = new Lineage();
+        Lineage second = new Lineage();
         first.gain(new Lineage(), giant);
 
         second.gain(first, giant);

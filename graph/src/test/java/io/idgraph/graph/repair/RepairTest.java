@@ -103,16 +103,18 @@ class RepairTest {
         holdAPairThatNoSplitTouches();
 
         RepairSearch search = new RepairSearch();
-for (int step = 0; tenant.home.needsRepair(); step++) { Repairs repairs = tenant.read(search::nextStep);
+        for (int step = 0; tenant.home.needsRepair(); step++) {
+            Repairs repairs = tenant.read(search::nextStep);
             tenant.apply(repairs.events());
             // The progress is by turns lost, applied, and applied twice.
             IntStream.range(0, step % 3).forEach(_ -> tenant.home.repairsDone(repairs.progress()));
-            if (step % 5 == 0) { tenant = tenant.restoredCopy(); }
-// Each leader lasts longer than the one before.
-search = Integer.bitCount(step) == 1 ? new RepairSearch() : search;
+            if (step % 5 == 0) {
+                tenant = tenant.restoredCopy();
+            }
+            // Each leader lasts longer than the one before.
+            search = Integer.bitCount(step) == 1 ? new RepairSearch() : search;
         }
 
-        
         assertEveryoneIsWhole(people);
         assertThat(tenant.resolve("cookie:untouched").size()).isOne();
     }
@@ -127,7 +129,7 @@ search = Integer.bitCount(step) == 1 ? new RepairSearch() : search;
         tenant.apply(event(Op.UNLINK, "split", 0, KIOSK, "cookie:first"));
 
         assertThat(tenant.repair()).hasSize(1500);
-        
+
         assertThat(tenant.resolve(KIOSK).size()).isEqualTo(1501);
     }
 
@@ -144,11 +146,11 @@ search = Integer.bitCount(step) == 1 ? new RepairSearch() : search;
         }
         tenant.apply(event(Op.BLOCK, "kiosk", 0, KIOSK));
 
-        ScatterGather<Repairs> gather =
-                new RepairSearch().nextStep(new ReadPlanner(tenant.keys, LocalTenant.THREE_SHARDS, tenant.home.position()));
+        ScatterGather<Repairs> gather = new RepairSearch()
+                .nextStep(new ReadPlanner(tenant.keys, LocalTenant.THREE_SHARDS, tenant.home.position()));
         long bytes = 0;
         // The backlog, the tasks, the index, and the pieces' lists.
-for (int round = 0; round < 4; round++) {
+        for (int round = 0; round < 4; round++) {
             for (var question : gather.nextRound().entrySet()) {
                 bytes += tenant.answer(gather, question.getKey(), question.getValue());
             }
@@ -164,8 +166,8 @@ for (int round = 0; round < 4; round++) {
         LocalTenant before = tenant.restoredCopy();
         tenant.apply(event(Op.BLOCK, "b", 0, KIOSK));
 
-        ScatterGather<Repairs> gather =
-                new RepairSearch().nextStep(new ReadPlanner(tenant.keys, LocalTenant.THREE_SHARDS, before.home.position()));
+        ScatterGather<Repairs> gather = new RepairSearch()
+                .nextStep(new ReadPlanner(tenant.keys, LocalTenant.THREE_SHARDS, before.home.position()));
         for (var round = gather.nextRound(); !round.isEmpty(); round = gather.nextRound()) {
             round.forEach(
                     (shard, question) -> (shard == Placement.HOME ? tenant : before).answer(gather, shard, question));

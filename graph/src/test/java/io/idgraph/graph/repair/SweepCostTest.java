@@ -9,7 +9,6 @@ import io.idgraph.graph.rules.LocalTenant;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SweepCostTest {
     private static final String KIOSK = "device:kiosk";
@@ -46,7 +45,7 @@ class SweepCostTest {
         tenant.apply(event(Op.UNLINK, "split", 2, KIOSK, "cookie:first"));
 
         RepairSearch search = new RepairSearch();
-int steps = 0;
+        int steps = 0;
         for (; tenant.home.needsRepair(); steps++) {
             Repairs repairs = tenant.read(search::nextStep);
             tenant.apply(repairs.events());

@@ -173,7 +173,8 @@ public final class LocalTenant {
     public List<Event> repair() {
         List<Event> appended = new ArrayList<>();
         RepairSearch search = new RepairSearch();
-while (home.needsRepair()) { Repairs step = read(search::nextStep);
+        while (home.needsRepair()) {
+            Repairs step = read(search::nextStep);
             apply(step.events());
             home.repairsDone(step.progress());
             appended.addAll(step.events().events());

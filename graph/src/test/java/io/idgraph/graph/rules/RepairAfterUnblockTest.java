@@ -129,7 +129,6 @@ class RepairAfterUnblockTest extends BlockStory {
 
         tenant.repair();
 
-        
         assertThat(phones).noneMatch(phone -> tenant.together(LOGIN, phone));
     }
 
@@ -169,8 +168,6 @@ class RepairAfterUnblockTest extends BlockStory {
                     .isLessThan(400_000);
             round.forEach((shard, questions) -> tenant.answer(step, shard, questions));
         }
-
-        
     }
 
     private void blockAndUnblock(String identifier) {
