@@ -25,11 +25,14 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.PolicyChange;
-import io.idgraph.graph.profile.Holds;
-import io.idgraph.graph.profile.Holds.PairState;
+import io.idgraph.graph.profile.Arrivals;
+import io.idgraph.graph.profile.History;
+import io.idgraph.graph.profile.LinkFlags;
+import io.idgraph.graph.profile.MemberHolds;
+import io.idgraph.graph.profile.Partners;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.UnlinkedPairs;
 import io.idgraph.graph.query.ProfileExport;
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Table;
@@ -62,6 +65,7 @@ import org.junit.jupiter.api.Timeout;
  */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ReplicaFuzzTest {
+    private static final byte[] HELD_PARTNER = Identifier.of("login:held").packed();
     private static final int MUTANTS = 3_000 * Mutator.EFFORT;
     private static final long ALLOCATED_BYTES_MAX = 64 << 20;
     private static final TenantRef TENANT = new TenantRef(1, 7);
@@ -166,20 +170,33 @@ class ReplicaFuzzTest {
 
     @Test
     void theRecordOfTwins() {
+        fuzzTwins(
+                History.NONE,
+                new UnlinkedPairs(1, 1, 0, 1, HELD_PARTNER, 1, 1, 1, 1, 1, Arrivals.NONE.with(1767225600000L, 1)));
+    }
+
+    @Test
+    void theRecordOfTwinsWithHistories() {
+        Partners.Editor partners = Partners.NONE.edit().add(Partners.Count.PARTNERS, 1);
+        partners.hold(HELD_PARTNER, 0, HELD_PARTNER.length);
+        partners.noteArrivals(1767225600000L, 1);
+
+        fuzzTwins(History.withMatch(History.BLANK | History.CONTESTED, 2), partners.done());
+    }
+
+    private void fuzzTwins(long history, MemberHolds holds) {
         var keys = new Keys(TENANT.seed());
         var profile = new Profile(keys);
         for (Identifier member : identifiers("login:a", "cookie:a", "login:b", "cookie:b")) {
-            profile.add(member.packed(), 0, member.packed().length, profile.size());
+            int number = profile.add(member.packed(), 0, member.packed().length, profile.size());
+            profile.setHistory(number, history);
+            if (history != History.NONE) {
+                profile.raiseSeen(number, 1);
+            }
         }
-        profile.link(0, 1, 1);
-        profile.link(2, 3, 1);
-        profile.holds()
-                .change(
-                        1,
-                        Identifier.of("login:held").packed(),
-                        0,
-                        Kind.COOKIE,
-                        new Holds.Change(PairState.NONE, PairState.HELD, 1, 1, 1, 1, 1767225600000L));
+        profile.link(0, 1, 1, LinkFlags.NONE);
+        profile.link(2, 3, 1, LinkFlags.NONE);
+        profile.holds().set(1, holds);
         profile.splitOffTwin(BitSet.valueOf(new long[] {0b1100}));
 
         fuzz(List.of(List.of(new ByteWriter().add(profile::writeTo).toBytes())), damaged -> {

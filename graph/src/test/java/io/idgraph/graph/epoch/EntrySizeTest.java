@@ -63,8 +63,19 @@ class EntrySizeTest {
     }
 
     @Test
-    void profilesWithManyHeldPairsDoNotTravel() {
+    void aProfileTravelsWithFewOfItsHeldPartners() {
         tenant.home.changePolicy(cap());
+        holdPairsBetweenFullProfiles();
+
+        EpochPlan plan = tenant.draft(List.of(unlinkOfAll())).plan();
+
+        // Each member has fifteen, and lists one.
+        assertThat(plan.byteSize()).isLessThan(PAIR_RECORDS_BYTES + Event.IDENTIFIERS_MAX * MEMBERS * 2 * 512);
+    }
+
+    @Test
+    void profilesThatListManyHeldPairsDoNotTravel() {
+        tenant.home.changePolicy(cap().underThirdEdition());
         holdPairsBetweenFullProfiles();
 
         EpochPlan plan = tenant.draft(List.of(unlinkOfAll())).plan();

@@ -9,6 +9,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.query.WholeResolution;
 import io.idgraph.graph.result.Decided;
@@ -32,7 +33,7 @@ class BoundedCostTest {
 
     @BeforeEach
     void allowGiants() {
-        tenant.home.changePolicy(new PolicyChange(100_000, null, null, false, null, null));
+        tenant.home.changePolicy(new PolicyChange(100_000, null, null, false, null, null).withWeakJoins(WeakJoins.ANY));
     }
 
     @Test

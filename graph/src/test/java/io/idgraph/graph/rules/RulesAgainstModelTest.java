@@ -160,7 +160,8 @@ class RulesAgainstModelTest {
 
     /** Builds a chain with short cuts and a hub, then keeps cutting and joining it at a few places. */
     private int cutAndJoin(ModelComparison comparison, int size, int steps) {
-        comparison.setPolicy(new Policy(size - 10, Map.of("crm", size / 4 - 20), Set.of(), true));
+        comparison.setPolicy(
+                new Policy(size - 10, Map.of("crm", size / 4 - 20), Set.of(), true).withEmails(false, true));
         List<List<String>> joints = new ArrayList<>();
         List<Event> build = new ArrayList<>();
         for (int i = 1; i < size; i++) {

@@ -96,7 +96,8 @@ public final class Households {
         }
         if (dice < 195) {
             Op op = pick(List.of(Op.UNLINK, Op.UNLINK, Op.RETRY, Op.RETRY, Op.RELEASE));
-            return event(op, random.nextInt(4) == 0 ? anyOf(2) : pick(links).identifiers());
+            List<String> named = pick(links).identifiers();
+            return event(op, random.nextInt(4) == 0 || named.size() < 2 ? anyOf(2) : named);
         }
         return dice < 199 ? event(Op.PART, anyOf(random.nextInt(1, 3))) : crowd();
     }
