@@ -35,7 +35,7 @@ public final class Splitter {
 
     /** Hears of each piece just before it is saved. */
     public interface PieceWatcher {
-        /** @param splitAt that of the profile from which it came */
+        /** The position is the {@link Profile#splitAt} of the profile from which it came. */
         void pieceMade(Profile piece, long splitAt);
     }
 

@@ -13,7 +13,7 @@ public final class Flags {
     /** A link's {@code ts} may be from a fast clock, so it raises the mark of a retracted pair without linking it. */
     public static final int UNSURE = 4;
 
-    /** A salvage states a hold or a block as it was. No other write may, so a batch's check does not know this one. */
+    /** A salvage of release 0.4.0 stated a hold or a block as it was. No write may now, so a batch's check does not know this one. */
     public static final int STATED = 8;
 
     static final int KNOWN = CONFIRMED | RECEIVED | UNSURE;

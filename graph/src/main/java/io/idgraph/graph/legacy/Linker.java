@@ -14,7 +14,6 @@ import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.result.HoldReason;
-import io.idgraph.graph.result.HoldTraits;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Home;
@@ -81,7 +80,7 @@ final class Linker {
         if (!tried && op == Op.LINK && ts > before.mark() && !before.isHeld()) {
             pairs.write(a, b, before, before.afterUnsureLink(ts));
         }
-        HoldTraits held = tried ? tryPair(event, a, b, before, Math.max(ts, before.mark())) : before.traits();
+        HoldReason held = tried ? tryPair(event, a, b, before, Math.max(ts, before.mark())) : before.reason();
         if (held != null) {
             int placeA = outcomes.placeOf(first, a.array, a.offset, a.length);
             outcomes.noteHeld(placeA, outcomes.placeOf(second, b.array, b.offset, b.length), held);
@@ -90,8 +89,8 @@ final class Linker {
         return tried ? Status.APPLIED : Status.STALE;
     }
 
-    /** Links the pair and returns null, or holds it and returns how. */
-    private @Nullable HoldTraits tryPair(EventCursor event, End a, End b, PairRecord before, long mark) {
+    /** Links the pair and returns null, or holds it and returns why. */
+    private @Nullable HoldReason tryPair(EventCursor event, End a, End b, PairRecord before, long mark) {
         HoldReason reason = trial.reasonToHold(event, a, b, before);
         PairRecord held = reason == null ? null : trial.held(event, a, b, before, reason, mark);
         if (held != null) {
@@ -108,7 +107,7 @@ final class Linker {
             hubs.noteNewPartner(a, b.kind);
             hubs.noteNewPartner(b, a.kind);
         }
-        return held == null ? null : held.traits();
+        return reason;
     }
 
     /** The better owner's ID survives, and the other follows the owner that it has at this moment. */

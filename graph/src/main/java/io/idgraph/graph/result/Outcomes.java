@@ -7,7 +7,6 @@ import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * run      the first position as a varint; events at consecutive positions; END_OF_RUN
  * event    a byte: the status, plus STILL_CONNECTED or ALSO_STALE. After HELD: a blob of holds
- * holds    a list of identifiers; then for each held pair a byte with its ends' places in that list, and its {@link HoldTraits}
+ * holds    a list of identifiers; then for each held pair a byte with its ends' places in that list, and a byte
+ *          whose low three bits are its reason. Only release 0.4.0 set the others
  * </pre>
  */
 public final class Outcomes {
     public static final Outcomes NONE = new Outcomes(0, new byte[0]);
 
     private static final Status[] STATUSES = Status.values();
+    private static final HoldReason[] REASONS = HoldReason.values();
+    private static final int REASON_MASK = 7;
     private static final int STATUS_MASK = 3;
     private static final int STILL_CONNECTED = 4;
     private static final int ALSO_STALE = 8;
@@ -110,23 +112,17 @@ public final class Outcomes {
             return List.of();
         }
         List<HeldPair> pairs = new ArrayList<>();
-        forEachHeld(event, (pair, _) -> pairs.add(pair));
-        return pairs;
-    }
-
-    public void forEachHeld(int event, BiConsumer<HeldPair, HoldTraits> action) {
-        if (status(event) != Status.HELD) {
-            return;
-        }
         int start = index().offsets[event] + 1;
         ByteReader holds = new ByteReader(bytes, start, bytes.length - start).nested();
         List<Identifier> ends = holds.list(Identifier::read);
         while (holds.hasMore()) {
             int places = holds.u8();
-            HoldTraits traits = HoldTraits.of(holds.u8());
-            Identifier one = ends.get(places / Event.IDENTIFIERS_MAX);
-            action.accept(HeldPair.of(one, ends.get(places % Event.IDENTIFIERS_MAX), traits.reason()), traits);
+            pairs.add(HeldPair.of(
+                    ends.get(places / Event.IDENTIFIERS_MAX),
+                    ends.get(places % Event.IDENTIFIERS_MAX),
+                    REASONS[holds.u8() & REASON_MASK]));
         }
+        return pairs;
     }
 
     private Index index() {
@@ -181,8 +177,8 @@ public final class Outcomes {
         }
 
         /** Notes a held pair for the event that is added next. */
-        public void noteHeld(int placeA, int placeB, HoldTraits traits) {
-            heldPairs.u8(placeA * Event.IDENTIFIERS_MAX + placeB).u8(traits.code());
+        public void noteHeld(int placeA, int placeB, HoldReason reason) {
+            heldPairs.u8(placeA * Event.IDENTIFIERS_MAX + placeB).constant(reason);
         }
 
         public void add(Status status) {

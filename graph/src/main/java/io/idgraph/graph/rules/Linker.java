@@ -59,10 +59,10 @@ final class Linker {
                 End b = workspace.end(j);
                 Claim claim = applyToPair(event, a, b);
                 anyStale |= claim == null;
-                if (claim != null && claim.isHeld()) {
+                if (claim != null && claim.reason() instanceof HoldReason reason) {
                     anyHeld = true;
                     int placeA = outcomes.placeOf(i, a.array, a.offset, a.length);
-                    outcomes.noteHeld(placeA, outcomes.placeOf(j, b.array, b.offset, b.length), claim.traits());
+                    outcomes.noteHeld(placeA, outcomes.placeOf(j, b.array, b.offset, b.length), reason);
                 }
             }
         }

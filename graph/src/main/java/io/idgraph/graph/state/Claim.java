@@ -7,7 +7,6 @@ import io.idgraph.graph.profile.Partners;
 import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.HoldReason;
-import io.idgraph.graph.result.HoldTraits;
 import io.idgraph.graph.result.Trust;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -104,10 +103,6 @@ public record Claim(
 
     public boolean is(int flag) {
         return (flags & flag) != 0;
-    }
-
-    public HoldTraits traits() {
-        return new HoldTraits(Objects.requireNonNull(reason), trust(), is(CUT), false, false);
     }
 
     public Claim with(int flag, boolean set) {

@@ -8,7 +8,6 @@ import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.HoldReason;
-import io.idgraph.graph.result.HoldTraits;
 import io.idgraph.graph.result.Trust;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -114,27 +113,6 @@ public record PairRecord(
     /** The lowest time of a release that is no older than a retraction. One that is assumed came before the upgrade. */
     public long releasableFrom(long upgradedAt) {
         return retractionIsAssumed ? Math.min(retractedAt, upgradedAt) : retractedAt;
-    }
-
-    /** Null unless the pair is held. */
-    public @Nullable HoldTraits traits() {
-        return reason == null ? null : new HoldTraits(reason, trust, wasLinked, partedAPerson, reserves);
-    }
-
-    /** This pair, held as an outcome says that it was. */
-    public PairRecord heldAs(HoldTraits traits, long newMark, long newBlock) {
-        PairRecord held = heldAgain(traits.reason(), newMark, traits.trust(), newBlock, traits.reserves());
-        return new PairRecord(
-                held.state,
-                held.reason,
-                newMark,
-                traits.wasLinked(),
-                held.trust,
-                held.retractedAt,
-                retractionIsAssumed,
-                newBlock,
-                traits.partedAPerson(),
-                held.reserves);
     }
 
     /** No link at or below this time counts. A cut pair's may be the very link that its block has undone. */

@@ -9,11 +9,14 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.result.Changes;
+import io.idgraph.graph.result.Trust;
 import io.idgraph.graph.rules.LocalTenant;
+import io.idgraph.graph.rules.OldLogs;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.SliceContent;
 import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
@@ -82,6 +85,63 @@ class EpochTest {
         }
         assertThat(List.of(settledRepeats, repeatsUnsettled, plansTooLarge, runsRestored))
                 .allMatch(count -> count > SEEDS);
+    }
+
+    /** Half of the tenants come from the third edition. Links are confirmed by their flag, and by coming another day. */
+    @Test
+    void confirmationsIntroductionsAndHubs() {
+        int settledRepeats = 0;
+        for (int seed = 0; seed < SEEDS * 2; seed++) {
+            start(seed, seed % 3 == 0 ? Keys.colliding(seed, 2 + seed % 5) : new Keys(seed));
+
+            if (seed % 2 == 0) {
+                List.of(home, spread.home).forEach(each -> each.changePolicy(PolicyChange.NONE.underThirdEdition()));
+            }
+            OldLogs log = new OldLogs(seed, true);
+            List<Event> links = new ArrayList<>();
+            for (int epoch = 0; epoch < 80; epoch++) {
+                if (epoch == 20) {
+                    List.of(home, spread.home).forEach(each -> each.changePolicy(PolicyChange.upgrade(1)));
+                }
+                boolean repeats = !links.isEmpty() && random.nextBoolean();
+                List<Event> events = Stream.generate(() -> repeats ? again(links) : log.next())
+                        .limit(1 + random.nextInt(12))
+                        .toList();
+                events.stream().filter(event -> event.op() == Op.LINK).forEach(links::add);
+                submit(events);
+                if (epoch % 40 == 10 && !links.isEmpty()) {
+                    submit(crowdAround(links.getLast()));
+                }
+                disturb();
+            }
+            assertSameAsOneSlice("seed " + seed);
+            assertThat(spread.home.chunksBesideGiants())
+                    .as("seed %d", seed)
+                    .containsExactlyElementsOf(home.chunksBesideGiants());
+            settledRepeats += spread.settledRepeats;
+            spread.close();
+        }
+        assertThat(settledRepeats).isGreaterThan(SEEDS * 10);
+    }
+
+    @Test
+    void aSettledRepeatConfirmsItsPairs() {
+        long ts = 1_700_000_000_000L;
+        start(1, new Keys(1));
+        spread.spreadOver(List.of(1, 2, 3));
+        submit(List.of(LocalTenant.link(ts, "login:a", "cookie:b"), LocalTenant.link(ts, "login:a", "cookie:c")));
+
+        submit(List.of(
+                LocalTenant.flagged(Flags.CONFIRMED, ts, "login:a", "cookie:b"),
+                LocalTenant.link(ts + Event.AHEAD_MILLIS_MAX, "login:a", "cookie:c")));
+
+        assertThat(spread.settledRepeats).isEqualTo(2);
+        submit(List.of(event(Op.BLOCK, 1, "login:a")));
+        assertSameAsOneSlice("confirmed");
+        List<Trust> trust = new ArrayList<>();
+        whole.walkPairs(
+                0, 10, (_, name, value) -> trust.add(Claim.hold(name, value).trust()));
+        assertThat(trust).containsExactly(Trust.CONFIRMED, Trust.CONFIRMED);
     }
 
     @Test
@@ -313,6 +373,24 @@ class EpochTest {
         }
         sent.add(event);
         return event;
+    }
+
+    private Event again(List<Event> links) {
+        Event link = links.get(random.nextInt(links.size()));
+        long ts = link.ts() + random.nextInt(3) * Event.AHEAD_MILLIS_MAX / 3;
+        return new Event(Op.LINK, null, ts, link.identifiers(), random.nextInt(4) == 0 ? Flags.CONFIRMED : Flags.NONE);
+    }
+
+    private static List<Event> crowdAround(Event link) {
+        return IntStream.range(0, 60)
+                .mapToObj(i -> new Event(
+                        Op.LINK,
+                        null,
+                        link.ts(),
+                        List.of(
+                                link.identifiers().getFirst(),
+                                LocalTenant.identifier("email:stranger" + i + "@example.com"))))
+                .toList();
     }
 
     private String spell(int number) {

@@ -3,6 +3,7 @@ package io.idgraph.graph.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.rules.BlockedTown.Score;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -21,12 +22,15 @@ class BlockedTownTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"200, 10, 3", "50, 40, 8", "10, 400, 12"})
-    void onlyAFewOfAPlaceholdersVisitorsStaySplit(int placeholders, int visitors, int splitAtEach) {
-        Score score = score(PolicyChange.NONE, placeholders, town -> town.placeholder(visitors));
+    @CsvSource({"200, 10, 3", "50, 40, 8", "10, 400, 26"})
+    void onlyAFewOfAPlaceholdersVisitorsStaySplitWhereBrowsersMayJoinThem(
+            int placeholders, int visitors, int splitAtEach) {
+        Consumer<BlockedTown> story = town -> town.placeholder(visitors);
+        Score score = score(PolicyChange.NONE.withWeakJoins(WeakJoins.ANY), placeholders, story);
 
         assertThat(score.merged()).isZero();
         assertThat(score.split()).isLessThanOrEqualTo(placeholders * splitAtEach);
+        assertThat(score(PolicyChange.NONE, placeholders, story).merged()).isZero();
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Partners;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.ProfileExport;
@@ -36,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -138,13 +140,21 @@ public final class LocalTenant {
 
     /** No read shows a seen time yet, so this takes it from the record. */
     public long seen(Identifier identifier) {
+        return fromRecord(identifier, Profile::seen);
+    }
+
+    public Partners partners(Identifier identifier) {
+        return fromRecord(identifier, (profile, member) -> profile.holds().of(member));
+    }
+
+    private <T> T fromRecord(Identifier identifier, BiFunction<Profile, Integer, T> read) {
         ProfileReader reader = new ProfileReader();
         for (int i = 0, count = slice.candidates(keys.identifier(identifier.packed())); i < count; i++) {
             reader.fetch(home.giantsOr(slice, slice.candidate(i)), slice.candidate(i));
             Profile profile = reader.unpack(new Profile(keys));
             int member = profile.members().indexOf(identifier);
             if (member != IdentifierList.ABSENT) {
-                return profile.seen(member);
+                return read.apply(profile, member);
             }
         }
         throw new AssertionError(identifier + " is unknown");

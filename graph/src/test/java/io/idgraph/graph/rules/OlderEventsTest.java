@@ -105,15 +105,16 @@ class OlderEventsTest {
     }
 
     @Test
-    void repairRejoinsNothingHoweverSoonTheUnblockFollows() {
+    void repairRejoinsEverythingHoweverSoonTheUnblockFollows() {
         tenant.apply(link(1, KIOSK, "cookie:a"), link(1, KIOSK, "cookie:b"), link(1, KIOSK, "cookie:c"));
 
         tenant.apply(
                 event(Op.BLOCK, "b", 2, KIOSK),
                 link(3, KIOSK, "cookie:a", "cookie:d"),
                 event(Op.UNBLOCK, "u", 4, KIOSK));
+        tenant.repair();
 
-        assertThat(tenant.repair()).isEmpty();
+        assertThat(tenant.resolve(KIOSK).size()).isEqualTo(5);
     }
 
     @Test

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a rejoin relies on: which block a pair is due to, and that a retry is enough. */
 class RejoinTest extends BlockStory {
@@ -47,7 +46,6 @@ class RejoinTest extends BlockStory {
     }
 
     @Test
-    @ExpectedToFail(value = "a piece that has changed may be somebody else's", withExceptions = AssertionError.class)
     void andAfterItsPieceHasGainedACookie() {
         tenant.apply(link(1, LOGIN, TABLET), link(2, EMAIL, TABLET), flagged(Flags.CONFIRMED, 3, LOGIN, WORK));
         send(Op.BLOCK, EMAIL);
@@ -72,7 +70,6 @@ class RejoinTest extends BlockStory {
     }
 
     @Test
-    @ExpectedToFail(value = "her login no longer lists what it was cut from", withExceptions = AssertionError.class)
     void herBrowserComesBackAfterHerLoginHasHadManyHeldPairs() {
         tenant.apply(link(1, LOGIN, EMAIL, TABLET));
         blockTheLoginForLong();
@@ -190,7 +187,6 @@ class RejoinTest extends BlockStory {
     }
 
     @Test
-    @ExpectedToFail(value = "her login waits for the placeholder", withExceptions = AssertionError.class)
     void norOneOfAPieceWithHerOwnEmailThatHasChanged() {
         tenant.apply(link(1, LOGIN, FRIEND), link(1, LOGIN, TABLET));
         send(Op.BLOCK, FRIEND);

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Automatic repair gives nobody what a rejoin could still bring back. */
+/** Automatic repair gives nobody what an unblock brings back. */
 class RepairAfterUnblockTest extends BlockStory {
     @Test
     void repairGivesAwayNoUnblockedPhoneWhenTheStrangersProfileSplits() {
@@ -39,13 +39,16 @@ class RepairAfterUnblockTest extends BlockStory {
 
         splitHerProfile();
 
-        assertThat(tenant.repair()).isEmpty();
+        tenant.repair();
+
+        assertThat(tenant.together(FRIEND, PHONE)).isTrue();
+        assertThat(tenant.together(LOGIN, PHONE)).isFalse();
     }
 
     @Test
     void soManyHeldPairsDoNotStopRepairWhereNoBlockHasCutAnything() {
         blockAndUnblock("device:other");
-        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, LOGIN));
         holdPairsWithThePhone(1000);
 
         send(Op.UNLINK, FRIEND, PHONE);
@@ -57,7 +60,7 @@ class RepairAfterUnblockTest extends BlockStory {
     @Test
     void norDoFourHundredAtAnEndWhoseOwnBlockWasLifted() {
         blockAndUnblock(PHONE);
-        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, LOGIN));
         holdPairsWithThePhone(400);
 
         send(Op.UNLINK, FRIEND, PHONE);
@@ -69,7 +72,7 @@ class RepairAfterUnblockTest extends BlockStory {
     @Test
     void aBlockOfAnEarlierReleaseCountsToo() {
         tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
-        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, LOGIN));
         holdPairsWithThePhone(1000);
         send(Op.BLOCK, PHONE);
         tenant.repair();
@@ -85,7 +88,8 @@ class RepairAfterUnblockTest extends BlockStory {
     @Test
     void repairGivesAwayNoPhoneThatOnlyHisDeviceTiedToHim() {
         tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, "email:bob@example.com", "device:bobs"));
-        tenant.apply(link(3, PHONE, "device:bobs"), link(4, PHONE, TABLET));
+        send(Op.RELEASE, PHONE, "device:bobs");
+        tenant.apply(link(4, PHONE, LOGIN));
         send(Op.BLOCK, PHONE);
         send(Op.UNBLOCK, PHONE);
         tenant.apply(link(5, PHONE, "cookie:wrong"));
@@ -98,7 +102,7 @@ class RepairAfterUnblockTest extends BlockStory {
 
     @Test
     void repairGivesAwayNoPhoneThatWasUnblockedWithoutARejoin() {
-        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE, TABLET));
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, LOGIN));
         send(Op.BLOCK, PHONE);
         tenant.repair();
         send(Op.UNBLOCK, PHONE);
@@ -111,12 +115,12 @@ class RepairAfterUnblockTest extends BlockStory {
     }
 
     @Test
-    void norWhenASweepFindsTheTwoPairsInDifferentSteps() {
+    void norWhenRepairFindsTheTwoPairsInDifferentSteps() {
         List<String> phones = IntStream.range(0, 40)
                 .mapToObj(i -> "phone:+141555501" + (10 + i))
                 .toList();
         tenant.apply(link(1, LOGIN, EMAIL, TABLET));
-        phones.forEach(phone -> tenant.apply(link(2, "login:" + phone, phone), link(3, phone, TABLET)));
+        phones.forEach(phone -> tenant.apply(link(2, "login:" + phone, phone), link(3, phone, LOGIN)));
         phones.forEach(phone -> send(Op.BLOCK, phone));
         tenant.repair();
         phones.forEach(phone -> send(Op.UNBLOCK, phone));
@@ -134,7 +138,7 @@ class RepairAfterUnblockTest extends BlockStory {
 
     @Test
     void onceItsCutPairIsRetractedThePhoneIsFree() {
-        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, LOGIN));
         send(Op.BLOCK, PHONE);
         send(Op.UNBLOCK, PHONE);
         send(Op.UNLINK, FRIEND, PHONE);
@@ -189,7 +193,7 @@ class RepairAfterUnblockTest extends BlockStory {
     }
 
     private void assertHerSplitLeavesHisPhone(int pairsHeldByItsBlock) {
-        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, TABLET));
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(2, FRIEND, PHONE), link(3, PHONE, LOGIN));
         send(Op.BLOCK, PHONE);
         tenant.repair();
         IntStream.range(0, pairsHeldByItsBlock).forEach(i -> tenant.apply(link(4, PHONE, "cookie:meanwhile" + i)));

@@ -99,6 +99,23 @@ class ReplayTest {
         assertThat(sum.getValue()).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, true, 3702920943", "2, true, 3911983392", "3, false, 1155084839"})
+    void waitsAndReservationsGiveWhatTheFourthReleaseGave(int seed, boolean hashed, long expected) {
+        LocalTenant tenant = new LocalTenant();
+        tenant.home.changePolicy(PolicyChange.NONE.withEmails(true, hashed).underThirdEdition());
+        OldLogs log = new OldLogs(seed, hashed);
+        CRC32 sum = new CRC32();
+        for (int step = 0; step < 20_000; step++) {
+            Decided decided = tenant.apply(log.next());
+            sum.update(decided.changes());
+            sum.update((decided.outcomes().status(0) + " " + decided.outcomes().held(0)).getBytes(UTF_8));
+        }
+        sum.update(tenant.state().toString().getBytes(UTF_8));
+
+        assertThat(sum.getValue()).isEqualTo(expected);
+    }
+
     private static String anyType(int number, Random random) {
         String address = "email:e" + number + "@example.com";
         return switch (number % 6) {

@@ -114,18 +114,17 @@ class SecondEmailTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {LOGIN, "loyalty:99887766"})
-    void aCustomerWhoComesBackToATillIsNotConfirmedByTheDay(String till) {
+    @ValueSource(strings = {"login:till", "loyalty:99887766"})
+    void aTillIsBlockedBeforeItsCustomersComeBackAnotherDay(String till) {
         tenant.apply(link(NOW, OWN, till));
         IntStream.range(0, 18).forEach(i -> tenant.apply(link(NOW, till, friend(i))));
         tenant.apply(link(NOW, till, SECOND, "phone:+14155550163"));
 
+        tenant.repair();
         tenant.apply(link(NOW + DAY, till, friend(0)), link(NOW + DAY, till, SECOND, "phone:+14155550163"));
 
         assertThat(tenant.resolve(friend(0)).size()).isOne();
         assertThat(tenant.together(OWN, SECOND)).isFalse();
-        assertThat(tenant.status(flagged(Flags.CONFIRMED, NOW + DAY, till, friend(1))))
-                .isEqualTo(Status.APPLIED);
     }
 
     @Test
