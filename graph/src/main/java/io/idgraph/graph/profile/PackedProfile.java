@@ -227,11 +227,11 @@ public final class PackedProfile {
     }
 
     private static int flags(long edge) {
-        return ((int) edge >> MEMBER_BITS & 3) | ((int) edge >> 2 * MEMBER_BITS & 12);
+        return ((int) edge >> MEMBER_BITS & 3) | ((int) edge >> (2 * MEMBER_BITS) & 12);
     }
 
     private static long bitsOf(int flags) {
-        return (flags & 3) << MEMBER_BITS | (flags & 12) << 2 * MEMBER_BITS;
+        return (flags & 3L) << MEMBER_BITS | (flags & 12L) << (2 * MEMBER_BITS);
     }
 
     /** 1 if both ends are among the members, else 0. */

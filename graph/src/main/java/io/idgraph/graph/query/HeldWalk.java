@@ -33,7 +33,7 @@ public final class HeldWalk {
     private long nextKey;
     private int roundsLeft = ROUNDS_MAX;
 
-    /** @param touching unless there are none, only the pairs of these identifiers are taken */
+    /** Takes only the pairs that touch one of these identifiers, unless there are none. */
     public HeldWalk(Rounds rounds, long fromKey, int limit, Collection<Identifier> touching) {
         this.rounds = rounds;
         this.limit = limit;

@@ -38,7 +38,7 @@ public record ProfileTally(
         implements Tally {
     private static final int COUNTS_PER_KIND = 3;
 
-    /** @param shown as the profile spells it */
+    /** A member that was asked for, as the profile spells it. */
     public record End(Identifier shown, Member member) {}
 
     private record RemoteParty(ProfileTally profile, Identifier shown, Member member) implements Party {

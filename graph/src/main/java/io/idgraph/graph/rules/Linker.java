@@ -58,8 +58,9 @@ final class Linker {
                 End a = workspace.end(i);
                 End b = workspace.end(j);
                 Claim claim = applyToPair(event, a, b);
+                HoldReason reason = claim == null ? null : claim.reason();
                 anyStale |= claim == null;
-                if (claim != null && claim.reason() instanceof HoldReason reason) {
+                if (reason != null) {
                     anyHeld = true;
                     int placeA = outcomes.placeOf(i, a.array, a.offset, a.length);
                     outcomes.noteHeld(placeA, outcomes.placeOf(j, b.array, b.offset, b.length), reason);
