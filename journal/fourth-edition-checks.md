@@ -44,6 +44,20 @@ A test that can never pass guards nothing, so each is now a scenario that pins t
 | The two failing tests of `UnnoticedHubsTest` | Two tests there: the listed fillers' hashes, and the slow till's remedy |
 | The upgrade from the first edition in `RulesAgainstModelTest`, and its households | `UpgradeTest` and `ReplayTest`; two tests on `Households` |
 
+## Accuracy
+
+`RightPeopleTest` with `-Didgraph.firstSeed=101`: ten seeds of 5,000 shoppers under the default policy, in percent of people.
+
+| Habits | Merged | Split | With a wrong phone |
+|---|---|---|---|
+| Typical, 0.4.0 | 0.025 | 6.736 | 0.016 |
+| Typical, now | 0.012 | 6.734 | 0.010 |
+| Harsh, 0.4.0 | 0.169 | 13.274 | 0.037 |
+| Harsh, now | 0.086 | 13.270 | 0.014 |
+
+A hundredth of a percent is half a person for each seed, so the typical rows rest on few cases. These shoppers always give a phone together with an email, so they show
+neither most of the gain in phones nor the cost to senders that name phones alone. The test's bounds were 0.3% and 13%, and are now 0.4.0's score for its seed, plus half a point of splits.
+
 ## One checker
 
 | Option | Verdict |

@@ -21,6 +21,9 @@ class RightPeopleTest {
     private static final int SEEDS_IN_TABLE = 10;
     private static final PolicyChange FIRST_RULES = PolicyChange.NONE.underFirstEdition();
 
+    /** What 0.4.0 scored with the same seed. */
+    private static final Score THIRD_EDITION = new Score(0.021, 6.638, 0.042);
+
     @Test
     void theDefaultPolicyKeepsStrangersApartAndPeopleWhole() {
         Score now = score(1, Habits.TYPICAL, PolicyChange.NONE);
@@ -30,8 +33,9 @@ class RightPeopleTest {
             printTable(firstSeed);
         }
 
-        assertThat(now.merged()).isLessThanOrEqualTo(0.3);
-        assertThat(now.split()).isLessThanOrEqualTo(13);
+        assertThat(now.merged()).isLessThanOrEqualTo(THIRD_EDITION.merged());
+        assertThat(now.split()).isLessThanOrEqualTo(THIRD_EDITION.split() + 0.5);
+        assertThat(now.wrongPhone()).isLessThanOrEqualTo(THIRD_EDITION.wrongPhone());
         assertThat(before.merged()).isGreaterThan(3);
         assertThat(before.split()).isGreaterThan(1.5 * now.split());
     }
