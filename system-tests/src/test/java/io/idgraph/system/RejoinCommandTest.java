@@ -74,7 +74,8 @@ class RejoinCommandTest {
 
         assertThat(run.err()).contains("--rejoin is not needed");
         long position = run.json().get("position").asLong();
-        JsonNode next = tenant.call(Request.get("log").with("after", position).waiting(Duration.ofSeconds(30)));
+        tenant.call(Request.get("changes").with("after", position).waiting(Duration.ofSeconds(30)));
+        JsonNode next = tenant.call(Request.get("log").with("after", position));
         assertThat(next.at("/events/0/id").asText()).startsWith("auto-retry-");
         assertThat(sizeOfAnn("automatic")).isEqualTo(2);
     }

@@ -58,7 +58,8 @@ class WeakJoinsTest {
 
         long position = link("login:bob").get("position").asLong();
 
-        JsonNode entry = get("/log?wait=30&after=" + position).at("/events/0");
+        get("/changes?wait=30&after=" + position);
+        JsonNode entry = get("/log?after=" + position).at("/events/0");
         assertThat(entry.get("op").asText()).isEqualTo("part");
         assertThat(entry.get("identifiers")).map(JsonNode::asText).containsExactly("cookie:tablet");
         assertThat(get("/resolve?identifier=email:guest@example.com")
