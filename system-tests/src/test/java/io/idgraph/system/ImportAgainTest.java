@@ -13,7 +13,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(SharedCluster.class)
 class ImportAgainTest {
@@ -36,7 +35,6 @@ class ImportAgainTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it needs the fourth edition's introductions", withExceptions = AssertionError.class)
     void aPhoneOfTwoLoginsJoinsNoGuest(@TempDir Path directory) throws IOException {
         Tenant tenant = SharedCluster.newTenant("shared-phone", Map.of("phone_region", "US"));
         Path file = Files.writeString(

@@ -26,6 +26,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.profile.Arrivals;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.LinkFlags;
@@ -244,7 +245,9 @@ class ReplicaFuzzTest {
             replica.work(Integer.MAX_VALUE);
             assertThat(result).isCompleted();
         };
-        var policy = new ByteWriter().add(PolicyChange.NONE::writeTo).varint(0);
+        var policy = new ByteWriter()
+                .add(PolicyChange.NONE.withWeakJoins(WeakJoins.ANY)::writeTo)
+                .varint(0);
         commit.accept(Command.of(Command.Kind.POLICY, TENANT, policy).carrying(request(0, 1)));
         commit.accept(Command.of(Command.Kind.MOVE_GIANT_LINE, TENANT, new ByteWriter().varint(GIANT_LINE)));
         commit.accept(epoch(replica, draft(replica, FIRST), 0));
