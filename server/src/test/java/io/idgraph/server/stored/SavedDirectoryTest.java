@@ -40,7 +40,7 @@ class SavedDirectoryTest {
             TestClient admin = cluster.admin();
             JsonNode answers = facts.get("answers");
             assertThat(answers.findValues("redirected_from")).isNotEmpty();
-            boolean isOfCurrentEdition = archive.getFileName().toString().startsWith("0.4.");
+            boolean isOfCurrentEdition = archive.getFileName().toString().startsWith("0.5.");
             Map<String, Upgrade> upgrades = new HashMap<>();
             answers.forEachEntry((path, saved) -> {
                 String tenant = path.replaceFirst("^(/v1/tenants/[^/]+).*", "$1");

@@ -24,10 +24,11 @@ record Upgrade(JsonNode savedPosition, long position) {
         JsonNode added = admin.get(tenant + "/log?after=" + end).ok().get("events");
         assertThat(added).hasSize(1);
         JsonNode entry = added.get(0);
-        assertThat(List.of("op", "confirm_emails", "hashed_emails"))
+        assertThat(List.of("op", "weak_joins", "confirm_emails", "hashed_emails"))
                 .map(field -> entry.get(field).asText())
                 .containsExactly(
                         "policy",
+                        "first",
                         saved.path("confirm_emails").asText("false"),
                         saved.path("hashed_emails").asText("false"));
         assertThat(System.currentTimeMillis() - entry.get("ts").asLong())
