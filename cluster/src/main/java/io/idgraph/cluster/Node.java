@@ -128,7 +128,7 @@ public final class Node {
         control.reportProblems(census::problems);
         new Replayer(homes, shards).serve(calls);
         var logArchiver = new LogArchiver(homes, shards, archives);
-        logArchiver.start();
+        logArchiver.start(calls);
         control.reportProblems(logArchiver::problems);
         new Recoveries(homes, archives, scratch).serve(calls, shards, replicas);
         var setAside = new SetAsideTenants(homes, shards);

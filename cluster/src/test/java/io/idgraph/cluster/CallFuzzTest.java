@@ -237,6 +237,7 @@ class CallFuzzTest {
                         .writeTo(new ByteWriter().varint(tenant.home()))
                         .varint(1));
         add(Method.RECOVER, RecoveryRequest.EXACT.writeTo(new ByteWriter().string("nobody")));
+        add(Method.HURRY_ARCHIVE, home.request().i64(1));
         add(Method.FREE_RECORDS, new Address(tenant.home(), 906).request().i64(7));
         add(Method.READ_REMAINS, new RemainsPage.Cursor(2, 0, 0, 0).writeTo(home.request()));
         add(Method.COPY_RECORDS, new TenantRef(903, 7).writeTo(home.request().varint(tenant.home())));

@@ -5,6 +5,7 @@ import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
@@ -209,11 +210,20 @@ class MemorySharesTest {
     }
 
     @Test
-    @ExpectedToFail("its log is replayed into one shard, beside what is left of it")
     void aTenantThatFitsItsNodesCanBeRecovered() {
         var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
+        var archive = new RestoreFixture(cluster);
+        TenantEntry tenant = cluster.put("t", 1);
+        archive.archive();
+        sendUntilRefused(cluster, tenant, 20, number -> link(1, wide("cookie", number, 500)));
+        var before = archive.describe(tenant).counts();
+        setAside(cluster, tenant);
+        cluster.world.runFor(10_000);
 
-        assertThat(cluster.recover(fullAndSetAside(cluster), false).done()).isTrue();
+        cluster.recover(tenant, new RecoveryRequest(false, false, true, null));
+
+        assertThat(archive.describe(archive.find("t")).counts()).isEqualTo(before);
+        assertThat(graphBytes(cluster)).isLessThan(SMALL_MEMORY_BYTES / 5 * 4);
     }
 
     @Test

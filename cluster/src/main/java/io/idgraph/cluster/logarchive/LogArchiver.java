@@ -5,11 +5,16 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.state.Address;
 import io.idgraph.platform.Problem;
+import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.wire.ByteWriter;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +25,7 @@ public final class LogArchiver {
     private static final long PERIOD_MILLIS = 5_000;
 
     private static final long TICK_MILLIS = 500;
+    private static final long UNDER_WAY = Long.MAX_VALUE;
     private static final long RETRY_MILLIS = 1_000;
     private static final long BEHIND_MILLIS = 30_000;
     /** Bounds the heap that objects take while the store hangs. */
@@ -39,7 +45,15 @@ public final class LogArchiver {
         this.archives = archives;
     }
 
-    public void start() {
+    public void start(Calls calls) {
+        calls.serve(Method.HURRY_ARCHIVE, (_, in) -> {
+            var address = Address.read(in);
+            ArchiveMarks marks = shards.leader(address.shard()).histories().archived();
+            long through =
+                    marks.cluster() == in.i64() ? marks.spanOf(address.tenant()).through() : 0;
+            Optional.ofNullable(turns.get(address.shard())).ifPresent(Turn::hurry);
+            return CompletableFuture.completedFuture(new ByteWriter().varint(through));
+        });
         context.loop().every(TICK_MILLIS, this::tick);
     }
 
@@ -65,7 +79,10 @@ public final class LogArchiver {
         turns.values().removeIf(turn -> !leads(turn.shard));
         for (Shard shard : shards.all()) {
             if (leads(shard)) {
-                turns.computeIfAbsent(shard.id(), _ -> new Turn(shard));
+                Turn turn = turns.computeIfAbsent(shard.id(), _ -> new Turn(shard));
+                if (shard.histories().archived().cluster() != wantedCluster()) {
+                    turn.hurry();
+                }
             }
         }
         beginWhatIsDue();
@@ -87,6 +104,7 @@ public final class LogArchiver {
     /** One shard, for as long as this node leads it. */
     private final class Turn {
         private final Shard shard;
+        private final Arrivals arrivals = new Arrivals(context);
         private long dueAt = context.loop().millis();
         /** The archive has all that was committed by then. */
         private long caughtUpAt = dueAt;
@@ -95,9 +113,13 @@ public final class LogArchiver {
             this.shard = shard;
         }
 
+        void hurry() {
+            dueAt = dueAt == UNDER_WAY ? dueAt : Math.min(dueAt, context.loop().millis());
+        }
+
         void take() {
             long begunAt = context.loop().millis();
-            dueAt = Long.MAX_VALUE;
+            dueAt = UNDER_WAY;
             uploads++;
             Futures.whenDone(Futures.attempt(this::ship), context.loop(), (hasMore, failure) -> {
                 uploads--;
@@ -106,7 +128,7 @@ public final class LogArchiver {
                 } else if (hasMore) {
                     dueAt = context.loop().millis();
                 } else {
-                    dueAt = begunAt + PERIOD_MILLIS;
+                    dueAt = begunAt + (arrivals.takeWaiting() ? TICK_MILLIS : PERIOD_MILLIS);
                     caughtUpAt = begunAt;
                 }
                 beginWhatIsDue();
@@ -122,7 +144,7 @@ public final class LogArchiver {
             Archives.Destination destination = archives.destination();
             return destination == null
                     ? CompletableFuture.completedFuture(false)
-                    : new Shipment(context, shard, destination).send();
+                    : new Shipment(context, shard, destination, arrivals).send();
         }
 
         String describe() {

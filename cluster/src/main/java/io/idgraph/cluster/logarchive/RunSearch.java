@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,8 +89,11 @@ final class RunSearch {
     /** Another history that no leap has left behind may as well be the right one. */
     private CompletableFuture<Void> lookForRivals() {
         long era = path.isEmpty() ? -1 : Leap.eraOf(path.getFirst().through());
-        List<Piece> others = unused.values().stream()
-                .flatMap(List::stream)
+        List<Piece> others = Stream.concat(
+                        unused.values().stream().flatMap(List::stream),
+                        path.stream()
+                                .filter(leg -> leg.through() < leg.piece().end().position())
+                                .map(ArchivedRun.Leg::piece))
                 .filter(piece -> flaw == null && Leap.eraOf(piece.end().position()) == era)
                 .toList();
         return Sweep.over(

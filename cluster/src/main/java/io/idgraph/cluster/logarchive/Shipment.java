@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the oldest unarchived records of one shard to the archive as one object, and then commits that they are there. */
@@ -28,6 +29,7 @@ final class Shipment {
     private final LeaderContext context;
     private final Shard shard;
     private final Archives.Destination destination;
+    private final Arrivals arrivals;
     private final History log;
     private final ArchiveMarks marks;
     /** By tenant, for those that have got further. */
@@ -38,7 +40,8 @@ final class Shipment {
     private final SortedMap<Integer, LogObject.Owner> owners = new TreeMap<>();
     private final ByteWriter records = new ByteWriter();
 
-    Shipment(LeaderContext context, Shard shard, Archives.Destination destination) {
+    Shipment(LeaderContext context, Shard shard, Archives.Destination destination, Arrivals arrivals) {
+        this.arrivals = arrivals;
         this.context = context;
         this.shard = shard;
         this.destination = destination;
@@ -97,8 +100,14 @@ final class Shipment {
         HistoryRecord unsent = LogEntry.part(record, spanOf(tenant).through(), Long.MAX_VALUE);
         HomeReplica home = homeOf(tenant);
         ArchiveMarks.Span before = spanOf(tenant);
-        boolean isUnbroken =
-                unsent.follows() == before.through() || (home != null && arrivedAt(home, unsent.follows()));
+        Arrivals.Verdict verdict = unsent.follows() == before.through()
+                ? Arrivals.Verdict.UNBROKEN
+                : afterMove(tenant, home, unsent.follows());
+        if (verdict == Arrivals.Verdict.WAIT) {
+            entries.put(tenant, Optional.empty());
+            return;
+        }
+        boolean isUnbroken = verdict == Arrivals.Verdict.UNBROKEN;
         spans.put(
                 tenant,
                 new ArchiveMarks.Span(tenant, isUnbroken ? before.from() : unsent.follows(), record.lastPosition()));
@@ -108,10 +117,15 @@ final class Shipment {
         unsent.writeTo(records);
     }
 
-    /** The former home archives its own part, and tells of any gap in that. */
-    private boolean arrivedAt(HomeReplica home, long position) {
-        return home.formerHomes().stream()
-                .anyMatch(former -> former.throughPosition() == position && former.shard() != shard.id());
+    /** Of homes that passed the tenant on without an entry, the first has the records. */
+    private Arrivals.Verdict afterMove(int tenant, @Nullable HomeReplica home, long position) {
+        return Stream.ofNullable(home)
+                .flatMap(here -> here.formerHomes().stream())
+                .filter(former -> former.throughPosition() == position)
+                .findFirst()
+                .filter(former -> former.shard() != shard.id())
+                .map(former -> arrivals.after(tenant, former, destination.cluster()))
+                .orElse(Arrivals.Verdict.BROKEN);
     }
 
     /** Known only at the home's newest record, since a later one may be the repair. */

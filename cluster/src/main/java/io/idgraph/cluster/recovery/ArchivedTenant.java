@@ -2,6 +2,7 @@ package io.idgraph.cluster.recovery;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.HistoryRecord;
@@ -10,8 +11,11 @@ import io.idgraph.cluster.logarchive.ArchivedLog;
 import io.idgraph.cluster.logarchive.ArchivedRun;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.snapshot.SnapshotManifest;
+import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.platform.Loop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,23 +31,49 @@ record ArchivedTenant(Archive archive, SnapshotManifest snapshot, ArchivedLog lo
         }
         Archive archive = archives.open(setting.url());
         long lineage = tenant.lineage().id();
-        return patience.with(() -> archive.snapshots(setting.cluster(), lineage))
-                .thenCompose(listing -> {
-                    if (listing.saved().isEmpty()) {
-                        return CompletableFuture.completedFuture(Optional.empty());
-                    }
-                    return patience.with(() -> SnapshotManifest.fetch(
-                                    archive, listing.saved().getLast()))
-                            .thenCompose(snapshot -> ArchivedLog.load(
-                                            context.loop(),
-                                            scratch,
-                                            archive,
-                                            setting.cluster(),
-                                            List.of(ArchivedLog.Start.of(snapshot)))
-                                    .thenCompose(log -> log.runOf(lineage)
-                                            .thenApply(run ->
-                                                    Optional.of(new ArchivedTenant(archive, snapshot, log, run)))));
-                });
+        return patience.with(() -> newestSnapshot(archive, setting.cluster(), lineage))
+                .thenCompose(found -> found.map(saved -> patience.with(() -> SnapshotManifest.fetch(archive, saved))
+                                .thenCompose(snapshot -> withLog(context.loop(), scratch, archive, snapshot))
+                                .thenApply(Optional::of))
+                        .orElse(CompletableFuture.completedFuture(Optional.empty())));
+    }
+
+    /** A cluster that was restored has no folder, or one in which a tenant that is set aside has got no snapshot. */
+    private static CompletableFuture<Optional<SavedSnapshot>> newestSnapshot(
+            Archive archive, long ownCluster, long lineage) {
+        List<SavedSnapshot> newest = new ArrayList<>();
+        return archive.clusters()
+                .thenCompose(all -> Sweep.over(
+                        all.stream()
+                                .filter(cluster -> ownCluster == 0 || cluster <= ownCluster)
+                                .toList(),
+                        1,
+                        cluster -> archive.snapshots(cluster, lineage)
+                                .thenAccept(listing -> newest.addAll(listing.saved()))))
+                .thenApply(_ -> newest.reversed().stream().findFirst());
+    }
+
+    private static CompletableFuture<ArchivedTenant> withLog(
+            Loop loop, ScratchFile scratch, Archive archive, SnapshotManifest snapshot) {
+        return ArchivedLog.load(
+                        loop, scratch, archive, snapshot.id().cluster(), List.of(ArchivedLog.Start.of(snapshot)))
+                .thenCompose(log -> log.runOf(snapshot.lineage().id())
+                        .thenApply(run -> new ArchivedTenant(archive, snapshot, log, run)));
+    }
+
+    /** Whether the archived history goes through the end of the home's log. Before the snapshot only a leap can tell otherwise. */
+    CompletableFuture<Boolean> continues(HomeRemains home) {
+        long end = home.logEnd();
+        if (end <= snapshot.position()) {
+            return CompletableFuture.completedFuture(
+                    end == snapshot.position()
+                            ? home.digest() == snapshot.head().digest()
+                            : Leap.eraOf(end) == Leap.eraOf(snapshot.position()));
+        }
+        return run.after(end - 1)
+                .thenApply(records -> !records.isEmpty()
+                        && records.getFirst().before() < end
+                        && records.getFirst().link().digest() == home.digest());
     }
 
     /** Whether the record is the next in the archived history. */

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 record HomeRemains(
         int shard,
         long position,
+        long digest,
         long unearned,
         int moves,
         long repairedBefore,
@@ -38,6 +39,7 @@ record HomeRemains(
         return new HomeRemains(
                 shard.id(),
                 position,
+                home.chain().digest(),
                 position - home.rank(),
                 home.moves(),
                 home.rules().repairs().earliestSplit(),
@@ -49,6 +51,7 @@ record HomeRemains(
         var home = new HomeRemains(
                 in.smallVarint(),
                 in.varint(),
+                in.i64(),
                 in.varint(),
                 in.smallVarint(),
                 in.varint(),
@@ -59,7 +62,12 @@ record HomeRemains(
     }
 
     void writeTo(ByteWriter out) {
-        out.varint(shard).varint(position).varint(unearned).varint(moves).varint(repairedBefore);
+        out.varint(shard)
+                .varint(position)
+                .i64(digest)
+                .varint(unearned)
+                .varint(moves)
+                .varint(repairedBefore);
         out.list(logParts, FormerHome::writeTo);
         out.list(
                 epochs.entrySet(),

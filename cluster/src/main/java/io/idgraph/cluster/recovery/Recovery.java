@@ -150,7 +150,9 @@ final class Recovery {
         if (!request.freesFirst()) {
             return longest;
         }
-        if (archived == null || archived.run().end() < plan.furthest()) {
+        if (archived == null
+                || archived.run().end() < plan.furthest()
+                || (plan.doubt() != null && plan.remains().home() != null)) {
             throw new ServiceException(
                     Failure.CONFLICT,
                     "the old records can be freed first only if the archive has all of the tenant, up to position "

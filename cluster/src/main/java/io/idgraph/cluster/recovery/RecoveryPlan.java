@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param prefix the longest, or null if none is left
  * @param furthest the highest position that is known to have been given out
- * @param doubt why later ones may have been, or null
+ * @param doubt why the prefix may lack others, or null
  */
 record RecoveryPlan(
         Remains remains,
@@ -39,29 +39,44 @@ record RecoveryPlan(
                 archived == null ? 0 : archived.run().highest());
         if (home == null) {
             Prefix prefix = archived == null ? null : new Prefix.OfArchive(archived, null);
-            return CompletableFuture.completedFuture(new RecoveryPlan(remains, prefix, furthest, "its home is lost"));
+            return CompletableFuture.completedFuture(
+                    new RecoveryPlan(remains, prefix, furthest, "its home is lost, and may have gone further"));
         }
         var log = new HomeLog(context, tenant.id(), home);
-        return log.keptAfter(0).thenCombine(fromArchive(archived, log), (first, ofArchive) -> {
-            List<Prefix> prefixes = new ArrayList<>();
-            // A log that begins in an earlier edition is replayed on one shard, which a spread tenant may not fit.
-            boolean fitsReplay = first.isPresent()
-                    && (!first.get().link().isNone()
-                            || home.epochs().size() == 1
-                            || remains.bytes() <= SMALL_BYTES
-                            || !remains.recordsAgree());
-            if (fitsReplay) {
-                prefixes.add(new Prefix.OfLog(log));
-            }
-            if (remains.recordsAgree()) {
-                prefixes.add(new Prefix.OfRecords(home));
-            }
-            ofArchive.ifPresent(prefixes::add);
-            Prefix longest = prefixes.stream()
-                    .reduce((best, next) -> next.rank() > best.rank() ? next : best)
-                    .orElse(null);
-            return new RecoveryPlan(remains, longest, furthest, null);
-        });
+        return log.keptAfter(0)
+                .thenCombine(fromArchive(archived, log), (first, ofArchive) -> {
+                    List<Prefix> prefixes = new ArrayList<>();
+                    // A log that begins in an earlier edition is replayed on one shard, which a spread tenant may not
+                    // fit.
+                    boolean fitsReplay = first.isPresent()
+                            && (!first.get().link().isNone()
+                                    || home.epochs().size() == 1
+                                    || remains.bytes() <= SMALL_BYTES
+                                    || !remains.recordsAgree());
+                    if (fitsReplay) {
+                        prefixes.add(new Prefix.OfLog(log));
+                    }
+                    if (remains.recordsAgree()) {
+                        prefixes.add(new Prefix.OfRecords(home));
+                    }
+                    ofArchive.ifPresent(prefixes::add);
+                    return prefixes.stream()
+                            .reduce((best, next) -> next.rank() > best.rank() ? next : best)
+                            .orElse(null);
+                })
+                .thenCompose(longest -> keepsAllOf(home, longest)
+                        .thenApply(keepsAll -> new RecoveryPlan(
+                                remains,
+                                longest,
+                                furthest,
+                                keepsAll ? null : "its home may have entries that the archived history lacks")));
+    }
+
+    /** A higher position alone does not show that, since another cluster may have archived its own history of the tenant. */
+    private static CompletableFuture<Boolean> keepsAllOf(HomeRemains home, @Nullable Prefix prefix) {
+        return prefix instanceof Prefix.OfArchive of && of.tail() == null
+                ? of.archived().continues(home)
+                : CompletableFuture.completedFuture(true);
     }
 
     private static CompletableFuture<Optional<Prefix>> fromArchive(@Nullable ArchivedTenant archived, HomeLog log) {
@@ -92,9 +107,7 @@ record RecoveryPlan(
             throw new ServiceException(
                     Failure.CONFLICT,
                     "the tenant can come back up to position " + prefix.end()
-                            + (prefix.end() < furthest
-                                    ? ", but had reached " + furthest
-                                    : ", but may have gone further, since " + doubt)
+                            + (prefix.end() < furthest ? ", but had reached " + furthest : ", but " + doubt)
                             + (flaw == null ? "" : "; " + flaw)
                             + ". Accept that loss with --yes, or over HTTP with accept_loss. The old records are then kept");
         }

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SavedDirectoryTest {
     static List<Path> archives() throws IOException {
         try (Stream<Path> archives = Files.list(SaveDirectory.ARCHIVES)) {
-            return archives.sorted().toList();
+            return archives.filter(Files::isRegularFile).sorted().toList();
         }
     }
 
@@ -130,7 +130,7 @@ class SavedDirectoryTest {
                 .forEach(key -> cluster.client(key.asText()).get("/v1/key").fails(401, "unauthorized"));
     }
 
-    private static Path unpack(Path archive) throws IOException {
+    static Path unpack(Path archive) throws IOException {
         Path directory = Files.createTempDirectory("idgraph-saved");
         try (FileSystem zip = FileSystems.newFileSystem(archive);
                 Stream<Path> packed = Files.walk(zip.getPath("/"))) {
