@@ -3,8 +3,8 @@
 ## The problem
 
 Release 0.4.0 let a cluster go back under its own ID. Copied directories reopened by themselves, so two histories could meet, and the code
-guessed which was wanted: by clocks, by which directory was copied from which, by who had a control leader first. Eleven rows of the known
-issues came from those guesses, and seven of them lost data. Each fix had added a mechanism. Only the operator knows which history is wanted.
+guessed which was wanted: by clocks, by which directory was copied from which, by who had a control leader first. Ten rows of the known
+issues came from those guesses, and six of them lost data. Each fix had added a mechanism. Only the operator knows which history is wanted.
 
 So whatever goes back now gets a new ID, by a command, and two IDs never talk. [Storage](../docs/storage.md#restoring-a-cluster) has the steps.
 
@@ -34,6 +34,13 @@ the number of changes in 2^27. A node that is more than 64 leaps behind is let i
   the copy that still had a tenant. The heir now prefers the copy if its own log has skipped that version.
 - **An empty node stopped gathering before it had joined,** since it was not sealed yet. It now dials its seeds until it is in a cluster.
 - **A restart looked like a power loss,** as all its members are unproven, and would have leapt twice. A log that ends in a base raises no doubt.
+
+## What was checked
+
+`RestoreTest` passed 300 seeds of kills and power losses around the plan, and 300 in which the plan's maker is cut off and given up.
+On real processes, five nodes of release 0.4.0 with a whole and a spread tenant were backed up, and upgraded in place with the same ID and positions.
+The backup was then restored twice on new ports beside its running source. It served after 13 seconds on three shared cores, and after 29 with eight kills.
+Both gave the backup's exports, and the source lost nothing. A returning old node, a late marked node and a duplicate were refused and kept running.
 
 ## What no node can tell
 

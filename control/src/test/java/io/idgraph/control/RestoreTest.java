@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -314,6 +316,28 @@ class RestoreTest {
         giveUp("n1", "n0");
 
         assertRestored(others);
+    }
+
+    @Test
+    @Tag("long")
+    void moreNodesThanAreTriedAtOnceGatherOverALossyNetworkWithoutTheFirstForty() {
+        List<String> nodes = IntStream.range(0, 200).mapToObj(i -> "n" + i).toList();
+        found(1, nodes);
+        cluster.backUp(nodes, false).run();
+        List<String> gone = nodes.stream().sorted().limit(40).toList();
+        List<String> present =
+                nodes.stream().filter(node -> !gone.contains(node)).toList();
+        present.forEach(node -> cluster.mark(node, new RestoreMark("word", true, 0)));
+        world.network().setFilter(_ -> world.random().nextInt(20) > 0);
+        present.forEach(node -> cluster.start(node, List.of("n2")));
+        world.runFor(10_000);
+
+        assertThat(giveUp("n99").absent()).isEqualTo(gone);
+        giveUp("n99", gone.toArray(String[]::new));
+        world.runFor(20_000);
+        world.network().setFilter(_ -> true);
+
+        assertRestored(present);
     }
 
     /** Its plan may have reached none, some or all of the others. If they follow it, they wait for it as for any member. */

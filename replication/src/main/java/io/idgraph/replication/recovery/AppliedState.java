@@ -11,6 +11,10 @@ public interface AppliedState {
 
     long appliedIndex();
 
+    /** Null until it has also done the work of every entry in the log. */
+    @Nullable
+    StateMachine machineAtEndOfLog();
+
     /** Whether the state can only come from another node. */
     boolean isStranded();
 

@@ -8,7 +8,6 @@ import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.node.NodeContext;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a group's history afresh from this replica's log, when later entries may be lost. It applies the whole log,
@@ -68,7 +67,7 @@ final class Reopening {
 
     /** It asks for pledges only when it is ready to write, since they hold up any other reopening. */
     void heartbeat() {
-        if (readyMachine() != null) {
+        if (applier.machineAtEndOfLog() != null) {
             pledges.ask();
         }
         carryOn();
@@ -76,7 +75,7 @@ final class Reopening {
 
     /** Writes the checkpoint when it may, and again if that fails. */
     void carryOn() {
-        StateMachine machine = readyMachine();
+        StateMachine machine = applier.machineAtEndOfLog();
         if (machine == null || !pledges.suffice()) {
             return;
         }
@@ -110,12 +109,5 @@ final class Reopening {
                 decision = decisionsAsked < DECISIONS_ASKED_MAX ? Decision.NONE : Decision.REFUSED;
             }
         });
-    }
-
-    private @Nullable StateMachine readyMachine() {
-        StateMachine machine = applier.machine();
-        boolean isReady =
-                machine != null && applier.appliedIndex() == store.log().lastIndex() && !machine.hasBacklog();
-        return isReady ? machine : null;
     }
 }

@@ -108,11 +108,8 @@ public final class Restarting {
                 .without(context.self())
                 .voters()
                 .forEach(node -> context.send(node, store.id(), new Message.Reopening()));
-        StateMachine machine = owner.applied().machine();
-        if (machine != null
-                && owner.applied().appliedIndex() == store.log().lastIndex()
-                && !machine.hasBacklog()
-                && !owner.checkpoints().isWriting()) {
+        StateMachine machine = owner.applied().machineAtEndOfLog();
+        if (machine != null && !owner.checkpoints().isWriting()) {
             machine.resumeAfterLoss(seconds);
             owner.checkpoints().writeAs(machine, position);
         }

@@ -66,6 +66,12 @@ final class Applier implements AppliedState {
         return machine() == null ? 0 : index;
     }
 
+    @Override
+    public @Nullable StateMachine machineAtEndOfLog() {
+        StateMachine loaded = machine();
+        return loaded != null && index == store.log().lastIndex() && !loaded.hasBacklog() ? loaded : null;
+    }
+
     int appliedTerm() {
         return term;
     }
