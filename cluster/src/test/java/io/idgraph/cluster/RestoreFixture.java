@@ -111,10 +111,11 @@ final class RestoreFixture {
     }
 
     void snapshotAll() {
-        assertThat(cluster.world
-                        .await(snapshot("n0", newJob(), null, null), 600_000)
-                        .failures())
-                .isEmpty();
+        assertThat(cluster.world.await(beginSnapshots(), 600_000).failures()).isEmpty();
+    }
+
+    CompletableFuture<JobProgress> beginSnapshots() {
+        return snapshot("n0", newJob(), null, null);
     }
 
     CompletableFuture<JobProgress> beginLoneSnapshot(String node, TenantEntry tenant) {
