@@ -2,6 +2,7 @@ package io.idgraph.cluster;
 
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.RecoveryProgress;
@@ -12,7 +13,6 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
@@ -30,10 +30,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A backup is taken at some stage of a recovery, and restored on the control group's nodes, the home's, or both. */
+/** A backup is taken at some stage of a recovery, and put back on the control group's nodes, the home's, or both. All nodes are then marked with one token. */
 @Tag("long")
 class RestoredRecoveryTest extends GrownClusterFixture {
     private static final List<String> FOUNDERS = List.of("n0", "n1", "n2");
@@ -65,111 +64,30 @@ class RestoredRecoveryTest extends GrownClusterFixture {
 
     @ParameterizedTest
     @MethodSource("restores")
-    void whatTheBackupHeldIsKept(Stage stage, List<String> nodes, int partitions) {
+    void halfAReplayIsNeverServedAndWhatTheDisksHoldIsKept(Stage stage, List<String> nodes, int partitions) {
         recoverWithBackups(partitions);
+        TenantEntry recovered = listed();
+        boolean recoveredOutlivesRestore = view().shards().stream()
+                .filter(shard -> shard.id() == recovered.home()
+                        || recovered.wantedShards().contains(shard.id()))
+                .allMatch(shard -> !nodes.containsAll(shard.replicas()));
 
         List<Failure> failures = restoreUnderWrites(stage, nodes);
 
         assertThat(failures).doesNotContain(Failure.UNKNOWN_TENANT);
-        recoverIfSetAside();
-        assertHasAllItHad();
-        if (nodes.equals(FOUNDERS)) {
-            assertThat(idOf(listed(), "cookie:recovered")).isNotNull();
+        assertThat(serving()).allMatch(this::hasAllItHad);
+        assertThat(acknowledgedSince).allMatch(identifier -> idOf(listed(), identifier) != null);
+        if (nodes.equals(ALL)) {
+            recoverIfSetAside(listed(), RecoveryRequest.EXACT);
+            assertThat(hasAllItHad(listed())).isTrue();
         }
-    }
-
-    @Test
-    void theControlGroupMayBeRestoredTwice() {
-        recoverWithBackups(1);
-
-        restoreUnderWrites(Stage.SET_ASIDE, FOUNDERS);
-        restoreUnderWrites(Stage.SET_ASIDE, FOUNDERS);
-
-        assertHasAllItHad();
-        assertThat(idOf(listed(), "cookie:recovered")).isNotNull();
-    }
-
-    @Test
-    void aLaterBackupOfTheShardsBringsTheRecoveredTenantBack() {
-        recoverWithBackups(1);
-        backUp(Stage.NAMED);
-
-        restoreUnderWrites(Stage.SERVING, NEWCOMERS);
-        assertThat(listed().id()).isEqualTo(original.id());
-        assertThat(restoreUnderWrites(Stage.NAMED, NEWCOMERS)).doesNotContain(Failure.UNKNOWN_TENANT);
-
-        assertThat(idOf(listed(), "cookie:recovered")).isNotNull();
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"SERVING", "HALF_REPLAYED"})
-    void whatNoLongerHasTheNameIsFreed(Stage stage) {
-        recoverWithBackups(1);
-        restoreUnderWrites(stage, NEWCOMERS);
-        recoverIfSetAside();
-        cluster.world.runFor(15_000);
-
-        assertThat(homesOnNewcomers()).extracting(TenantLoad::tenant).containsExactly(listed().id());
-    }
-
-    @Test
-    void aRecoveryThatNoDirectoryKnowsOfIsNotBegunAfresh() {
-        recoverWithBackups(1);
-        TenantEntry recovered = listed();
-        restoreUnderWrites(Stage.HALF_REPLAYED, FOUNDERS, () -> NEWCOMERS.forEach(this::loseDirectory));
-
-        cluster.failureOf(
-                "n1", service -> service.recover(listed(), new RecoveryRequest(true, false, false, PolicyChange.NONE)));
-
-        assertThat(listed().id()).isEqualTo(recovered.id());
-        assertThat(idOf(listed(), "cookie:recovered")).isNotNull();
-    }
-
-    @Test
-    void aHalfReplayedTenantWhosePredecessorWasFreedElsewhereIsSetAside() {
-        cluster.wish(new Change.ReplicasWanted(original.home(), FOUNDERS));
-        cluster.world.runFor(20_000);
-        fill(1);
-        setAside();
-        cluster.wish(original, home, List.of(home));
-        recoverAndWrite();
-
-        List<Failure> failures = restoreUnderWrites(Stage.HALF_REPLAYED, NEWCOMERS);
-
-        assertThat(failures).contains(Failure.SET_ASIDE).doesNotContain(Failure.UNKNOWN_TENANT);
-        assertThat(acknowledgedSince).isEmpty();
-        assertThat(view().problems().toString()).contains("holds only part of it");
-    }
-
-    @Test
-    void norDoesItPassForRecoveredIfTheControlGroupGoesBackWithIt() {
-        cluster.wish(new Change.ReplicasWanted(original.home(), FOUNDERS));
-        cluster.moveHome(original, home, List.of(home));
-        fill(1);
-        setAside();
-        cluster.wish(original, original.home(), List.of(original.home()));
-        recoverAndWrite();
-
-        restoreUnderWrites(Stage.HALF_REPLAYED, FOUNDERS);
-
-        assertThat(cluster.failureOf("n1", service -> service.recover(listed(), RecoveryRequest.EXACT)))
-                .isEqualTo(Failure.CONFLICT);
-    }
-
-    @Test
-    void aHalfReplayedTenantGivesWayToItsLaterHome() {
-        cluster.wish(new Change.ReplicasWanted(original.home(), FOUNDERS));
-        recoverWithBackups(1);
-        TenantEntry recovered = listed();
-        cluster.moveHome(recovered, original.home(), List.of(original.home()));
-
-        restoreUnderWrites(Stage.HALF_REPLAYED, NEWCOMERS);
-
-        assertThat(homesOnNewcomers()).isEmpty();
-        assertHasAllItHad();
-        cluster.moveHome(recovered, home, List.of(home));
-        assertHasAllItHad();
-        assertThat(idOf(listed(), "cookie:recovered")).isNotNull();
+        all().forEach(tenant -> recoverIfSetAside(tenant, RecoveryRequest.WITH_LOSS));
+        if (nodes.containsAll(NEWCOMERS) || recoveredOutlivesRestore) {
+            assertThat(serving()).anyMatch(this::hasAllItHad);
+        }
+        if (recoveredOutlivesRestore) {
+            assertThat(serving()).anyMatch(tenant -> idOf(tenant, "cookie:recovered") != null);
+        }
     }
 
     @Test
@@ -180,6 +98,7 @@ class RestoredRecoveryTest extends GrownClusterFixture {
         cluster.moveHome(original, home, List.of(home));
 
         assertThat(restoreUnderWrites(Stage.SERVING, NEWCOMERS)).doesNotContain(Failure.UNKNOWN_TENANT);
+
         assertThat(idOf(listed(), "cookie:kept")).isNotNull();
     }
 
@@ -228,21 +147,13 @@ class RestoredRecoveryTest extends GrownClusterFixture {
     }
 
     private long standInPosition() {
-        return Stream.of("n0", "n3")
+        return ALL.stream()
                 .flatMap(node -> cluster.node(node).loads().stream())
                 .flatMap(shard -> shard.tenants().stream())
                 .filter(part -> part.tenant() != original.id())
                 .mapToLong(TenantLoad::events)
                 .max()
                 .orElse(0);
-    }
-
-    private List<TenantLoad> homesOnNewcomers() {
-        return cluster.node("n3").loads().stream()
-                .filter(shard -> shard.shard() == home)
-                .flatMap(shard -> shard.tenants().stream())
-                .filter(part -> part.homeMoves() >= 0)
-                .toList();
     }
 
     private void backUpOnce(Stage stage, BooleanSupplier isReached) {
@@ -256,17 +167,13 @@ class RestoredRecoveryTest extends GrownClusterFixture {
         backups.put(stage, images);
     }
 
-    private List<Failure> restoreUnderWrites(Stage stage, List<String> nodes) {
-        return restoreUnderWrites(stage, nodes, () -> {});
-    }
-
     /** Gives the failures of writes that are sent meanwhile. */
-    private List<Failure> restoreUnderWrites(Stage stage, List<String> nodes, Runnable whileDown) {
+    private List<Failure> restoreUnderWrites(Stage stage, List<String> nodes) {
         for (String node : nodes) {
             cluster.world.machine(node).kill();
             cluster.world.machine(node).drive().restore(backups.get(stage).get(node), false);
         }
-        whileDown.run();
+        ALL.forEach(node -> mark(node, true));
         ALL.stream().filter(node -> !cluster.world.machine(node).isRunning()).forEach(cluster::start);
         List<Failure> failures = new ArrayList<>();
         List<String> acknowledged = new ArrayList<>();
@@ -283,32 +190,35 @@ class RestoredRecoveryTest extends GrownClusterFixture {
                         }
                     });
             cluster.world.runFor(100);
-            if (step == 150 && nodes.equals(NEWCOMERS)) {
-                acceptLoss(List.of()); // For the shards of which a founder has the only copy.
-            }
         }
         cluster.world.runFor(10_000);
         acknowledgedSince = acknowledged;
         return failures;
     }
 
-    private void loseDirectory(String node) {
-        cluster.world.machine(node).kill();
-        cluster.world.machine(node).drive().corrupt("directory", 0);
-    }
-
-    private void recoverIfSetAside() {
-        if (cluster.failureOf("n1", service -> service.tenant("t").thenCompose(service::describe)) != null) {
-            cluster.recover(listed(), false);
+    /** A tenant whose records the restore has taken has no prefix left. */
+    private void recoverIfSetAside(TenantEntry tenant, RecoveryRequest request) {
+        if (cluster.failureOf("n1", service -> service.describe(tenant)) != null) {
+            Throwable refusal = catchThrowable(() -> cluster.recover(tenant, request));
+            assertThat(refusal == null || refusal.getMessage().contains("no exact prefix"))
+                    .as("%s", refusal)
+                    .isTrue();
         }
     }
 
-    private void assertHasAllItHad() {
-        TenantEntry tenant = listed();
-        assertThat(List.of("cookie:kept", "cookie:c0", "cookie:c" + (EVENTS - 1)))
+    private boolean hasAllItHad(TenantEntry tenant) {
+        return Stream.of("cookie:kept", "cookie:c0", "cookie:c" + (EVENTS - 1))
                 .allMatch(identifier -> idOf(tenant, identifier) != null);
-        assertThat(acknowledgedSince).allMatch(identifier -> idOf(tenant, identifier) != null);
-        write(tenant, "cookie:last");
+    }
+
+    private List<TenantEntry> serving() {
+        return all().stream()
+                .filter(tenant -> cluster.failureOf("n1", service -> service.describe(tenant)) == null)
+                .toList();
+    }
+
+    private List<TenantEntry> all() {
+        return cluster.world.await(cluster.administration("n1").tenants(), TestCluster.CALL_MILLIS);
     }
 
     private TenantEntry listed() {

@@ -7,6 +7,7 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.LogSource;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.replay.Replay;
+import io.idgraph.cluster.snapshot.NewEras;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.snapshot.SnapshotLoader;
 import io.idgraph.cluster.snapshot.SnapshotManifest;
@@ -231,15 +232,30 @@ final class Recovery {
 
     private CompletableFuture<RecoveryProgress> open(
             TenantEntry made, long furthest, Function<@Nullable Policy, Policy> policy, boolean keepsOld) {
-        long era = Leap.eraOf(Leap.firstPositionAfter(
-                Math.max(furthest, end), context.directory().roughMillis()));
-        return replay.finish(made, era, policy)
+        return eraPast(Math.max(furthest, end))
+                .thenCompose(era -> replay.finish(made, era, policy))
                 .thenCompose(last -> patience.with(() -> standIns.replace(
                                 made, tenant.id(), last.policy().partitions(), keepsOld, context.deadline()))
                         .thenApply(_ -> {
                             TenantEntry kept = context.directory().cachedTenant(tenant.id());
                             return new RecoveryProgress(true, last.position(), end, kept == null ? null : kept.name());
                         }));
+    }
+
+    /** What came from the archive may lack positions that no shard knows of, so it leaps as a restore does. */
+    private CompletableFuture<Long> eraPast(long furthest) {
+        long nowMillis = context.directory().roughMillis();
+        long onRecord = Leap.eraOf(furthest);
+        if (archived != null) {
+            return new NewEras(context)
+                    .claim(archived.archive(), onRecord)
+                    .exceptionally(Futures.fallingBackTo(() -> Leap.eraPast(onRecord, nowMillis)));
+        }
+        boolean mayHaveBeenRestored = request.discards() && archives.setting().hasArchive();
+        return CompletableFuture.completedFuture(
+                mayHaveBeenRestored
+                        ? Leap.eraPast(onRecord, nowMillis)
+                        : Leap.eraOf(Leap.firstPositionAfter(furthest, nowMillis)));
     }
 
     private CompletableFuture<Remains> survey(boolean stops) {

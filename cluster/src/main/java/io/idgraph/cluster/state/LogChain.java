@@ -47,7 +47,7 @@ public final class LogChain {
     public void begin(Edition edition, long firstPosition, long endOfIdGap, int checksum) {
         if (!replayed.isEmpty()) {
             current = replayed.remove();
-        } else if (edition == Edition.CURRENT) {
+        } else if (edition.compareTo(Edition.FOURTH) >= 0) {
             long digest = mix(mix(mix(current.digest(), firstPosition), endOfIdGap), checksum);
             current = new ChainLink(skipped, current.digest(), digest == 0 ? 1 : digest);
         }
