@@ -32,6 +32,24 @@ a phone of two logins now puts that cookie with the first login, as on every oth
 
 The checks that are left share one pass, where each had its own.
 
+## Cost
+
+Both releases ran in turns on shared cores of a busy machine. The imports went to three local nodes.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| `import`, CSV of 100 rows | 2.3, 2.0 s | 2.0, 2.3 s |
+| CSV of a million rows with a login, an email and a phone | 18.7, 15.1 s | 12.7, 13.0 s |
+| A million JSON lines | 10.9, 9.6 s | 10.7 s; the other run met full nodes |
+| `IntakeBenchmark`, a native event | 327, 319 ns | 322, 326 ns |
+| The same, a Segment event | 1,337, 1,376, 1,350 ns | 1,486, 1,514, 1,475 ns |
+| The slowest of 15 odd values of 500 bytes | 15 µs | 80 µs |
+| Hashing the fillers, once, at a node's first digest | 81 ms | 196 ms |
+
+Trying each unknown Segment field against all the other names first cost 1,778 to 2,331 ns. A table by first byte removed most of that.
+
+Of 77 machine-made variants of a CSV file and a Segment file, none was misread. Thirteen were refused with their line: dates in other forms, comments and code fences, a JSON array, a trailing comma, and empty files.
+
 ## Tests that went or changed
 
 | Test | What covers the harm now |

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Repairs the identifiers in a JSON event. The rest keeps its text: written anew, a number or a string could change. */
 final class JsonEvents {
     private static final Map<String, String> SEGMENT_TYPES = Map.of(
-            "/userId",
+            "/userid",
             "login",
             "/traits/email",
             "email",
@@ -35,11 +35,11 @@ final class JsonEvents {
             "phone",
             "/context/device/id",
             "device",
-            "/context/externalIds//id",
+            "/context/externalids//id",
             "external",
-            "/anonymousId",
+            "/anonymousid",
             "cookie",
-            "/previousId",
+            "/previousid",
             "cookie");
 
     private static final String NATIVE_PLACE = "/identifiers/";
@@ -92,18 +92,23 @@ final class JsonEvents {
         return new Row.Json(line, repaired.toString().getBytes(UTF_8), identifiers);
     }
 
+    private static @Nullable String segmentTypeOf(Value value) {
+        return SEGMENT_TYPES.get(
+                value.place().toLowerCase(Locale.ROOT).replace("_", "").replace("$", ""));
+    }
+
     /** What makes an identifier of the value's text, or null if it is none. */
     private @Nullable String prefixOf(Value value) {
         if (format != EventFormat.SEGMENT) {
             return value.place().equals(NATIVE_PLACE) ? "" : null;
         }
-        String type = SEGMENT_TYPES.get(value.place());
+        String type = segmentTypeOf(value);
         return type == null ? null : type + ':';
     }
 
     private @Nullable String repairOf(Value value) {
         if (format == EventFormat.SEGMENT) {
-            String type = SEGMENT_TYPES.get(value.place());
+            String type = segmentTypeOf(value);
             return type == null ? null : repairOf(type, value.text());
         }
         int colon = value.text().indexOf(':');

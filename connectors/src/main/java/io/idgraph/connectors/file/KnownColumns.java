@@ -41,7 +41,7 @@ final class KnownColumns {
 
     /** Where a table has such a column, its "user" is often whoever entered the record. A client ID may be a browser's. */
     private static final Pattern CUSTOMERS = Pattern.compile(
-            "(customer|cust|buyer|shopper|guest|patient|contact|requester)(id|no|number|ref|uuid)|partnerid");
+            "(customer|cust|buyer|shopper|guest|patient|requester)[:/]?(id|no|number|ref|uuid|email)|contactid|partnerid");
 
     private static final List<String> MARKS_OF_A_TILL = List.of("locationid", "sourcename");
 
@@ -103,8 +103,11 @@ final class KnownColumns {
             return "stands beside a column of mobiles, so it may be a whole office's number";
         }
         boolean isSale = names.stream().anyMatch(KnownColumns::isCustomers) || all.containsAll(MARKS_OF_A_TILL);
-        if (fold(name).equals("userid") && isSale && !all.contains("receivedat") && !all.contains("anonymousid")) {
-            return "may be the member of staff who served the customer, as in Shopify's orders";
+        if (fold(name).matches("user(id|email)")
+                && isSale
+                && !all.contains("receivedat")
+                && !all.contains("anonymousid")) {
+            return "may be that of the member of staff who served the customer, as in Shopify's orders";
         }
         return null;
     }

@@ -22,6 +22,7 @@ class JsonLinesTest {
             SEGMENT | {"userId": 1.2345678901234568e+16, "anonymousId": "%22c%22"} | {"userId": 1.2345678901234568e+16, "anonymousId": "c"}
             SEGMENT | {"userId": "ObjectId(5f1d)", "anonymousId": "'-c"}          | {"userId": "5f1d", "anonymousId": "-c"}
             NATIVE  | {"op": "unlink", "identifiers": ["login:'=a", "login:b"]}   | {"op": "unlink", "identifiers": ["login:'=a","login:=a", "login:b"]}
+            SEGMENT | {"user_id": 7.0, "traits": {"Email": "mailto:a@x.org"}}     | {"user_id": "7", "traits": {"Email": "a@x.org"}}
             SEGMENT | {"userId":48211.0,"n":NaN,"name":"Jos\ufffd"}               | {"userId":"48211","n":NaN,"name":"Jos\ufffd"}
             """)
     void repairsIdentifiersAndLeavesAllOtherTextAlone(EventFormat format, String line, String expected)

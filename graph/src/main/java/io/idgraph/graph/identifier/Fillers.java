@@ -72,11 +72,11 @@ final class Fillers {
     /** Mailboxes that are nobody's at any domain. */
     static final List<String> NO_MAILBOX =
             List.of(("noemail,no-email,no_email,no.email,nomail,noemailaddress,noreply,no-reply,"
-                            + "donotreply,do-not-reply,none,null,undefined,unknown,notprovided,declined,refused,optout")
+                            + "donotreply,do-not-reply,none,null,undefined,unknown,notprovided,declined,refused,optout,nobody")
                     .split(",", -1));
 
     /** The same, even at example.com, where some vendors put them. */
-    static final List<String> REMOVED_MAILBOX = Stream.of(REMOVED.split(",", -1))
+    static final List<String> REMOVED_MAILBOX = Stream.of((REMOVED + ",anonymous,anonym").split(",", -1))
             .filter(word -> !word.equals("gdpr"))
             .map(word -> word.replace(" ", ""))
             .toList();
@@ -85,8 +85,8 @@ final class Fillers {
     static final String NO_DOMAIN = ".invalid";
 
     /** Words that could be somebody's mailbox or domain, but not both at once, nor a mailbox at a large provider. */
-    static final List<String> IDLE_WORDS = List.of(
-            "na,no,not,test,email,mail,fake,dummy,sample,guest,anonymous,anon,nobody,invalid,asdf,xxx".split(",", -1));
+    static final List<String> IDLE_WORDS =
+            List.of("na,no,not,test,email,mail,fake,dummy,sample,guest,anonymous,anon,invalid,asdf,xxx".split(",", -1));
 
     static final List<String> PROVIDERS = List.of("gmail", "yahoo", "hotmail", "outlook", "aol", "icloud", "domain");
 
@@ -127,7 +127,7 @@ final class Fillers {
     private static final int[] WORD_LENGTHS = new int[26];
 
     static {
-        Stream.of(FOLDED_WORDS, FOLDED_NO_MAILBOX, IDLE_WORDS, List.of("nat"))
+        Stream.of(FOLDED_WORDS, FOLDED_NO_MAILBOX, FOLDED_REMOVED_MAILBOX, IDLE_WORDS, List.of("nat"))
                 .flatMap(words -> words.stream())
                 .forEach(word -> WORD_LENGTHS[word.charAt(0) - 'a'] |= 1 << word.length());
         WORD_LENGTHS['x' - 'a'] = -1;

@@ -141,6 +141,7 @@ class LinkScreenTest {
             login:Optional(17)                   | QUOTED
             login:b'17'                          | QUOTED
             email:anonymized@example.com         | PLACEHOLDER
+            email:anonym@shop.de                 | PLACEHOLDER
             email:Deleted.User@shop.de           | PLACEHOLDER
             email:u7@anonymous.INVALID           | PLACEHOLDER
             email_sha256:ada@example.com         | INVALID_HASH

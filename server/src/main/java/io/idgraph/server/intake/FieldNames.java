@@ -15,24 +15,17 @@ final class FieldNames {
 
     private final byte[][] names;
 
-    /** A bit for each first letter. Most of an event's fields are unknown, and this spares them the rest. */
-    private int firstLetters;
-
     /** Takes names of lower-case letters. */
     FieldNames(String... names) {
         this.names = Stream.of(names).map(name -> name.getBytes(US_ASCII)).toArray(byte[][]::new);
-        for (byte[] name : this.names) {
-            firstLetters |= 1 << name[0];
-        }
+    }
+
+    boolean mayStartWith(int first) {
+        return Stream.of(names).anyMatch(name -> (first | 0x20) == name[0] || isPunctuation(first));
     }
 
     /** Whether the scanner's text is one of them. */
     boolean match(JsonScanner json) {
-        // A shift counts modulo 32, so a letter's two cases have one bit.
-        byte first = json.textLength() == 0 ? 0 : json.text()[json.textStart()];
-        if (first != '$' && first != '_' && (firstLetters & 1 << first) == 0) {
-            return false;
-        }
         for (byte[] name : names) {
             if (matches(name, json.text(), json.textStart(), json.textEnd())) {
                 return true;
@@ -47,10 +40,14 @@ final class FieldNames {
             byte c = text[at];
             if (matched < name.length && (c | 0x20) == name[matched]) {
                 matched++;
-            } else if (c != '_' && c != '-' && c != ' ' && c != '$') {
+            } else if (!isPunctuation(c)) {
                 return false;
             }
         }
         return matched == name.length;
+    }
+
+    private static boolean isPunctuation(int c) {
+        return c == '_' || c == '-' || c == ' ' || c == '$';
     }
 }

@@ -3,6 +3,7 @@ package io.idgraph.server.intake;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,15 @@ enum SegmentField {
                     .toArray(SegmentField[]::new))
             .toArray(SegmentField[][]::new);
 
+    /** By parent and first byte, the children that a name may stand for. Most of an event's names are unknown. */
+    private static final SegmentField[][][] CANDIDATES = Arrays.stream(CHILDREN)
+            .map(children -> IntStream.range(0, 128)
+                    .mapToObj(first -> Arrays.stream(children)
+                            .filter(child -> child.key[0] == first || child.otherNames.mayStartWith(first))
+                            .toArray(SegmentField[]::new))
+                    .toArray(SegmentField[][]::new))
+            .toArray(SegmentField[][][]::new);
+
     private final @Nullable SegmentField parent;
 
     @SuppressWarnings("ImmutableEnumChecker") // Never changed, and never handed out.
@@ -81,9 +91,11 @@ enum SegmentField {
     /** Consumes this field's object, and notes where each known field below it has a value that is not null. */
     void locateChildren(JsonScanner json, SegmentFields found, boolean isUnderOtherName) {
         for (boolean more = json.enterObject(); more; more = json.nextField()) {
-            SegmentField child = childNamed(json);
+            SegmentField[] candidates =
+                    CANDIDATES[ordinal()][json.textLength() == 0 ? 0 : json.text()[json.textStart()] & 127];
+            SegmentField child = named(candidates, json);
             boolean isVariant = isUnderOtherName || child == null;
-            child = child == null ? childOtherwiseNamed(json) : child;
+            child = child == null ? otherwiseNamed(candidates, json) : child;
             int first = json.peek();
             // A flag such as "mobile": true is no identifier.
             boolean isStrayFlag = isVariant && child != AD_TRACKING_ENABLED && (first == 't' || first == 'f');
@@ -106,8 +118,8 @@ enum SegmentField {
         return parent != null && (parent == ancestor || parent.isWithin(ancestor));
     }
 
-    private @Nullable SegmentField childNamed(JsonScanner json) {
-        for (SegmentField child : CHILDREN[ordinal()]) {
+    private static @Nullable SegmentField named(SegmentField[] candidates, JsonScanner json) {
+        for (SegmentField child : candidates) {
             if (json.textIs(child.key)) {
                 return child;
             }
@@ -115,8 +127,8 @@ enum SegmentField {
         return null;
     }
 
-    private @Nullable SegmentField childOtherwiseNamed(JsonScanner json) {
-        for (SegmentField child : CHILDREN[ordinal()]) {
+    private static @Nullable SegmentField otherwiseNamed(SegmentField[] candidates, JsonScanner json) {
+        for (SegmentField child : candidates) {
             if (child.otherNames.match(json)) {
                 return child;
             }
