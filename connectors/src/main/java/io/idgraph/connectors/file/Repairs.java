@@ -66,9 +66,10 @@ final class Repairs {
     /** A spreadsheet drops the 0 of a phone that it takes for a number. Only one that a node would leave out gains it. */
     private String withLeadingZero(String phone) {
         String region = MAY_LACK_ZERO.matcher(phone).matches() ? spelling.get().phoneRegion() : null;
-        boolean isIncomplete =
-                region != null && isValid("phone:" + phone) && normaliser().linkFlaw() == Flaw.INCOMPLETE_PHONE;
-        return isIncomplete ? Objects.requireNonNullElse(PhoneScreen.withLostZero(phone, region), phone) : phone;
+        if (region == null || !isValid("phone:" + phone) || normaliser().linkFlaw() != Flaw.INCOMPLETE_PHONE) {
+            return phone;
+        }
+        return Objects.requireNonNullElse(PhoneScreen.withLostZero(phone, region), phone);
     }
 
     private Normaliser normaliser() {
