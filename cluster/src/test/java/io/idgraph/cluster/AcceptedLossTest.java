@@ -339,15 +339,18 @@ class AcceptedLossTest extends LossFixture {
     }
 
     @Test
-    void slicesThatALossHasOrphanedAreReplacedWhenTheTenantSpreadsAgain() {
-        TenantEntry tenant = tenantWithHistory(1);
-        cluster.starve("n0", shard -> shard == tenant.home() || shard == ShardEntry.CONTROL_GROUP);
+    void slicesThatALossHasOrphanedAreNoPartOfTheRecoveredTenant() {
+        TenantEntry old = tenantWithHistory(1);
+        cluster.starve("n0", shard -> shard == old.home() || shard == ShardEntry.CONTROL_GROUP);
         cluster.put("t", 4);
         cluster.world.runFor(10_000);
         for (int i = 0; i < 20; i++) {
-            write(tenant, "cookie:lost" + i);
+            write(old, "cookie:lost" + i);
         }
         goBackToStarvedNode();
+        cluster.awaitSetAside(true);
+        cluster.recover(old, RecoveryRequest.WITH_LOSS);
+        TenantEntry tenant = cluster.call("n0", service -> service.tenant("t"));
 
         cluster.put("t", 4);
         cluster.world.runFor(20_000);
@@ -357,33 +360,5 @@ class AcceptedLossTest extends LossFixture {
         assertThat(idOf(tenant, "cookie:kept")).isNotNull();
         assertThat(IntStream.range(0, 20).mapToObj(i -> idOf(tenant, "cookie:lost" + i)))
                 .containsOnlyNulls();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aNodeThatOutlivesALossDropsTheLostSpelling(boolean writes) {
-        TenantEntry tenant = cluster.put("t", 1);
-        cluster.world.runFor(10_000);
-        cluster.starve("n0", shard -> shard == tenant.home());
-        cluster.call("n1", service -> service.putTenant("t", new PolicyChange(null, null, null, null, "US", null)));
-        String lost = cluster.call("n1", service -> service.spelling(tenant));
-        var batch = EventBatch.of(List.of(link(1, "cookie:a")));
-        cluster.call("n1", service -> service.write(tenant, lost, batch));
-        cluster.call("n0", service -> service.describe(tenant));
-        List.of("n1", "n2").forEach(node -> cluster.world.machine(node).kill());
-        cluster.starve("n0", _ -> false);
-        loseTwoDisksAndAccept();
-        write(tenant, "cookie:new");
-        assertThat(cluster.service("n0").fixedSpelling(tenant)).isEqualTo(lost);
-
-        Failure failure = cluster.failureOf(
-                "n0",
-                service -> writes
-                        ? service.write(tenant, lost, batch)
-                        : service.resolve(tenant, identifiers("cookie:new"), false, 0));
-
-        assertThat(failure).isEqualTo(Failure.UNAVAILABLE);
-        String spelling = cluster.call("n0", service -> service.spelling(tenant));
-        assertThat(spelling).isEmpty();
     }
 }

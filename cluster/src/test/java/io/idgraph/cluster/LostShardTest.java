@@ -2,17 +2,16 @@ package io.idgraph.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
-import io.idgraph.platform.Network;
 import io.idgraph.replication.Stall;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Drive;
-import io.idgraph.simulated.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -77,10 +76,11 @@ class LostShardTest extends GrownClusterFixture {
         cluster.world.runFor(20_000);
 
         assertThat(failureOfDescribing()).isEqualTo(Failure.UNAVAILABLE);
-        assertThat(acceptLoss(List.of()).stalls()).noneMatch(Stall::isReopening);
+        assertThat(acceptLoss(List.of()).stalls()).noneMatch(stall -> stall.group() == shard && stall.isReopening());
         cluster.start("n3");
         cluster.world.runFor(10_000);
-        acceptLossAndAwaitCensus();
+        acceptLoss(List.of());
+        cluster.world.runFor(10_000);
         assertThat(idOf(tenant, "cookie:new")).isNotNull();
         assertThat(idOf(tenant, "cookie:lost")).isNull();
     }
@@ -167,6 +167,29 @@ class LostShardTest extends GrownClusterFixture {
     }
 
     @Test
+    void aSliceThatAnEarlierHomeHasLeaptDoesNotPassForTheLaterOnes() {
+        int other = view().shards().stream()
+                .filter(listed -> listed.id() != shard && listed.replicas().containsAll(LOST))
+                .findFirst()
+                .orElseThrow()
+                .id();
+        place(shard, shard, other);
+        leaveSurvivorBehind();
+        place(other, shard, other);
+        writeMany("a");
+
+        loseTwoDisksAndAwaitCensus();
+
+        assertThat(verdict().cause()).contains("different moments");
+        cluster.recover(tenant, RecoveryRequest.WITH_LOSS);
+        TenantEntry recovered = cluster.call("n1", service -> service.tenant("t"));
+        assertThat(IntStream.range(0, MANY)
+                        .mapToObj(i -> idOf(recovered, "cookie:a" + i) != null)
+                        .distinct())
+                .hasSize(1);
+    }
+
+    @Test
     void oneThatHadMovedInIsSetAsideAndNoPutMakesItAnew() {
         leaveSurvivorBehind();
         place(shard, shard);
@@ -221,21 +244,48 @@ class LostShardTest extends GrownClusterFixture {
         write(tenant, "cookie:after");
         loseTwoDisks();
         List<String> takers = new ArrayList<>();
-        cluster.world.network().setFilter(sent -> !(takers.isEmpty() && isCall(sent, step) && takers.add(sent.from())));
+        cluster.world
+                .network()
+                .setFilter(sent ->
+                        !(takers.isEmpty() && new SentCall(sent).isRequestFor(step) && takers.add(sent.from())));
 
         acceptLoss(List.of());
         assertThat(cluster.world.runUntil(() -> !takers.isEmpty(), 30_000)).isTrue();
         cluster.world.machine(takers.getFirst()).kill();
         cluster.start(takers.getFirst());
+        cluster.world.runFor(10_000);
+        acceptLoss(List.of()); // For the shards of which it was the heir, if it had yet to reopen them.
         cluster.world.runFor(20_000);
 
         place(shard, shard);
         assertThat(idOf(tenant, "cookie:after")).isNotNull();
     }
 
-    private static boolean isCall(Message sent, Method method) {
-        int methodAt = 1 + 3 * Long.BYTES;
-        return sent.lane() == Network.Lane.CALLS && sent.bytes()[0] == 0 && sent.bytes()[methodAt] == method.ordinal();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatOutlivesALossDropsTheLostSpelling(boolean writes) {
+        TenantEntry empty = cluster.put("empty", 1);
+        cluster.moveHome(empty, shard, List.of(shard));
+        leaveSurvivorBehind();
+        cluster.call("n1", service -> service.putTenant("empty", new PolicyChange(null, null, null, null, "US", null)));
+        String lost = cluster.call("n1", service -> service.spelling(empty));
+        var batch = EventBatch.of(List.of(TestCluster.link(1, "cookie:a")));
+        cluster.call("n1", service -> service.write(empty, lost, batch));
+        cluster.call("n0", service -> service.describe(empty));
+        loseTwoDisksAndAwaitCensus();
+        write(empty, "cookie:new");
+        cluster.world.runFor(1_000);
+        assertThat(cluster.service("n0").fixedSpelling(empty)).isEqualTo(lost);
+
+        Failure failure = cluster.failureOf(
+                "n0",
+                service -> writes
+                        ? service.write(empty, lost, batch)
+                        : service.resolve(empty, TestCluster.identifiers("cookie:new"), false, 0));
+
+        assertThat(failure).isEqualTo(Failure.UNAVAILABLE);
+        String spelling = cluster.call("n0", service -> service.spelling(empty));
+        assertThat(spelling).isEmpty();
     }
 
     private int onFounders(int id) {

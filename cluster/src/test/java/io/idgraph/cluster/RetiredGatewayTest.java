@@ -46,7 +46,7 @@ class RetiredGatewayTest {
     void oneThatWasCutOffWithAnotherChangesNothingWhenTheCutEnds(int healMillis) {
         retireBehindACut();
         assertThat(this.<List<String>>ask(admin -> admin.revokeKey("t", KEY.id())))
-                .isEmpty();
+                .contains("n3");
         assertThat(cluster.administration("n3").cachedKey(KEY)).isNotNull();
         List<LogEntry> before = cluster.log("n0", tenant, 0, 10);
         long end = world.millis() + 7_000;

@@ -11,6 +11,7 @@ import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.identity.ClusterId;
 import io.idgraph.control.identity.RestoreMark;
@@ -32,6 +33,7 @@ import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -154,6 +156,16 @@ final class BareCluster {
                         && seen.shards().stream().allMatch(shard -> shard.leader() != null));
         assertThat(nodes).extracting(this::idOf).containsOnly(idOf(nodes.getFirst()));
         return view;
+    }
+
+    /** Commits changes that the planner might have made. */
+    void wish(List<Change> wishes) {
+        Group leader =
+                hosts.get(ask("n0", Administration::cluster).controlLeader()).group(ShardEntry.CONTROL_GROUP);
+        world.await(
+                leader.propose(
+                        new ByteWriter().u8(1).list(wishes, Change::writeTo).toBytes()),
+                CALL_MILLIS);
     }
 
     ClusterId idOf(String node) {

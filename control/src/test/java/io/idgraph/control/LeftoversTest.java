@@ -94,18 +94,10 @@ class LeftoversTest {
     private void loseTwoDisks() {
         cluster.up(6);
         world.runFor(60_000);
-        List<Change> wishes = List.of(
+        cluster.wish(List.of(
                 new Change.ReplicasWanted(0, List.of("n3", "n4", "n5")),
                 new Change.ReplicasWanted(1, FOUNDERS),
-                new Change.ReplicasWanted(2, FOUNDERS));
-        world.await(
-                leadersOf(0)
-                        .getFirst()
-                        .propose(new ByteWriter()
-                                .u8(1)
-                                .list(wishes, Change::writeTo)
-                                .toBytes()),
-                BareCluster.CALL_MILLIS);
+                new Change.ReplicasWanted(2, FOUNDERS)));
         world.runFor(5_000);
         FOUNDERS.forEach(node -> world.machine(node).kill());
         List.of("n1", "n2").forEach(node -> world.machine(node).drive().wipe());

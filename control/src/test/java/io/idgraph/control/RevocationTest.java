@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.catalog.Change;
 import io.idgraph.rpc.Failure;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
@@ -135,7 +136,7 @@ class RevocationTest {
     @Test
     void norTwoThatWereCutOffTogether() {
         start(1, 5);
-        world.network().isolate(List.of("n3", "n4"));
+        cutOffTwoTogether();
         List.of("n3", "n4").forEach(node -> cluster.ask("n0", admin -> admin.decommission(node)));
         cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
         List<String> named = revoke();
@@ -167,7 +168,7 @@ class RevocationTest {
     @Test
     void aRetiredNodeIsNamedUntilItConfirmsOrIsDeclaredDead() {
         start(1, 5);
-        world.network().isolate(List.of("n3", "n4"));
+        cutOffTwoTogether();
         assertThat(cluster.failureOf("n0", admin -> admin.declareDead("n3"))).isEqualTo(Failure.CONFLICT);
         List.of("n3", "n4").forEach(node -> cluster.ask("n0", admin -> admin.decommission(node)));
         cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
@@ -271,6 +272,20 @@ class RevocationTest {
         cluster.ensureTenant("n0", "shop", 1);
         cluster.ask("n0", admin -> admin.createKey("shop", KEY, KeyScope.WRITE, ""));
         world.runFor(2_000);
+    }
+
+    /** A shard that had both could not be moved off them. */
+    private void cutOffTwoTogether() {
+        List<String> cutOff = List.of("n3", "n4");
+        cluster.wish(cluster.ask("n0", Administration::cluster).shards().stream()
+                .<Change>map(shard -> new Change.ReplicasWanted(shard.id(), List.of("n0", "n1", "n2")))
+                .toList());
+        cluster.awaitView(
+                "n0",
+                60_000,
+                view -> view.shards().stream()
+                        .noneMatch(shard -> shard.replicas().containsAll(cutOff)));
+        world.network().isolate(cutOff);
     }
 
     private List<String> revoke() {

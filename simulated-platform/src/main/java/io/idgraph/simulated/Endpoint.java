@@ -98,6 +98,9 @@ final class Endpoint implements Network {
                 from.endpoint().reportUnreachable(localNode);
             } else if (passes(lane)) {
                 messagesReceived++;
+                if (from.equals(from.endpoint().origin) && !from.endpoint().loop.isStopped()) {
+                    network.delivered(new Message(node, localNode, lane, message));
+                }
                 deliver(node, lane, message);
             }
         });

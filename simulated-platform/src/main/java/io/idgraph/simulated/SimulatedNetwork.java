@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ public final class SimulatedNetwork {
     private final Map<Route, Link> links = new HashMap<>();
     private NetworkConditions conditions = NetworkConditions.HEALTHY;
     private Predicate<Message> filter = message -> true;
+    private Consumer<Message> deliveryWatch = _ -> {};
     private boolean requiresAddresses;
     private int lossNoticeMillisMax;
     private long messagesSent;
@@ -29,6 +31,11 @@ public final class SimulatedNetwork {
     /** Sees every message as it is sent, and drops those it answers false for. */
     public void setFilter(Predicate<Message> filter) {
         this.filter = filter;
+    }
+
+    /** Sees each message that passes the receiver's screen while its sender is still in the same session. */
+    public void watchDeliveries(Consumer<Message> watch) {
+        deliveryWatch = watch;
     }
 
     /** As on a real network, a process can then only reach nodes that it has learned of or heard from. */
@@ -71,6 +78,10 @@ public final class SimulatedNetwork {
 
     public long bytesSent() {
         return bytesSent;
+    }
+
+    void delivered(Message message) {
+        deliveryWatch.accept(message);
     }
 
     boolean requiresAddresses() {

@@ -2,8 +2,12 @@ package io.idgraph.simulator;
 
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.cluster.shard.ShardSettings;
+import io.idgraph.control.api.CensusView;
 import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.platform.Beat;
+import io.idgraph.replication.Group;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Futures;
 import io.idgraph.simulated.Drive;
@@ -11,38 +15,58 @@ import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.Observer;
 import io.idgraph.simulator.run.SimulatedNode;
-import io.idgraph.simulator.traffic.Register;
+import io.idgraph.simulator.traffic.Register.Memory;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** One seed's run of what operators do over months: growth, long absences, backups and restores, under light traffic. */
+/** One seed's run of what operators do over months: growth, long absences, losses, backups and restores. */
 final class Drill {
-    private static final int STEPS = 5;
-    private static final int TENANTS = 4;
+    private static final int STEPS = 4;
     private static final int NODES_MAX = 7;
     private static final long REBUILD_MILLIS = 4_000;
-    private static final long TRAFFIC_GAP_MILLIS = 200;
-    private static final long CALLS_END_MILLIS = 50;
+    private static final long CALLS_END_MILLIS = 500;
     private static final long RESTORE_MILLIS = 25_000;
     private static final long RESTART_GAP_MILLIS = 8_000;
     private static final long NEWS_MILLIS = 4_000;
 
-    private record Backup(Map<String, Drive.Image> disks, List<Set<String>> people) {}
+    /** The most that a cluster with an archive may lose. */
+    private static final long ARCHIVE_LAG_MILLIS = 15_000;
 
-    /** What becomes of the nodes that a backup lacks. */
-    private enum Newer {
-        EMPTIED,
-        STARTED,
-        STARTED_LATE
+    /** What can happen. Seeds in a row begin with each in turn, so that meeting them all takes no luck. */
+    enum Step {
+        GROWTH,
+        LONG_ABSENCE,
+        POWER_LOSS_WITH_A_NODE_MISSING,
+        LOST_SHARD,
+        LOST_CONTROL_GROUP,
+        MOVE_TO_NEW_DISKS,
+        SNAPSHOTS_OF_SEVERAL_MOMENTS,
+        COLD_BACKUP,
+        COLD_BACKUP_WITH_NEWER_NODES_MARKED,
+        COLD_BACKUP_WITH_NEWER_NODES_LEFT_OUT,
+        /** Outside the guarantees, but no position or ID may repeat. */
+        UNMARKED_SNAPSHOTS,
+        EVERYTHING_LOST;
+
+        boolean suits(boolean hasArchive) {
+            return this != (hasArchive ? UNMARKED_SNAPSHOTS : EVERYTHING_LOST);
+        }
     }
+
+    /** @param losses how many the cluster had been through */
+    private record Backup(Map<String, Drive.Image> disks, Map<String, Memory> people, int losses) {}
 
     private final World world;
     private final Observer observer;
@@ -50,38 +74,47 @@ final class Drill {
     /** Chooses the steps apart from the nodes' own draws, so that a seed keeps them when the product changes. */
     private final RandomGenerator plan;
 
+    private final Step first;
     private final Cluster cluster;
     private final Patience patience;
-    private final List<Register> registers;
+    private final Operator operator;
+    private final Estate estate;
     private final List<Backup> backups = new ArrayList<>();
+    private int losses;
+    private boolean restartsNodes;
 
-    Drill(World world, Observer observer) {
+    Drill(World world, Observer observer, long seed) {
         this.world = world;
         this.observer = observer;
         this.plan = new SplittableRandom(world.random().nextLong());
         this.cluster = new Cluster(world, observer, drawSettings(world), Cluster.FOUNDERS);
         this.patience = new Patience(world, cluster);
-        this.registers = IntStream.range(0, TENANTS)
-                .mapToObj(i -> new Register(world, observer, "tenant-" + i))
-                .toList();
+        this.operator = new Operator(world, observer, cluster);
+        first = Step.values()[Math.floorMod(seed, Step.values().length)];
+        boolean hasArchive = Math.floorDiv(seed, Step.values().length) % 2 == 0;
+        estate = new Estate(world, observer, cluster, operator, first.suits(hasArchive) == hasArchive);
     }
 
     void play() {
         world.network().noticeLosses(100);
-        registers.forEach(register -> patience.answered("a new tenant", () -> register.create(anyNode())));
-        sendTraffic();
+        estate.open();
         if (world.chance(0.5)) {
             world.network().setConditions(Scenario.SLIGHTLY_FLAKY);
         }
-        if (world.chance(0.5)) {
-            restartNowAndThen();
-        }
-        demandHealth();
+        restartsNodes = world.chance(0.5);
+        restartNowAndThen();
+        estate.demandHealth();
         backUp();
+        List<Step> steps = Stream.of(Step.values())
+                .filter(step -> step.suits(estate.hasArchive()))
+                .toList();
         for (int i = 0; i < STEPS; i++) {
-            choose(List.<Runnable>of(this::grow, this::beAwayForLong, this::backUp, this::restore, this::restore))
-                    .run();
-            demandHealth();
+            estate.demandHealth();
+            take(i == 0 ? first : choose(steps));
+            estate.demandHealth();
+            if (plan.nextBoolean()) {
+                backUp();
+            }
         }
     }
 
@@ -95,15 +128,27 @@ final class Drill {
                 Beat.Settings.DEFAULT);
     }
 
-    private void sendTraffic() {
-        Futures.detach(world.pick(registers).addPerson(anyNode(), anyNode()));
-        world.schedule(TRAFFIC_GAP_MILLIS, this::sendTraffic);
+    private void take(Step step) {
+        note(step.toString());
+        switch (step) {
+            case GROWTH -> grow();
+            case LONG_ABSENCE -> beAwayForLong();
+            case POWER_LOSS_WITH_A_NODE_MISSING -> losePowerAndANode();
+            case LOST_SHARD -> loseShard();
+            case LOST_CONTROL_GROUP -> loseControlGroup();
+            case MOVE_TO_NEW_DISKS -> moveToNewDisks();
+            case SNAPSHOTS_OF_SEVERAL_MOMENTS -> restoreSeveralMoments();
+            case COLD_BACKUP, COLD_BACKUP_WITH_NEWER_NODES_LEFT_OUT -> restoreColdBackup(step != Step.COLD_BACKUP);
+            case COLD_BACKUP_WITH_NEWER_NODES_MARKED -> restoreBesideNewerDisks();
+            case UNMARKED_SNAPSHOTS -> restoreUnmarked();
+            case EVERYTHING_LOST -> loseEverything();
+        }
     }
 
     private void restartNowAndThen() {
         world.schedule((long) (world.random().nextExponential() * RESTART_GAP_MILLIS), () -> {
-            SimulatedNode node = anyNode();
-            if (node.machine().isRunning()) {
+            SimulatedNode node = world.pick(cluster.nodes());
+            if (restartsNodes && node.machine().isRunning()) {
                 node.kill();
                 node.start();
             }
@@ -112,19 +157,17 @@ final class Drill {
     }
 
     private void grow() {
-        step("growth");
         for (int i = 0; i < Cluster.FOUNDERS && cluster.nodesEverAdded() < NODES_MAX; i++) {
             cluster.addNode().start();
         }
         world.runFor(world.random().nextLong(2 * REBUILD_MILLIS, 4 * REBUILD_MILLIS));
+        patience.eventually(cluster::ailment);
     }
 
     /** Meanwhile its peers forget that it was removed, and one may go back to a snapshot. Then somebody accepts a loss. */
     private void beAwayForLong() {
-        step("a long absence");
-        SimulatedNode away = anyNode();
-        List<SimulatedNode> peers =
-                cluster.nodes().stream().filter(node -> !node.equals(away)).toList();
+        SimulatedNode away = world.pick(cluster.nodes());
+        List<SimulatedNode> peers = allBut(List.of(away));
         SimulatedNode restored = world.pick(peers);
         Drive.Image snapshot = restored.machine().drive().copy();
         away.kill();
@@ -138,92 +181,252 @@ final class Drill {
         away.start();
         for (int i = 0; i < 5; i++) {
             world.runFor(1_000);
-            acceptLoss();
+            Futures.detach(operator.anyRunningNode()
+                    .call("accept-loss", node -> node.administration().acceptLoss(List.of())));
         }
     }
 
     private void replaceDisk(SimulatedNode node, Consumer<Drive> change) {
         patience.eventually(cluster::ailment);
         node.losePower();
-        change.accept(node.machine().drive());
+        node.changeDisk(change);
         node.start();
         world.runFor(NEWS_MILLIS);
     }
 
-    private void backUp() {
-        step("a backup");
-        stopAll();
-        Map<String, Drive.Image> disks = new HashMap<>();
-        cluster.nodes()
-                .forEach(node -> disks.put(node.name(), node.machine().drive().copy()));
-        backups.add(new Backup(disks, registers.stream().map(Register::saved).toList()));
-        cluster.nodes().forEach(SimulatedNode::start);
+    /** A shard whose own nodes are all back must serve. */
+    private void losePowerAndANode() {
+        grow();
+        SimulatedNode missing = world.pick(cluster.nodes());
+        Set<Integer> elsewhere = leaders()
+                .filter(group -> !group.members().contains(missing.name()))
+                .map(Group::id)
+                .collect(Collectors.toSet());
+        cluster.nodes().forEach(SimulatedNode::losePower);
+        startSoon(allBut(List.of(missing)));
+        Set<Integer> led = new HashSet<>();
+        patience.eventually(() -> {
+            leaders().forEach(group -> led.add(group.id()));
+            return led.containsAll(elsewhere)
+                    ? null
+                    : "a promise was broken: of the groups " + elsewhere + " only " + led + " serve without "
+                            + missing.name();
+        });
+        missing.start();
     }
 
-    private void restore() {
-        Backup backup = choose(backups);
-        List<SimulatedNode> newer = cluster.nodes().stream()
-                .filter(node -> !backup.disks().containsKey(node.name()))
+    /** Two of its disks go, but not two of the control group's. The survivor may be behind, and one node may only seem gone. */
+    private void loseShard() {
+        grow();
+        Map<String, Memory> before = rememberForLoss();
+        patience.eventually(cluster::ailment);
+        List<String> control = votersOfControlGroup();
+        List<List<String>> shards = leaders()
+                .map(group -> group.voters().stream()
+                        .sorted(Comparator.comparing(control::contains))
+                        .toList())
+                .filter(voters -> !control.containsAll(voters))
                 .toList();
-        boolean isMarked = plan.nextDouble() < 0.7;
-        Newer fate = newer.isEmpty()
-                ? Newer.EMPTIED
-                : choose(isMarked ? List.of(Newer.values()) : List.of(Newer.EMPTIED, Newer.STARTED));
-        step(isMarked ? "a restore of copies" : "a restore of snapshots");
-        if (!newer.isEmpty()) {
-            step("a restore after growth, with the newer nodes " + fate);
+        List<SimulatedNode> voters = choose(shards).stream().map(cluster::node).toList();
+        List<SimulatedNode> lost = voters.subList(0, 2);
+        int censusBefore = operator.census().lastEnded();
+        boolean restarted = restartsNodes;
+        restartsNodes = false;
+        if (plan.nextDouble() < 0.7) {
+            world.network().isolate(List.of(voters.getLast().name()));
+            estate.stir();
+            world.runFor(world.random().nextLong(REBUILD_MILLIS * 3 / 4));
         }
+        lost.forEach(SimulatedNode::losePower);
+        world.runFor(CALLS_END_MILLIS);
+        world.network().heal();
+        Map<String, Memory> untouched = new HashMap<>(estate.remember());
+        expectLoss(before);
+        List<SimulatedNode> emptied = plan.nextBoolean() ? lost : lost.subList(1, 2);
+        emptied.forEach(node -> node.changeDisk(Drive::wipe));
+        startSoon(emptied);
+        restartsNodes = restarted;
+        CensusView census = operator.acceptLosses(
+                emptied.size() == 1 ? List.of(lost.getFirst().name()) : List.of(), censusBefore);
+        startSoon(lost);
+        untouched
+                .keySet()
+                .removeIf(name -> census.verdicts().containsKey(name)
+                        && census.verdicts().get(name).census() > censusBefore);
+        estate.expectAllOf(untouched);
+        estate.takeStock(true);
+    }
+
+    private void loseControlGroup() {
+        Map<String, Memory> before = rememberForLoss();
+        patience.eventually(cluster::ailment);
+        List<String> gone = votersOfControlGroup().subList(0, 2);
+        estate.stir();
+        world.runFor(world.random().nextInt(500));
         stopAll();
+        expectLoss(before);
+        List<SimulatedNode> lost = gone.stream().map(cluster::node).toList();
+        lost.forEach(node -> node.changeDisk(Drive::wipe));
+        restore(allBut(lost), lost, gone, true);
+    }
+
+    /** With every copy current, nothing may be lost or set aside. */
+    private void moveToNewDisks() {
+        estate.stir();
+        world.runFor(world.random().nextInt(500));
+        stopAll();
+        expectLoss(estate.remember());
+        cluster.nodes().forEach(node -> node.changeDisk(drive -> drive.restore(drive.copy(), false)));
+        restore(cluster.nodes(), List.of(), List.of(), false);
+    }
+
+    private void restoreSeveralMoments() {
+        if (plan.nextBoolean()) {
+            grow();
+        }
+        Map<String, Memory> before = rememberForLoss();
+        Map<SimulatedNode, Drive.Image> snapshots = new LinkedHashMap<>();
         for (SimulatedNode node : cluster.nodes()) {
-            Drive.Image disk = backup.disks().get(node.name());
-            if (!isMarked || world.chance(0.5)) {
+            snapshots.put(node, node.machine().drive().copy());
+            estate.stir();
+            world.runFor(world.random().nextInt(1_000));
+        }
+        estate.addEvents();
+        stopAll();
+        expectLoss(before);
+        snapshots.forEach((node, snapshot) -> node.changeDisk(drive -> drive.restore(snapshot, true)));
+        restore(cluster.nodes(), List.of(), List.of(), true);
+    }
+
+    /** Nodes that the backup lacks are emptied. Until then they may run, without clients, in the cluster that was given up. */
+    private void restoreColdBackup(boolean areNewerLeftOut) {
+        Backup backup = choose(backups);
+        if (areNewerLeftOut) {
+            grow();
+        }
+        List<SimulatedNode> newer = goBackTo(backup, backup.people(), false);
+        if (areNewerLeftOut) {
+            markAll(allBut(newer), false);
+            newer.forEach(cluster::markLeaving);
+            startSoon(cluster.nodes());
+            world.runFor(RESTORE_MILLIS);
+            newer.forEach(SimulatedNode::kill);
+            newer.forEach(cluster::takeBack);
+        }
+        newer.forEach(node -> node.changeDisk(Drive::wipe));
+        cluster.forgetGroups();
+        restore(areNewerLeftOut ? List.of() : allBut(newer), cluster.nodes(), List.of(), estate.hasArchive());
+    }
+
+    /** Some shards then have the backup's moment, and others the present. */
+    private void restoreBesideNewerDisks() {
+        if (backups.getLast().losses() != losses) {
+            backUp();
+        }
+        Backup backup = backups.getLast();
+        grow();
+        estate.stir();
+        estate.addEvents();
+        rememberForLoss();
+        goBackTo(backup, backup.people(), false);
+        restore(cluster.nodes(), List.of(), List.of(), true);
+    }
+
+    private void restoreUnmarked() {
+        Backup backup = choose(backups);
+        estate.keys().excuseUntilRevokedAgain();
+        goBackTo(backup, backup.people(), true).forEach(node -> node.changeDisk(Drive::wipe));
+        cluster.forgetGroups();
+        startSoon(cluster.nodes());
+        estate.takeStock(false);
+        estate.keys().revokeAgain();
+    }
+
+    /** The new machines' clocks may be an hour slow, or a day fast. */
+    private void loseEverything() {
+        Map<String, Memory> archived = rememberForLoss();
+        stopAll();
+        expectLoss(archived);
+        cluster.foundAgain();
+        long wrongByMillis = choose(List.of(0L, -3_600_000L, 86_400_000L));
+        cluster.nodes().forEach(node -> node.machine().jumpWallClock(wrongByMillis));
+        startSoon(cluster.nodes());
+        operator.restoreAll(estate.names());
+        estate.takeStock(false);
+        estate.addEvents();
+        cluster.nodes().forEach(node -> node.machine().jumpWallClock(-wrongByMillis));
+        operator.setArchive(estate.names());
+    }
+
+    /** Gives the nodes that the backup lacks. */
+    private List<SimulatedNode> goBackTo(Backup backup, Map<String, Memory> left, boolean asSnapshots) {
+        stopAll();
+        expectLoss(left);
+        backup.disks().forEach((name, disk) -> {
+            SimulatedNode node = cluster.node(name);
+            if (asSnapshots || world.chance(0.5)) {
                 node.losePower();
             }
-            if (disk != null) {
-                node.machine().drive().restore(disk, !isMarked);
-            } else if (fate == Newer.EMPTIED) {
-                node.machine().drive().wipe();
-            }
-        }
-        expectThePeopleOf(backup, fate != Newer.EMPTIED);
-        startSoon(cluster.nodes().stream()
-                .filter(node -> fate != Newer.STARTED_LATE || !newer.contains(node))
-                .toList());
-        if (fate == Newer.STARTED_LATE) {
-            world.runFor(RESTORE_MILLIS);
-            cluster.excuseTwoLeadersFor(NEWS_MILLIS);
-            startSoon(newer);
-        } else if (plan.nextDouble() < 0.4) {
-            step("a restart during a restore");
-            world.runUntil(
-                    () -> cluster.nodes().stream()
-                            .anyMatch(node -> !node.groups().isEmpty()),
-                    RESTORE_MILLIS);
-            world.runFor(world.chance(0.5) ? 0 : world.random().nextInt(3_000));
+            node.changeDisk(drive -> drive.restore(disk, asSnapshots));
+        });
+        return cluster.nodes().stream()
+                .filter(node -> !backup.disks().containsKey(node.name()))
+                .toList();
+    }
+
+    /** Marks some nodes, starts those and the others, and sees the restore to its end. */
+    private void restore(
+            List<SimulatedNode> marked, List<SimulatedNode> others, List<String> gone, boolean maySetAside) {
+        boolean keepsKeys = !marked.isEmpty() && plan.nextDouble() < 0.3;
+        markAll(marked, keepsKeys);
+        cluster.forgetGroups();
+        startSoon(Stream.concat(marked.stream(), others.stream()).distinct().toList());
+        if (plan.nextDouble() < 0.4) {
+            note("a restart during a restore");
+            world.runFor(world.random().nextInt(3_000));
             stopAll();
             startSoon(cluster.nodes());
         }
-        if (fate != Newer.EMPTIED) {
-            // A shard that had moved only one replica has two old disks beside a current one, and waits.
-            // The operator asks again, since a node that is restarting misses the order.
-            world.runFor(RESTORE_MILLIS);
-            for (int i = 0; i < 5; i++) {
-                acceptLoss();
-                world.runFor(RESTORE_MILLIS / 5);
-            }
+        boolean areSuspended = operator.acceptLosses(gone, 0).areKeysSuspended();
+        if (areSuspended == (keepsKeys || estate.hasArchive())) {
+            throw new AssertionError("a promise was broken: keys are " + (areSuspended ? "" : "not ") + "suspended");
+        }
+        estate.takeStock(maySetAside);
+        if (estate.hasArchive()) {
+            operator.setArchive(estate.names());
+        } else {
+            estate.keys().revokeAgain();
+            operator.insist("keys resume", node -> node.administration().resumeKeys());
         }
     }
 
-    /** A shard serves from the newest copy that it can reach, which may be the backup's or a newer node's. */
-    private void expectThePeopleOf(Backup backup, boolean newerCopiesRemain) {
-        for (int i = 0; i < registers.size(); i++) {
-            Set<String> people = new HashSet<>(backup.people().get(i));
-            if (newerCopiesRemain) {
-                people.retainAll(registers.get(i).saved());
-            }
-            registers.get(i).expectOnly(people);
+    private void markAll(List<SimulatedNode> nodes, boolean keepsKeys) {
+        if (keepsKeys && !estate.hasArchive()) {
+            estate.keys().excuseUntilRevokedAgain();
         }
-        cluster.forgetGroups();
+        nodes.forEach(node -> node.markRestored(new RestoreMark("drill", keepsKeys, 0)));
+    }
+
+    private void backUp() {
+        note("a backup");
+        stopAll();
+        Map<String, Drive.Image> disks = new TreeMap<>();
+        cluster.nodes()
+                .forEach(node -> disks.put(node.name(), node.machine().drive().copy()));
+        backups.add(new Backup(disks, estate.remember(), losses));
+        cluster.nodes().forEach(SimulatedNode::start);
+    }
+
+    /** Gives who is saved now, once every replica and the archive have had time to get them. */
+    private Map<String, Memory> rememberForLoss() {
+        Map<String, Memory> now = estate.remember();
+        world.runFor(estate.hasArchive() ? ARCHIVE_LAG_MILLIS : NEWS_MILLIS);
+        return now;
+    }
+
+    private void expectLoss(Map<String, Memory> left) {
+        losses++;
+        estate.expectLoss(left);
     }
 
     private void stopAll() {
@@ -237,30 +440,28 @@ final class Drill {
         world.runFor(spreadMillis);
     }
 
-    private void acceptLoss() {
-        Futures.detach(
-                anyNode().call("accept-loss", node -> node.administration().acceptLoss(List.of())));
+    private Stream<Group> leaders() {
+        return cluster.nodes().stream().flatMap(node -> node.groups().stream()).filter(Group::isLeader);
     }
 
-    private void demandHealth() {
-        for (Register register : registers) {
-            patience.answered("a write", () -> register.addPerson(anyNode(), anyNode()));
-            cluster.nodes().forEach(node -> patience.answered("a read", () -> register.audit(node)));
-        }
-        patience.eventually(cluster::ailment);
-        world.runFor(world.random().nextInt(3_000));
+    private List<String> votersOfControlGroup() {
+        return leaders()
+                .filter(group -> group.id() == ShardEntry.CONTROL_GROUP)
+                .findFirst()
+                .orElseThrow()
+                .voters();
     }
 
-    private void step(String what) {
+    private List<SimulatedNode> allBut(List<SimulatedNode> some) {
+        return cluster.nodes().stream().filter(node -> !some.contains(node)).toList();
+    }
+
+    private void note(String what) {
         observer.trace(() -> "STEP: " + what);
         observer.count("drill: " + what, 1);
     }
 
     private <T> T choose(List<T> choices) {
         return choices.get(plan.nextInt(choices.size()));
-    }
-
-    private SimulatedNode anyNode() {
-        return world.pick(cluster.nodes());
     }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a healed cluster a minute for each thing that is demanded of it. */
 record Patience(World world, Cluster cluster) {
-    private static final long LIMIT_MILLIS = 60_000;
+    static final long LIMIT_MILLIS = 60_000;
     private static final long POLL_MILLIS = 200;
 
     interface Complaint {

@@ -44,7 +44,7 @@ public final class Simulation {
 
     /** Runs a {@link Drill} instead. */
     public static Report drill(long seed, @Nullable Consumer<String> trace) {
-        return run(seed, trace, (world, observer) -> new Drill(world, observer).play());
+        return run(seed, trace, (world, observer) -> new Drill(world, observer, seed).play());
     }
 
     private static Report run(long seed, @Nullable Consumer<String> trace, BiConsumer<World, Observer> play) {

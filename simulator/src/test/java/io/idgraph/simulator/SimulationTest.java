@@ -9,13 +9,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     private static final int SEEDS = 60;
-    private static final int DRILLS = 16;
+    private static final int DRILLS = Drill.Step.values().length;
 
     @Test
     void theFirstSeedsKeepEveryPromiseAndMeetEveryFault() {
@@ -44,13 +45,9 @@ class SimulationTest {
                 .toList();
 
         assertThat(happenedIn(reports, "./idgraph simulate --drills replay "))
-                .contains(
-                        "drill: a long absence",
-                        "drill: a restore of copies",
-                        "drill: a restore of snapshots",
-                        "drill: a restore after growth, with the newer nodes STARTED",
-                        "drill: a restore after growth, with the newer nodes STARTED_LATE",
-                        "drill: a restart during a restore");
+                .containsAll(Stream.of(Drill.Step.values())
+                        .map(step -> "drill: " + step)
+                        .toList());
     }
 
     @ParameterizedTest

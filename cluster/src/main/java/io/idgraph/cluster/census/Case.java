@@ -82,10 +82,7 @@ final class Case {
     /** @param archived the last position that the archive has, or 0 */
     Ruling rule(long archived) {
         Part latest = latestHome().orElse(null);
-        long furthest = parts.values().stream()
-                .mapToLong(part ->
-                        part.home() == null ? part.position() : stateOf(part).certainPosition())
-                .reduce(archived, Math::max);
+        long furthest = parts.values().stream().mapToLong(Part::certainPosition).reduce(archived, Math::max);
         String flaw = latest == null ? lostHome() : flawOf(latest, archived);
         if (latest != null && flaw == null) {
             return Ruling.sound(
@@ -130,9 +127,8 @@ final class Case {
                 .or(() -> disagreement(home))
                 .or(() -> parts.values().stream()
                         .filter(part -> census.covers(home.shard())
-                                && !isNeeded(home, part.shard())
-                                && part.home() == null
-                                && part.position() > state.certainPosition())
+                                && (part.home() != null || !isNeeded(home, part.shard()))
+                                && part.certainPosition() > state.certainPosition())
                         .findFirst()
                         .map(part -> "shard " + part.shard() + " has later records than its home"))
                 .or(() -> when(
@@ -153,8 +149,13 @@ final class Case {
             if (!reported.contains(shard)) {
                 return Optional.of("shard " + shard + " no longer exists");
             }
+            // Another home there has leapt that slice too, and both homes may have leapt to the same epoch.
+            boolean isAnothersSlice =
+                    shard != home.shard() && partOn(shard).standing().isInOffice();
             if (isInQuestion(home, shard)
-                    && !HomeReplica.accepts(slice.getValue(), partOn(shard).epoch())) {
+                    && (isAnothersSlice
+                            || !HomeReplica.accepts(
+                                    slice.getValue(), partOn(shard).epoch()))) {
                 return Optional.of("shards " + home.shard() + " and " + shard + " have gone back to different moments");
             }
         }

@@ -4,7 +4,6 @@ import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivedKeys;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.Sweep;
-import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.logarchive.ArchivedLog;
 import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.control.api.BackupCatalog;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** What a census asks of the cluster's archive, if it has one. The futures fail while that is out of reach. */
 final class CensusArchive {
@@ -58,14 +56,8 @@ final class CensusArchive {
         }
         Archive archive = archives.open(backups.setting().url());
         Map<Long, Long> found = new HashMap<>();
-        // A restored directory no longer says under which ID the cluster wrote, but its shards do.
-        List<Long> clusters = Stream.concat(
-                        Stream.of(backups.setting().cluster()), reports.stream().map(ShardReport::archivedUnder))
-                .filter(cluster -> cluster != ArchiveMarks.NO_ARCHIVE)
-                .distinct()
-                .toList();
         return Sweep.over(
-                        clusters,
+                        backups.ownClusters(),
                         1,
                         cluster -> readLogs(archive, cluster, census, reports, found)
                                 .thenCompose(_ -> readSnapshots(archive, cluster, tenants, found)))

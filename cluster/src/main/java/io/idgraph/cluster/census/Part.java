@@ -111,6 +111,10 @@ record Part(
         return standing.shard();
     }
 
+    long certainPosition() {
+        return home == null ? position : home.certainPosition();
+    }
+
     boolean hasRecords() {
         return home != null || epoch > 0;
     }

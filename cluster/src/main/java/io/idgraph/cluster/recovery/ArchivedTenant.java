@@ -31,7 +31,10 @@ record ArchivedTenant(Archive archive, SnapshotManifest snapshot, ArchivedLog lo
         }
         Archive archive = archives.open(setting.url());
         long lineage = tenant.lineage().id();
-        return patience.with(() -> newestSnapshot(archive, setting.cluster(), lineage))
+        // Later clusters may have gone on from other restores, which is not this tenant's history.
+        long own =
+                context.directory().backups().ownClusters().stream().findFirst().orElse(0L);
+        return patience.with(() -> newestSnapshot(archive, own, lineage))
                 .thenCompose(found -> found.map(saved -> patience.with(() -> SnapshotManifest.fetch(archive, saved))
                                 .thenCompose(snapshot -> withLog(context.loop(), scratch, archive, snapshot))
                                 .thenApply(Optional::of))

@@ -99,7 +99,10 @@ record Remains(SortedMap<Integer, ShardRemains> shards) {
                 && Objects.requireNonNull(shards.get(home.shard())).isSound()
                 && home.epochs().keySet().stream().allMatch(slice -> {
                     ShardRemains found = shards.get(slice);
-                    return found != null && found.isSound() && home.leadsOn(slice, found.epoch());
+                    return found != null
+                            && found.isSound()
+                            && (slice == home.shard() || !found.hasHomeInOffice())
+                            && home.leadsOn(slice, found.epoch());
                 });
     }
 

@@ -76,6 +76,11 @@ record ShardRemains(
                 home == null ? null : HomeRemains.of(shard, tenant.ref().id(), home));
     }
 
+    /** After a loss, its slice's epoch is then that home's, and means nothing to another. */
+    boolean hasHomeInOffice() {
+        return home != null && successor == EpochHeader.NO_SHARD;
+    }
+
     /** The highest position that it has seen. */
     long furthest() {
         return Math.max(position, home == null ? 0 : home.position());

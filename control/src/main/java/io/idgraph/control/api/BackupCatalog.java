@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
 public interface BackupCatalog {
     BackupSetting setting();
 
+    /** The IDs under which the archive has this cluster's own history: the present one, and the one before a restore. */
+    List<Long> ownClusters();
+
     /** Completes once every reachable node knows. */
     CompletableFuture<Void> set(BackupSetting setting, long deadline);
 

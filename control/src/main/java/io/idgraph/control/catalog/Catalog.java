@@ -365,7 +365,7 @@ public final class Catalog {
                 new OldSuccessions(this).reinstate(tenant, inPlaceOf);
             case Change.LossAccepted loss -> new LossChanges(this).accept(loss);
             case Change.ClusterRestored restore -> {
-                losses.restored(restore, backup.writes());
+                losses.restored(restore, backup);
                 backup = backup.readOnly();
             }
             case Change.CensusAsked(int shard) -> losses.askForCensus(shard);

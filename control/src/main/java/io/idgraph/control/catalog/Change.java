@@ -23,7 +23,7 @@ public sealed interface Change {
 
     record NodeDraining(String node) implements Change {}
 
-    /** @param mustConfirm false as logged up to release 0.4.0, which did not wait for {@link NodeLeft} */
+    /** Up to release 0.4.0 no node had to confirm it, by a {@link NodeLeft}. */
     record NodeRetired(String node, boolean mustConfirm) implements Change {
         public NodeRetired(String node) {
             this(node, true);

@@ -1,5 +1,6 @@
 package io.idgraph.control.catalog;
 
+import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.Verdict;
@@ -22,6 +23,9 @@ public final class LossRecords {
     private volatile @Nullable OpenCensus open;
     private int lastEnded;
 
+    /** The ID under which the cluster wrote to its archive until it was last restored, or 0. */
+    private long archivedUnder;
+
     /** Until an operator resumes them. */
     private volatile boolean keysSuspended;
 
@@ -30,6 +34,10 @@ public final class LossRecords {
 
     public @Nullable OpenCensus openCensus() {
         return open;
+    }
+
+    public long archivedUnder() {
+        return archivedUnder;
     }
 
     public int lastCensusEnded() {
@@ -64,10 +72,10 @@ public final class LossRecords {
         extendCensus(false, List.of(loss.shard()));
     }
 
-    /** @param archivesRevocations whether the history that has gone back was writing to an archive */
-    void restored(Change.ClusterRestored restore, boolean archivesRevocations) {
+    void restored(Change.ClusterRestored restore, BackupSetting before) {
+        archivedUnder = before.writes() ? before.cluster() : archivedUnder;
         // While revocations are still awaited nothing has served, so this restore forgets none.
-        keysSuspended |= !restore.keepsKeys() && !archivesRevocations && !awaitsRevocations;
+        keysSuspended |= !restore.keepsKeys() && !before.writes() && !awaitsRevocations;
         awaitsRevocations |= !restore.keepsKeys();
         extendCensus(true, restore.shards());
     }
@@ -128,6 +136,7 @@ public final class LossRecords {
         in.list(item -> verdicts.put(item.smallVarint(), Verdict.read(item)));
         open = in.optional(item -> new OpenCensus(item.smallVarint(), item.bool(), Lists.readShards(item)));
         lastEnded = in.smallVarint();
+        archivedUnder = in.i64();
         keysSuspended = in.bool();
         awaitsRevocations = in.bool();
     }
@@ -141,6 +150,6 @@ public final class LossRecords {
                 open,
                 (census, item) -> Lists.writeShards(
                         census.shards(), item.varint(census.number()).bool(census.coversAll())));
-        out.varint(lastEnded).bool(keysSuspended).bool(awaitsRevocations);
+        out.varint(lastEnded).i64(archivedUnder).bool(keysSuspended).bool(awaitsRevocations);
     }
 }

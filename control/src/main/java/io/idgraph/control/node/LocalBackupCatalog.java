@@ -12,10 +12,18 @@ import io.idgraph.platform.Loop;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** See {@link BackupCatalog}. */
 record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link) implements BackupCatalog {
     private static final int REVOKED_AT_ONCE_MAX = 10_000;
+
+    @Override
+    public List<Long> ownClusters() {
+        return Stream.of(setting().cluster(), copy.catalog().losses().archivedUnder())
+                .filter(cluster -> cluster != 0)
+                .toList();
+    }
 
     @Override
     public BackupSetting setting() {

@@ -31,7 +31,7 @@ public enum Fault {
     OLD_COPY,
     /** An old volume snapshot is restored, so the files keep their identities. */
     OLD_SNAPSHOT,
-    /** Every machine is stopped, and goes on from a copy of its files. */
+    /** Every machine is stopped, and goes on from a copy of its files that is marked with a token. */
     ALL_COPIED,
     JOIN,
     DECOMMISSION,

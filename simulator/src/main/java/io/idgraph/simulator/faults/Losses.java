@@ -1,5 +1,6 @@
 package io.idgraph.simulator.faults;
 
+import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.Message;
@@ -107,15 +108,16 @@ final class Losses {
         later(0, () -> cluster.destroy(node));
     }
 
-    /** No write is lost, but no replica can know that, so every group reopens. */
+    /** The cluster goes on under a new ID, and must lose no write. */
     void copyAll() {
-        observer.trace(() -> "every disk is replaced by a copy");
+        observer.trace(() -> "every disk is replaced by a copy, and marked");
         mayNeedOperator = true;
         hasStruck = true;
         victim = null;
         for (SimulatedNode node : cluster.nodes()) {
             outages.kill(node);
-            node.machine().drive().restore(node.machine().drive().copy(), false);
+            node.changeDisk(drive -> drive.restore(drive.copy(), false));
+            node.markRestored(new RestoreMark("moved", true, 0));
         }
         later(0, () -> {});
     }
@@ -145,8 +147,8 @@ final class Losses {
     }
 
     /**
-     * Two things can leave a group waiting even so, though nothing is lost: a crash while it reopens, and a machine lost
-     * for good during a move while another fails. Only runs with those get this, and the checker allows no loss.
+     * Two things can leave a group waiting even so, though nothing is lost: a machine lost for good before a restore, or
+     * during a move while another fails. Only runs with those get this, and the checker allows no loss.
      */
     private void acceptLossIfDue() {
         if (mayNeedOperator) {
@@ -211,7 +213,7 @@ final class Losses {
             node.kill();
         }
         observer.trace(() -> node.name() + " gets " + what);
-        change.accept(node.machine().drive());
+        node.changeDisk(change);
         long downMillis = shortWhile();
         later(downMillis, () -> cluster.restart(node));
         if (world.chance(0.3)) {

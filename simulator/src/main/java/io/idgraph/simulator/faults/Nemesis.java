@@ -113,7 +113,9 @@ public final class Nemesis {
                         node -> losses.rollBack(node, false, world.random().nextInt(4_000)));
             case OLD_SNAPSHOT -> strikeVictim(fault, this::restoreSnapshot);
             case ALL_COPIED -> {
-                if (losses.isOver() && cluster.ailment() == null) {
+                if (losses.isOver()
+                        && cluster.ailment() == null
+                        && cluster.members().stream().allMatch(SimulatedNode::isReady)) {
                     strike(fault, _ -> losses.copyAll());
                 }
             }

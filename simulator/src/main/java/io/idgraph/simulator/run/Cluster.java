@@ -3,6 +3,7 @@ package io.idgraph.simulator.run;
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.control.Control;
 import io.idgraph.replication.Group;
+import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ public final class Cluster {
     private final Observer observer;
     private final NodeSettings settings;
     private final LeaderWatch leaderWatch;
+    private final IdentityWatch identityWatch;
     private final Map<String, String> founders = new TreeMap<>();
     private final SortedMap<String, SimulatedNode> nodes = new TreeMap<>();
     private final SortedSet<String> leaving = new TreeSet<>();
@@ -39,14 +41,17 @@ public final class Cluster {
         this.observer = observer;
         this.settings = settings;
         this.leaderWatch = new LeaderWatch(world, observer);
+        this.identityWatch = new IdentityWatch(observer);
+        world.network()
+                .watchDeliveries(
+                        message -> identityWatch.delivered(node(message.from()), node(message.to()), message.lane()));
         world.network().requireAddresses();
         world.onTaskFailure(this::taskFailed);
         for (int i = 0; i < size; i++) {
             Machine machine = addNode().machine();
             if (i < FOUNDERS) {
                 founders.put(machine.name(), machine.address());
-                world.await(Control.format(machine.start().disk()), 1_000);
-                machine.kill();
+                format(machine);
             }
         }
         nodes.values().forEach(SimulatedNode::start);
@@ -59,12 +64,20 @@ public final class Cluster {
                 .filter(group -> group.leader() != null)
                 .forEach(group -> groupsSeen.add(group.id())));
         leaderWatch.look(nodes());
+        nodes().forEach(identityWatch::look);
         world.schedule(WATCH_MILLIS, this::watchForGroups);
     }
 
-    /** For nodes that start with a history which was given up without them, and have yet to hear of that. */
-    public void excuseTwoLeadersFor(long millis) {
-        leaderWatch.excuseFor(millis);
+    /** Empties every disk, and prepares the founders' for a new cluster. No node may be running. */
+    public void foundAgain() {
+        nodes().forEach(node -> node.changeDisk(Drive::wipe));
+        founders.keySet().forEach(founder -> format(node(founder).machine()));
+        forgetGroups();
+    }
+
+    private void format(Machine founder) {
+        world.await(Control.format(founder.start().disk()), 1_000);
+        founder.kill();
     }
 
     /** A restore takes away the groups that were founded after its backup. */
@@ -107,6 +120,10 @@ public final class Cluster {
         leaving.add(node.name());
     }
 
+    public void takeBack(SimulatedNode node) {
+        leaving.remove(node.name());
+    }
+
     public void destroy(SimulatedNode node) {
         node.losePower();
         destroyed.add(node.name());
@@ -132,6 +149,15 @@ public final class Cluster {
     /** Why some group is short of a settled leader and three answering voters, or null if none is. */
     public @Nullable String ailment() {
         return ailment(false);
+    }
+
+    public boolean hasEveryLeader() {
+        return nodes().stream()
+                .flatMap(node -> node.groups().stream())
+                .filter(Group::isLeader)
+                .map(Group::id)
+                .toList()
+                .containsAll(groupsSeen);
     }
 
     /** Whether every group has a leader and at least three voters, all answering. Replicas may be moving. */

@@ -1,8 +1,10 @@
 package io.idgraph.simulator.run;
 
+import io.idgraph.control.identity.ClusterId;
 import io.idgraph.replication.Group;
 import io.idgraph.simulated.World;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,31 +17,30 @@ final class LeaderWatch {
     /** Only a round that began within this time counts, so that drift cannot add up. */
     private static final long RECENT_MILLIS = 1_000;
 
-    private record Rivals(int group, List<String> nodes) {}
+    /** Founders learn their cluster's ID by parts, so only a restored cluster's tells it from another. */
+    private record GroupId(String restoredCluster, int number) {}
+
+    private record Rivals(GroupId group, List<String> nodes) {}
 
     private final World world;
     private final Observer observer;
     private Map<Rivals, Long> rivalsSince = Map.of();
-    private long excusedUntilMillis;
 
     LeaderWatch(World world, Observer observer) {
         this.world = world;
         this.observer = observer;
     }
 
-    void excuseFor(long millis) {
-        excusedUntilMillis = world.millis() + millis;
-    }
-
     void look(List<SimulatedNode> nodes) {
-        Map<Integer, Map<String, Group>> leaders = new TreeMap<>();
+        Map<GroupId, Map<String, Group>> leaders = new LinkedHashMap<>();
         nodes.forEach(node -> node.groups().stream()
                 .filter(Group::isLeader)
-                .forEach(group -> leaders.computeIfAbsent(group.id(), _ -> new TreeMap<>())
+                .forEach(group -> leaders.computeIfAbsent(
+                                new GroupId(restoredClusterOf(node), group.id()), _ -> new TreeMap<>())
                         .put(node.name(), group)));
         Map<Rivals, Long> found = new HashMap<>();
         leaders.forEach((id, groups) -> {
-            if (groups.size() > 1 && world.millis() >= excusedUntilMillis) {
+            if (groups.size() > 1) {
                 var rivals = new Rivals(id, List.copyOf(groups.keySet()));
                 long since = rivalsSince.getOrDefault(rivals, world.millis());
                 found.put(rivals, since);
@@ -48,10 +49,17 @@ final class LeaderWatch {
                                 .filter(group -> group.stalenessMillis() < within)
                                 .count()
                         > 1) {
-                    observer.fail("a promise was broken: group " + id + " is led by each of " + rivals.nodes(), null);
+                    observer.fail(
+                            "a promise was broken: group " + id.number() + " is led by each of " + rivals.nodes(),
+                            null);
                 }
             }
         });
         rivalsSince = found;
+    }
+
+    private static String restoredClusterOf(SimulatedNode node) {
+        ClusterId id = node.cluster();
+        return id != null && id.marks().size() == 1 ? id.toString() : "";
     }
 }

@@ -2,13 +2,17 @@ package io.idgraph.simulator.run;
 
 import io.idgraph.cluster.Node;
 import io.idgraph.cluster.NodeSettings;
+import io.idgraph.control.Control;
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.identity.ClusterId;
+import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.io.IOException;
@@ -16,9 +20,11 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
     public static final long AMPLE_MEMORY_BYTES = 4L << 30;
     private static final long ANSWER_MILLIS_MAX = 8_000;
+
+    private static final long MARK_AGAIN_MILLIS = 500;
 
     private final World world;
     private final Observer observer;
@@ -39,6 +47,8 @@ public final class SimulatedNode {
     private int starts;
     private long powerLostAtMillis = Long.MIN_VALUE;
     private int calls;
+    private int disks;
+    private @Nullable RestoreMark pendingMark;
 
     private record Running(Loop loop, Node node) {}
 
@@ -76,6 +86,37 @@ public final class SimulatedNode {
         return running == null ? List.of() : running.node().replicas().groups();
     }
 
+    /** Null unless it runs, is in a cluster, and is not waiting for a restore. */
+    public @Nullable ClusterId cluster() {
+        if (running == null || running.node().identity().isSealed()) {
+            return null;
+        }
+        ClusterId id = running.node().identity().cluster();
+        return id.isKnown() ? id : null;
+    }
+
+    /** What the running node holds at this moment. It must change nothing. */
+    public <T> Optional<T> peek(Function<Node, T> question) {
+        return Optional.ofNullable(running).map(Running::node).map(question);
+    }
+
+    /** How often its disk has been replaced or marked. Only that may take it to another cluster. */
+    int disks() {
+        return disks;
+    }
+
+    public void changeDisk(Consumer<Drive> change) {
+        disks++;
+        pendingMark = null;
+        change.accept(machine.drive());
+    }
+
+    /** As {@code mark-restored --token} does, just before its next start. */
+    public void markRestored(RestoreMark mark) {
+        disks++;
+        pendingMark = mark;
+    }
+
     /** Restarts the node if this is a change. */
     public void setMemory(long bytes) {
         if (memoryBytes != bytes) {
@@ -91,6 +132,10 @@ public final class SimulatedNode {
     /** Does nothing if the node is running. */
     public void start() {
         if (machine.isRunning()) {
+            return;
+        }
+        if (pendingMark != null) {
+            markAndStart(pendingMark);
             return;
         }
         trace("starts");
@@ -167,6 +212,26 @@ public final class SimulatedNode {
             hangUp(number);
         });
         return reply;
+    }
+
+    /** If a fault gets in the way, the operator tries again. */
+    private void markAndStart(RestoreMark mark) {
+        trace("is marked as restored");
+        Platform platform = machine.start();
+        platform.loop()
+                .execute(() -> Futures.attempt(() -> Control.markRestored(platform.disk(), mark))
+                        .whenComplete((_, thrown) -> {
+                            pendingMark = thrown == null ? null : mark;
+                            platform.loop()
+                                    .schedule(
+                                            thrown == null ? 0 : MARK_AGAIN_MILLIS,
+                                            () -> world.schedule(0, () -> {
+                                                if (running == null && machine.isRunning()) {
+                                                    machine.kill();
+                                                    start();
+                                                }
+                                            }));
+                        }));
     }
 
     void dropCalls() {

@@ -1,0 +1,284 @@
+package io.idgraph.simulator;
+
+import io.idgraph.cluster.Node;
+import io.idgraph.cluster.api.JobProgress;
+import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.cluster.api.RestoreProgress;
+import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.control.api.CensusView;
+import io.idgraph.control.api.ShardLoad;
+import io.idgraph.control.api.StallReport;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.platform.Problem;
+import io.idgraph.replication.Group;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.TimeLimit;
+import io.idgraph.simulated.World;
+import io.idgraph.simulator.run.Cluster;
+import io.idgraph.simulator.run.Observer;
+import io.idgraph.simulator.run.SimulatedNode;
+import io.idgraph.simulator.traffic.Households;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the steps of {@code docs/recovery.md}, through any node that runs, and repeats each until it has worked. */
+final class Operator {
+    static final String ARCHIVE = "/archive";
+
+    private static final long ASKING_GAP_MILLIS = 3_000;
+    private static final int ASKINGS_MAX = 30;
+
+    /** Two rounds of freeing. */
+    private static final long KEEPING_MILLIS = 11_000;
+
+    /** What has become of a tenant after a loss. */
+    enum Fate {
+        SOUND,
+        RECOVERED,
+        DISCARDED
+    }
+
+    private final World world;
+    private final Observer observer;
+    private final Cluster cluster;
+    private final Patience patience;
+    private int jobs;
+
+    Operator(World world, Observer observer, Cluster cluster) {
+        this.world = world;
+        this.observer = observer;
+        this.cluster = cluster;
+        patience = new Patience(world, cluster);
+    }
+
+    /** For a step that is to be repeated. */
+    static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new ServiceException(Failure.UNAVAILABLE, otherwise);
+        }
+    }
+
+    /** Gives the answer, unless that is null. */
+    <T> Optional<T> insist(String what, Function<Node, CompletableFuture<T>> call) {
+        List<T> answer = new ArrayList<>();
+        patience.eventually(() -> {
+            ServiceException failure = attempt(what, call, answer::add);
+            return failure == null
+                    ? null
+                    : "no answer to " + what + ": " + failure.getMessage() + "; " + cluster.ailment();
+        });
+        return Optional.ofNullable(answer.getFirst());
+    }
+
+    void setArchive(Collection<String> wanted) {
+        insist("backup set", node -> node.backups().set(ARCHIVE, OptionalLong.empty(), TimeLimit.NONE));
+        insist(
+                "backup now",
+                node -> node.backups()
+                        .snapshot("job-" + jobs, null, null, TimeLimit.NONE)
+                        .thenAccept(progress -> {
+                            jobs += progress.done() ? 1 : 0;
+                            List<String> saved = progress.results().stream()
+                                    .map(JobProgress.Result::tenant)
+                                    .toList();
+                            require(saved.containsAll(wanted), progress.toString());
+                        }));
+    }
+
+    /** Accepts losses until no shard or restore waits, and gives the census that follows. */
+    CensusView acceptLosses(List<String> gone, int censusBefore) {
+        List<CensusView> census = new ArrayList<>();
+        List<StallReport> stalls = new ArrayList<>();
+        for (int asked = 0; asked < ASKINGS_MAX; asked++) {
+            world.runFor(ASKING_GAP_MILLIS);
+            boolean isAnswered = attempt(
+                                    "accept-loss", node -> node.administration().acceptLoss(gone), stalls::add)
+                            == null
+                    && stalls.getLast().stalls().isEmpty()
+                    && attempt("the census", node -> node.administration().census(), census::add) == null;
+            if (isAnswered
+                    && !census.getLast().isOpen()
+                    && census.getLast().lastEnded() > censusBefore
+                    && cluster.hasEveryLeader()) {
+                return census.getLast();
+            }
+        }
+        throw new AssertionError(
+                "the loss was not got over: " + stalls.reversed().stream().findFirst() + ", " + problems());
+    }
+
+    CensusView census() {
+        return insist("the census", node -> node.administration().census()).orElseThrow();
+    }
+
+    /** Brings the tenant back if it is set aside, losing as little as possible. Its old records must outlast that. */
+    Fate recoverIfSetAside(String name, int partitions) {
+        if (!isSetAside(name)) {
+            return Fate.SOUND;
+        }
+        TenantEntry old =
+                insist("the tenant", node -> node.service().tenant(name)).orElseThrow();
+        Set<Integer> holders = shardsWithRecordsOf(old.id());
+        world.runFor(KEEPING_MILLIS);
+        requireKept(old, holders);
+        if (recover(old, RecoveryRequest.EXACT)) {
+            observer.count("drill: an exact recovery", 1);
+            return Fate.RECOVERED;
+        }
+        if (recover(old, RecoveryRequest.WITH_LOSS)) {
+            observer.count("drill: a recovery with a loss", 1);
+            world.runFor(KEEPING_MILLIS);
+            requireKept(old, holders);
+            return Fate.RECOVERED;
+        }
+        if (!recover(old, new RecoveryRequest(true, false, false, Households.policy(partitions)))) {
+            throw new AssertionError(name + " cannot even be discarded");
+        }
+        observer.count("drill: a discard", 1);
+        return Fate.DISCARDED;
+    }
+
+    /** Follows the job on one node, and begins it again if that node stops. */
+    void restoreAll(Collection<String> wanted) {
+        patience.eventually(() -> {
+            SimulatedNode via = anyRunningNode();
+            List<RestoreProgress.Result> results = new ArrayList<>();
+            String job = world.await(
+                    via.call(
+                                    "restore",
+                                    node -> CompletableFuture.completedFuture(
+                                            node.service().beginRestore(RestoreRequest.ofAll(ARCHIVE))))
+                            .exceptionally(_ -> ""),
+                    Patience.LIMIT_MILLIS);
+            for (boolean isDone = false; !isDone; ) {
+                RestoreProgress progress = world.await(
+                        via.call("restore", node -> node.service().restoreProgress(job, results.size()))
+                                .exceptionally(thrown -> new RestoreProgress(true, 0, thrown.toString(), List.of())),
+                        Patience.LIMIT_MILLIS);
+                if (progress.error() != null) {
+                    return "the restore stopped: " + progress.error();
+                }
+                results.addAll(progress.results());
+                isDone = progress.done();
+            }
+            boolean isWhole = results.stream()
+                    .filter(result -> result.status() != RestoreProgress.Status.FAILED)
+                    .map(RestoreProgress.Result::tenant)
+                    .toList()
+                    .containsAll(wanted);
+            return isWhole ? null : "not all were restored: " + results;
+        });
+    }
+
+    /** Commits a wish that the planner might have had, if the control group has a leader. */
+    void wish(Change wish) {
+        byte[] entry =
+                new ByteWriter().u8(1).list(List.of(wish), Change::writeTo).toBytes();
+        cluster.nodes()
+                .forEach(node -> Futures.detach(node.call("a wish", running -> {
+                    Group control = running.replicas().group(ShardEntry.CONTROL_GROUP);
+                    return control != null && control.isLeader()
+                            ? control.propose(entry).thenAccept(_ -> {})
+                            : CompletableFuture.<Void>completedFuture(null);
+                })));
+    }
+
+    SimulatedNode anyRunningNode() {
+        List<SimulatedNode> running = cluster.nodes().stream()
+                .filter(node -> node.machine().isRunning())
+                .toList();
+        return world.pick(running.isEmpty() ? cluster.nodes() : running);
+    }
+
+    private boolean isSetAside(String name) {
+        return insist(
+                        "a description of " + name,
+                        node -> node.service()
+                                .tenant(name)
+                                .thenCompose(node.service()::describe)
+                                .thenApply(_ -> false)
+                                .exceptionallyCompose(
+                                        thrown -> ServiceException.of(thrown).failure() == Failure.SET_ASIDE
+                                                ? CompletableFuture.completedFuture(true)
+                                                : CompletableFuture.failedFuture(thrown)))
+                .orElseThrow();
+    }
+
+    /** False if it is refused. */
+    private boolean recover(TenantEntry old, RecoveryRequest request) {
+        return insist(
+                        "tenant recover " + old.name(),
+                        node -> node.service()
+                                .tenant(old.name())
+                                .thenCompose(listed -> listed.id() != old.id()
+                                        ? CompletableFuture.completedFuture(true)
+                                        : node.service().recover(old, request).thenApply(progress -> {
+                                            require(progress.done(), "under way");
+                                            return true;
+                                        }))
+                                .exceptionallyCompose(thrown -> {
+                                    ServiceException failure = ServiceException.of(thrown);
+                                    observer.trace(() -> "tenant recover " + old.name() + ": " + failure.getMessage());
+                                    boolean isRefused = failure.failure() == Failure.CONFLICT
+                                            && failure.getMessage().contains("with --");
+                                    return isRefused
+                                            ? CompletableFuture.completedFuture(false)
+                                            : CompletableFuture.failedFuture(thrown);
+                                }))
+                .orElseThrow();
+    }
+
+    private void requireKept(TenantEntry tenant, Set<Integer> holders) {
+        patience.eventually(() -> shardsWithRecordsOf(tenant.id()).containsAll(holders)
+                ? null
+                : "a promise was broken: records of " + tenant.name() + " on shards " + holders
+                        + " were freed unasked");
+    }
+
+    /** By their leaders, since another replica may be one of a lost history. */
+    private Set<Integer> shardsWithRecordsOf(int tenant) {
+        return cluster.nodes().stream()
+                .flatMap(node -> node.peek(Node::loads).orElse(List.of()).stream()
+                        .filter(shard -> node.groups().stream()
+                                .anyMatch(group -> group.id() == shard.shard() && group.isLeader())))
+                .filter(shard ->
+                        shard.tenants().stream().anyMatch(part -> part.tenant() == tenant && part.homeMoves() >= 0))
+                .map(ShardLoad::shard)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private List<Problem> problems() {
+        return cluster.nodes().stream()
+                .flatMap(node -> node.peek(Node::problems).orElse(List.of()).stream())
+                .distinct()
+                .toList();
+    }
+
+    private <T> @Nullable ServiceException attempt(
+            String what, Function<Node, CompletableFuture<T>> call, Consumer<T> onAnswer) {
+        return world.await(
+                        anyRunningNode().call(what, call).handle((answer, thrown) -> {
+                            if (thrown == null) {
+                                onAnswer.accept(answer);
+                            }
+                            return Optional.ofNullable(thrown).map(ServiceException::of);
+                        }),
+                        Patience.LIMIT_MILLIS)
+                .orElse(null);
+    }
+}
