@@ -50,6 +50,7 @@ class ObjectStoresTest {
         Files.writeString(directory.resolve("file"), "");
         assertThat(failureOf(() -> stores.open(directory + "/file/below").create("a", new byte[1])))
                 .hasMessage("Not a directory");
+        assertThat(failureOf(() -> stores.open(directory + "/file").list(""))).hasMessage("Not a directory");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.idgraph.server.store;
 
+import java.nio.file.NotDirectoryException;
 import io.idgraph.platform.ObjectStore;
 import io.idgraph.platform.StoreException;
 import io.idgraph.platform.StoreException.Kind;
@@ -125,7 +126,7 @@ record DirectoryStore(Path root) implements BlockingStore {
         String reason = switch (e) {
             case AccessDeniedException _ -> "Permission denied";
             case NoSuchFileException _ -> "No such file or directory";
-            case FileAlreadyExistsException _ -> "Not a directory";
+            case FileAlreadyExistsException _, NotDirectoryException _ -> "Not a directory";
             case FileSystemException system -> String.valueOf(system.getReason());
             default -> String.valueOf(e.getMessage());
         };
