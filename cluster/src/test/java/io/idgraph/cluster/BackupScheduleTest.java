@@ -3,6 +3,7 @@ package io.idgraph.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.simulated.Machine;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.api.JobProgress;
 import io.idgraph.cluster.archive.Layout;
@@ -171,6 +172,41 @@ class BackupScheduleTest extends BackupFixture {
     }
 
     @Test
+    void aPlaceThatOneNodeDoesNotShareIsNotSetAndTakesNoSnapshot() {
+        TenantEntry tenant = cluster.put("t", 1);
+        cluster.world.machine("n2").setSeesStores(false);
+        assertThatThrownBy(() -> set(WEEK)).hasMessageContaining("n2 cannot read what n0 wrote");
+        assertThat(status().setting()).isEqualTo(BackupSetting.NONE);
+
+        cluster.world.machine("n2").setSeesStores(true);
+        set(WEEK);
+        now(null, null);
+        String leader = cluster.lastingLeaderOfHome(tenant);
+        cluster.world.machine(leader).setSeesStores(false);
+        long position = write(tenant, 3);
+        awaitProblem("archive_damaged");
+
+        assertThat(cluster.world.store(leader + ":" + URL).names()).isEmpty();
+        assertThat(status().tenants().getFirst().archivedTo()).isLessThan(position);
+    }
+
+    @Test
+    void aTenantWhoseCreationWasCutShortIsNoProblem() {
+        int home = cluster.put("t", 1).home();
+        set(WEEK);
+        cluster.wish(new Change.TenantAsked("unborn", 7, home, 1));
+        cluster.world.runFor(120_000);
+
+        assertThat(problems()).isEmpty();
+        assertThat(now(null, null).failures()).isEmpty();
+        assertThat(verify(null).failures()).isEmpty();
+
+        cluster.put("unborn", 1);
+        cluster.world.runFor(7_000);
+        assertThat(status().tenants()).extracting(BackupStatus.Tenant::archivedTo).containsExactly(1L, 1L);
+    }
+
+    @Test
     void aFlakyArchiveGetsEverySnapshotInTheEndAndKeepsNoLitter() {
         List<TenantEntry> tenants = IntStream.range(0, 12)
                 .mapToObj(i -> cluster.put("t" + i, 1 + i % 3))
@@ -202,6 +238,10 @@ class BackupScheduleTest extends BackupFixture {
         assertThat(verify(null).failures()).singleElement().asString().contains(part + " fails its checksum");
         awaitProblem("archive_damaged");
         eventually(() -> snapshots(id, tenant).size() == 2);
+
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.startStopped();
+        awaitProblem("archive_damaged");
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.OptionalLong;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
@@ -86,6 +87,19 @@ class RestoredKeysTest extends LossFixture {
         restore(withKey, NODES, false);
 
         assertAnswer(later, Failure.NOT_FOUND);
+    }
+
+    @Test
+    void anArchiveThatTheClusterHasLeftVouchesForNoKey() {
+        setArchive();
+        cluster.world.runFor(10_000);
+        List<Drive.Image> backups = backUp();
+        cluster.world.await(cluster.node("n0").backups().set("/other", OptionalLong.empty(), TimeLimit.NONE), CALL_MILLIS);
+        revoke();
+        restore(backups, NODES, false);
+
+        assertThat(census().areKeysSuspended()).isTrue();
+        assertAnswer(REVOKED, Failure.UNAVAILABLE);
     }
 
     @Test

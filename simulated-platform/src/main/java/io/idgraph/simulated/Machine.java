@@ -16,6 +16,7 @@ public final class Machine {
     private double clockRate = 1;
     private int taskMicros = USUAL_TASK_MICROS;
     private boolean powered = true;
+    private boolean seesStores = true;
     private @Nullable SimulatedLoop loop;
     private @Nullable Endpoint endpoint;
 
@@ -51,7 +52,7 @@ public final class Machine {
                 loop,
                 endpoint,
                 new SimulatedDisk(drive, loop),
-                url -> world.store(url).openOn(started));
+                url -> world.store(seesStores ? url : name + ":" + url).openOn(started));
     }
 
     public boolean isRunning() {
@@ -95,6 +96,11 @@ public final class Machine {
         if (loop != null) {
             loop.skipClock(millis);
         }
+    }
+
+    /** While false, each URL that the machine opens is a place of its own, like a directory that is not mounted. */
+    public void setSeesStores(boolean sees) {
+        seesStores = sees;
     }
 
     public void jumpWallClock(long millis) {

@@ -74,6 +74,15 @@ public final class Archive {
         return explained(store.get(name).thenApply(object -> open(name, object)));
     }
 
+    /** For the objects that only mark something. One that is damaged counts. */
+    public CompletableFuture<Boolean> has(String name) {
+        return explained(store.get(name)
+                .thenApply(_ -> true)
+                .exceptionallyCompose(thrown -> causeOf(thrown).kind() == Kind.MISSING
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(thrown)));
+    }
+
     /** See {@link ObjectStore#list}. */
     public CompletableFuture<List<String>> list(String folder) {
         return explained(store.list(folder));

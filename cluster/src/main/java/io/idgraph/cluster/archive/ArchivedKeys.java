@@ -12,18 +12,21 @@ import java.util.concurrent.CompletableFuture;
 public record ArchivedKeys(Loop loop, Archives archives, BackupCatalog catalog) {
     private static final long COMMIT_MILLIS = 10_000;
 
+    /** They are not complete if the cluster later turned its backups off, or moved them elsewhere. */
+    public record Revocations(Collection<KeyHash> hashes, boolean areComplete) {}
+
     /**
      * For a cluster that has gone back: all that its archive knows of. It fails while the archive is out of reach, or has
      * no register, as when a directory is not mounted.
      */
-    public CompletableFuture<Collection<KeyHash>> revocations() {
+    public CompletableFuture<Revocations> revocations() {
         return Futures.attempt(() -> {
             Archive archive = archives.open(catalog.setting().url());
-            return Registers.read(archive).thenApply(registers -> {
-                if (registers.isEmpty()) {
-                    throw archive.damaged("it has no register of keys");
-                }
-                return registers.revoked();
+            return Registers.read(archive).thenCompose(registers -> {
+                long latest = registers.latestWithKeys()
+                        .orElseThrow(() -> archive.damaged("it has no register of keys"));
+                return archive.has(Layout.closed(latest))
+                        .thenApply(isClosed -> new Revocations(registers.revoked(), !isClosed));
             });
         });
     }

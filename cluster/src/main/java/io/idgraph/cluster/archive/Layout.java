@@ -10,6 +10,8 @@ import java.util.regex.Pattern;
  * <pre>
  * eras/ERA                                   claimed by a restore before it serves
  * CLUSTER/claim                              written by `backup set`
+ * CLUSTER/closed                             the cluster went on without this archive
+ * CLUSTER/damage                             what a check found
  * CLUSTER/rivals/CLUSTER                     a later cluster that began while this one was still writing
  * CLUSTER/registers/VERSION-COPY             tenants' names, keys and revocations, at a version of the catalog
  * CLUSTER/tenants/LINEAGE/SNAPSHOT/PART      a snapshot's parts
@@ -30,6 +32,14 @@ public final class Layout {
 
     public static String claim(long cluster) {
         return number(cluster) + "/claim";
+    }
+
+    public static String closed(long cluster) {
+        return number(cluster) + "/closed";
+    }
+
+    public static String damage(long cluster) {
+        return number(cluster) + "/damage";
     }
 
     public static String registers(long cluster) {

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.archive;
 
+import java.util.OptionalLong;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.TenantLineage;
@@ -23,6 +24,7 @@ public final class Registers {
     private final Map<Long, List<KeyEntry>> clusterKeys = new HashMap<>();
     private final Map<Long, List<Long>> ranBeside = new HashMap<>();
     private final Set<KeyHash> revoked = new LinkedHashSet<>();
+    private OptionalLong latestWithKeys = OptionalLong.empty();
 
     /** A tenant of one of the clusters, with those of its keys that none of them has revoked. */
     public record Source(long cluster, String name, TenantLineage lineage, List<KeyEntry> keys, boolean isLone) {}
@@ -49,6 +51,11 @@ public final class Registers {
 
     public boolean isEmpty() {
         return clusterKeys.isEmpty();
+    }
+
+    /** The last cluster to have begun, of those that did more than leave a lone snapshot. */
+    OptionalLong latestWithKeys() {
+        return latestWithKeys;
     }
 
     /** Sorted. */
@@ -91,6 +98,7 @@ public final class Registers {
     }
 
     private void add(long cluster, Register register) {
+        latestWithKeys = register.isLone() ? latestWithKeys : OptionalLong.of(cluster);
         Map<String, List<KeyEntry>> keys = register.keys().stream()
                 .filter(key -> !revoked.contains(key.hash()))
                 .collect(Collectors.groupingBy(KeyEntry::tenant));

@@ -41,16 +41,6 @@ final class ArchiveSetup {
                                                 : ServiceException.of(thrown).getMessage())));
     }
 
-    /** Whether the archive has this cluster's claim. It fails if that cannot be told. */
-    static CompletableFuture<Boolean> isClaimed(Archive archive, long cluster) {
-        return archive.get(Layout.claim(cluster)).handle((_, thrown) -> {
-            if (thrown != null && ServiceException.of(thrown).failure() == Failure.UNAVAILABLE) {
-                throw ServiceException.of(thrown);
-            }
-            return thrown == null;
-        });
-    }
-
     CompletableFuture<BackupSetting> set(String url, OptionalLong keepMillis, long deadline) {
         return context.directory().refresh(deadline).thenCompose(_ -> {
             BackupSetting old = context.catalog().setting();
@@ -65,15 +55,33 @@ final class ArchiveSetup {
                                 keep,
                                 cluster.orElseThrow(() -> new ServiceException(
                                         Failure.UNAVAILABLE, "the archive " + url + " did not answer in time")));
-                        return context.catalog().set(setting, deadline).thenApply(_ -> setting);
+                        return change(old, setting, deadline).thenApply(_ -> setting);
                     });
         });
+    }
+
+    CompletableFuture<Void> turnOff(long deadline) {
+        return context.directory()
+                .refresh(deadline)
+                .thenCompose(_ -> change(context.catalog().setting(), BackupSetting.NONE, deadline));
+    }
+
+    /**
+     * Copies of the nodes' directories still name the old archive, so it is told that it will miss later revocations. One
+     * that is failing must not keep the cluster from leaving it.
+     */
+    private CompletableFuture<Void> change(BackupSetting old, BackupSetting next, long deadline) {
+        CompletableFuture<Boolean> closing = old.writes() && old.cluster() != next.cluster()
+                ? context.archives().open(old.url()).create(Layout.closed(old.cluster()), new ByteWriter())
+                : completedFuture(false);
+        return Waits.until(context.loop(), context.loop().millis() + CHECK_MILLIS, closing.exceptionally(Futures.fallingBackTo(() -> false)))
+                .thenCompose(_ -> context.catalog().set(next, deadline));
     }
 
     /** The cluster keeps its ID only where it has been writing all along. A refusal is final, so clients show it at once. */
     private CompletableFuture<Long> clusterAt(Archive archive, BackupSetting old) {
         boolean isSame = old.writes() && old.url().equals(archive.url());
-        return (isSame ? isClaimed(archive, old.cluster()) : completedFuture(false))
+        return (isSame ? archive.has(Layout.claim(old.cluster())) : completedFuture(false))
                 .thenCompose(goesOn -> goesOn ? completedFuture(old.cluster()) : claimForAll(archive))
                 .exceptionally(thrown -> {
                     throw new ServiceException(

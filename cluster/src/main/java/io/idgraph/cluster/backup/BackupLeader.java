@@ -131,7 +131,7 @@ final class BackupLeader {
             }
             if (url == null) {
                 throw new ServiceException(
-                        Failure.CONFLICT, "the cluster writes to no archive; run `idgraph backup set`, or give a URL");
+                        Failure.NOT_FOUND, "the cluster writes to no archive; run `idgraph backup set`, or give a URL");
             }
             return work.to(context.archives().open(url));
         });
@@ -142,7 +142,7 @@ final class BackupLeader {
             Duty own = dutyAt(url);
             String place = url != null ? url : context.catalog().setting().url();
             if (place.isEmpty()) {
-                throw new ServiceException(Failure.CONFLICT, "the cluster has no archive; give a URL");
+                throw new ServiceException(Failure.NOT_FOUND, "the cluster has no archive; give a URL");
             }
             var work = new VerifyJob(context, context.archives().open(place), job);
             return own != null ? work.ofOwn(own) : work.ofAll();

@@ -41,7 +41,7 @@ final class BackupRequests implements BackupService {
 
     @Override
     public CompletableFuture<Void> turnOff(TimeLimit limit) {
-        return context.catalog().set(BackupSetting.NONE, deadline(limit));
+        return setup.turnOff(deadline(limit));
     }
 
     @Override

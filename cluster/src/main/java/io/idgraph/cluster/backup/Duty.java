@@ -22,7 +22,7 @@ final class Duty {
 
     private final BackupContext context;
     private final Destination destination;
-    private final Findings findings = new Findings();
+    private final Findings findings;
     private final RegisterKeeper register;
     private final LogSurvey survey;
     private final SnapshotSchedule schedule;
@@ -33,6 +33,7 @@ final class Duty {
     Duty(BackupContext context, Destination destination) {
         this.context = context;
         this.destination = destination;
+        findings = new Findings(destination);
         register = new RegisterKeeper(context, destination);
         survey = new LogSurvey(context, destination.cluster());
         schedule = new SnapshotSchedule(context, destination, findings);
@@ -80,6 +81,11 @@ final class Duty {
         return backup == null ? ServiceException.failed(Failure.UNKNOWN_TENANT, "the tenant is gone") : backup.take();
     }
 
+    boolean isUnborn(long lineage) {
+        TenantBackup backup = schedule.find(lineage);
+        return backup != null && backup.isUnborn();
+    }
+
     /** As the homes say now. */
     CompletableFuture<BackupStatus> status() {
         return survey.refresh().thenApply(_ -> {
@@ -95,11 +101,11 @@ final class Duty {
     }
 
     /** Takes the outcome of a check of the whole archive. */
-    void checked(List<String> flaws, List<Long> harmedLineages) {
-        findings.replace(flaws);
+    CompletableFuture<Void> checked(List<String> flaws, List<Long> harmedLineages) {
         harmedLineages.stream()
                 .flatMap(lineage -> Stream.ofNullable(schedule.find(lineage)))
                 .forEach(TenantBackup::startAnew);
+        return flaws.isEmpty() ? findings.clear() : findings.add(flaws.getFirst());
     }
 
     List<Problem> problems() {

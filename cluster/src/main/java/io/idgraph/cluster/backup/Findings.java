@@ -1,27 +1,49 @@
 package io.idgraph.cluster.backup;
 
+import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Archives.Destination;
+import io.idgraph.cluster.archive.Layout;
 import io.idgraph.platform.Problem;
+import io.idgraph.rpc.Futures;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The damage that has been found in the cluster's archive since it last passed {@code backup verify}. */
+/** The damage found in the cluster's archive since it last passed {@code backup verify}. A note there tells the next leader. */
 final class Findings {
-    private @Nullable String first;
+    private final Archive archive;
+    private final String note;
+    private @Nullable String latest;
+    private boolean isChecked;
 
-    void add(String flaw) {
-        first = first == null ? flaw : first;
+    Findings(Destination destination) {
+        archive = destination.archive();
+        note = Layout.damage(destination.cluster());
+        Futures.onSuccess(archive.get(note), in -> latest = isChecked ? latest : in.string());
     }
 
-    void replace(List<String> flaws) {
-        first = flaws.isEmpty() ? null : flaws.getFirst();
+    /** Never fails. */
+    CompletableFuture<Void> add(String flaw) {
+        isChecked = true;
+        latest = flaw;
+        return archive.create(note, new ByteWriter().string(flaw))
+                .exceptionally(Futures.fallingBackTo(() -> false))
+                .thenAccept(_ -> {});
+    }
+
+    CompletableFuture<Void> clear() {
+        isChecked = true;
+        latest = null;
+        return archive.delete(note);
     }
 
     List<Problem> problems() {
-        return first == null
+        return latest == null
                 ? List.of()
                 : List.of(new Problem(
                         "archive_damaged",
-                        first + ". A new snapshot makes up for it, but a restore to an earlier position may fail."
+                        latest + ". A restore to an earlier position may fail, even after a new snapshot."
                                 + " This is listed until `idgraph backup verify` passes"));
     }
 }

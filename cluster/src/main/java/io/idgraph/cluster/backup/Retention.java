@@ -13,7 +13,7 @@ import java.util.List;
 record Retention(long nowMillis, long keepMillis, boolean isAgreed) {
     static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
-    /** Ten minutes of replay. */
+    /** Ten minutes of replay, at less than half the rate measured. */
     private static final long EVENTS_BETWEEN_SNAPSHOTS_MAX = 30_000_000;
 
     private static final long PERIOD_MILLIS_MIN = 30_000;

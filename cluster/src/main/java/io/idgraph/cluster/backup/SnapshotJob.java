@@ -2,6 +2,7 @@ package io.idgraph.cluster.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.SavedSnapshot;
@@ -49,7 +50,7 @@ record SnapshotJob(BackupContext context, List<TenantEntry> tenants, Job job) {
     /** Under another spelling of the cluster's own URL, lone snapshots would hide the log. */
     private CompletableFuture<Void> requireOther(Archive archive) {
         BackupSetting own = context.catalog().setting();
-        return (own.writes() ? ArchiveSetup.isClaimed(archive, own.cluster()) : completedFuture(false))
+        return (own.writes() ? archive.has(Layout.claim(own.cluster())) : completedFuture(false))
                 .thenAccept(isOwn -> {
                     if (isOwn) {
                         throw new ServiceException(
@@ -82,7 +83,11 @@ record SnapshotJob(BackupContext context, List<TenantEntry> tenants, Job job) {
                         return Futures.sleep(context.loop(), RETRY_MILLIS)
                                 .thenCompose(_ -> insist(tenant, take, attemptsLeft - 1));
                     }
-                    job.failed(tenant.name(), failure.getMessage());
+                    if (failure.failure() == Failure.UNKNOWN_TENANT && tenants.size() > 1) {
+                        job.skipped(); // Its creation was cut short.
+                    } else {
+                        job.failed(tenant.name(), failure.getMessage());
+                    }
                     return completedFuture(null);
                 });
     }

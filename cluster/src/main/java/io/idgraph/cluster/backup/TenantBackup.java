@@ -1,5 +1,6 @@
 package io.idgraph.cluster.backup;
 
+import io.idgraph.rpc.Failure;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Archives.Destination;
@@ -45,6 +46,7 @@ final class TenantBackup {
     private long relistAt;
     private boolean isBusy;
     private boolean needsNewStart;
+    private boolean isUnborn;
 
     /** In order of urgency. Until {@code RESCUE} is done, a restore would miss something. */
     enum Step {
@@ -71,6 +73,15 @@ final class TenantBackup {
         needsNewStart |= entry.id() != tenant.id();
         tenant = entry;
         home = surveyed;
+        if (isUnborn && surveyed != null) {
+            isUnborn = false;
+            snapshots.ended(context.loop().millis(), null);
+        }
+    }
+
+    /** Whether it is only a name, since the call that made it was cut short. */
+    boolean isUnborn() {
+        return isUnborn;
     }
 
     /** What the archive has cannot be trusted to restore the tenant's present state. */
@@ -139,6 +150,7 @@ final class TenantBackup {
         needsNewStart = false;
         return Futures.attempt(() -> context.taker().take(tenant, archive.url(), id))
                 .handle((manifest, thrown) -> {
+                    isUnborn = thrown != null && home == null && ServiceException.of(thrown).failure() == Failure.UNKNOWN_TENANT;
                     if (thrown != null) {
                         needsNewStart |= wasNeeded;
                         failedAt.put(id, context.loop().millis());
@@ -153,7 +165,7 @@ final class TenantBackup {
     /** Why a snapshot that is due has been failing for this long, if so. */
     @Nullable
     String lastingFailure(long millis) {
-        return context.loop().millis() - snapshots.failingSince > millis ? snapshots.failure : null;
+        return !isUnborn && context.loop().millis() - snapshots.failingSince > millis ? snapshots.failure : null;
     }
 
     BackupStatus.Tenant status() {
@@ -230,9 +242,8 @@ final class TenantBackup {
                 return Sweep.over(expired, 1, files::delete);
             }
             damaged.add(base.id());
-            findings.add(flaw.get());
             needsNewStart = true;
-            return CompletableFuture.completedFuture(null);
+            return findings.add(flaw.get());
         });
     }
 

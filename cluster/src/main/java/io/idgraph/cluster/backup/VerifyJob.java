@@ -2,6 +2,7 @@ package io.idgraph.cluster.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.LongPredicate;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Layout;
@@ -40,6 +41,8 @@ final class VerifyJob {
     /** By name, how far the running cluster believes the archive to go. Nothing else shows that a log's end is missing. */
     private final Map<String, Long> promised = new HashMap<>();
 
+    private LongPredicate isUnborn = _ -> false;
+
     VerifyJob(BackupContext context, Archive archive, Job job) {
         this.context = context;
         this.archive = archive;
@@ -48,12 +51,13 @@ final class VerifyJob {
 
     /** A restore reads the registers of the archive's other clusters too. */
     CompletableFuture<Void> ofOwn(Duty duty) {
+        isUnborn = duty::isUnborn;
         return duty.awaitRegister(context.loop().millis() + REGISTER_MILLIS)
                 .thenCompose(_ -> duty.status())
                 .thenAccept(status -> status.tenants().forEach(this::notePromise))
                 .thenCompose(_ -> noting(Registers.read(archive)))
                 .thenCompose(_ -> new OneCluster(duty.destination().cluster()).check())
-                .thenRun(() -> duty.checked(List.copyOf(flaws), harmed));
+                .thenCompose(_ -> duty.checked(List.copyOf(flaws), harmed));
     }
 
     CompletableFuture<Void> ofAll() {
@@ -103,6 +107,7 @@ final class VerifyJob {
             return noting(archive.get(Layout.claim(cluster)))
                     .thenCompose(_ -> noting(Register.fetch(archive, cluster)
                             .thenAccept(register -> register.ifPresent(found -> tenants.addAll(found.tenants())))))
+                    .thenRun(() -> tenants.removeIf(tenant -> isUnborn.test(tenant.lineage().id())))
                     .thenRun(() -> job.expect(tenants.size()))
                     .thenCompose(_ -> Sweep.over(tenants, this::checkSnapshots))
                     .thenCompose(_ -> followLogs())

@@ -35,14 +35,14 @@ final class CensusArchive {
         this.backups = backups;
     }
 
-    /** Has the directory take the archive's revocations. Gives false if there is no archive. */
+    /** Has the directory take the archive's revocations. Gives false if there is no archive, or it may lack some. */
     CompletableFuture<Boolean> applyRevocations() {
         return !backups.setting().hasArchive()
                 ? CompletableFuture.completedFuture(false)
                 : new ArchivedKeys(loop, archives, backups)
                         .revocations()
-                        .thenCompose(revoked -> backups.revoke(revoked, loop.millis() + COMMIT_MILLIS))
-                        .thenApply(_ -> true);
+                        .thenCompose(revoked -> backups.revoke(revoked.hashes(), loop.millis() + COMMIT_MILLIS)
+                        .thenApply(_ -> revoked.areComplete()));
     }
 
     /** By lineage, the last positions in what these shards have forgotten archiving, and in these tenants' snapshots. */
