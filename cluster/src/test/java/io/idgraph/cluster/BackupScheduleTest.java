@@ -3,7 +3,6 @@ package io.idgraph.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.idgraph.simulated.Machine;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.api.JobProgress;
 import io.idgraph.cluster.archive.Layout;
@@ -13,6 +12,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.platform.Problem;
 import io.idgraph.rpc.TimeLimit;
+import io.idgraph.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -203,7 +203,9 @@ class BackupScheduleTest extends BackupFixture {
 
         cluster.put("unborn", 1);
         cluster.world.runFor(7_000);
-        assertThat(status().tenants()).extracting(BackupStatus.Tenant::archivedTo).containsExactly(1L, 1L);
+        assertThat(status().tenants())
+                .extracting(BackupStatus.Tenant::archivedTo)
+                .containsExactly(1L, 1L);
     }
 
     @Test

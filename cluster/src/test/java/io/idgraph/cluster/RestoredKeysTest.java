@@ -3,7 +3,6 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.OptionalLong;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
@@ -12,6 +11,7 @@ import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,7 +94,8 @@ class RestoredKeysTest extends LossFixture {
         setArchive();
         cluster.world.runFor(10_000);
         List<Drive.Image> backups = backUp();
-        cluster.world.await(cluster.node("n0").backups().set("/other", OptionalLong.empty(), TimeLimit.NONE), CALL_MILLIS);
+        cluster.world.await(
+                cluster.node("n0").backups().set("/other", OptionalLong.empty(), TimeLimit.NONE), CALL_MILLIS);
         revoke();
         restore(backups, NODES, false);
 

@@ -23,8 +23,8 @@ public record ArchivedKeys(Loop loop, Archives archives, BackupCatalog catalog) 
         return Futures.attempt(() -> {
             Archive archive = archives.open(catalog.setting().url());
             return Registers.read(archive).thenCompose(registers -> {
-                long latest = registers.latestWithKeys()
-                        .orElseThrow(() -> archive.damaged("it has no register of keys"));
+                long latest =
+                        registers.latestWithKeys().orElseThrow(() -> archive.damaged("it has no register of keys"));
                 return archive.has(Layout.closed(latest))
                         .thenApply(isClosed -> new Revocations(registers.revoked(), !isClosed));
             });

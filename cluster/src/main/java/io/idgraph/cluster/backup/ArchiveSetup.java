@@ -74,7 +74,10 @@ final class ArchiveSetup {
         CompletableFuture<Boolean> closing = old.writes() && old.cluster() != next.cluster()
                 ? context.archives().open(old.url()).create(Layout.closed(old.cluster()), new ByteWriter())
                 : completedFuture(false);
-        return Waits.until(context.loop(), context.loop().millis() + CHECK_MILLIS, closing.exceptionally(Futures.fallingBackTo(() -> false)))
+        return Waits.until(
+                        context.loop(),
+                        context.loop().millis() + CHECK_MILLIS,
+                        closing.exceptionally(Futures.fallingBackTo(() -> false)))
                 .thenCompose(_ -> context.catalog().set(next, deadline));
     }
 

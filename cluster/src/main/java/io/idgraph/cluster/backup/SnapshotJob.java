@@ -2,8 +2,8 @@ package io.idgraph.cluster.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
@@ -50,13 +50,12 @@ record SnapshotJob(BackupContext context, List<TenantEntry> tenants, Job job) {
     /** Under another spelling of the cluster's own URL, lone snapshots would hide the log. */
     private CompletableFuture<Void> requireOther(Archive archive) {
         BackupSetting own = context.catalog().setting();
-        return (own.writes() ? archive.has(Layout.claim(own.cluster())) : completedFuture(false))
-                .thenAccept(isOwn -> {
-                    if (isOwn) {
-                        throw new ServiceException(
-                                Failure.CONFLICT, archive.url() + " is the cluster's own archive; leave the URL out");
-                    }
-                });
+        return (own.writes() ? archive.has(Layout.claim(own.cluster())) : completedFuture(false)).thenAccept(isOwn -> {
+            if (isOwn) {
+                throw new ServiceException(
+                        Failure.CONFLICT, archive.url() + " is the cluster's own archive; leave the URL out");
+            }
+        });
     }
 
     private CompletableFuture<SavedSnapshot> takeLone(TenantEntry tenant, Archive archive, long cluster) {

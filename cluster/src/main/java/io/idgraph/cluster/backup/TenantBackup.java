@@ -1,6 +1,5 @@
 package io.idgraph.cluster.backup;
 
-import io.idgraph.rpc.Failure;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Archives.Destination;
@@ -9,6 +8,7 @@ import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.archive.SnapshotListing;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.time.Duration;
@@ -150,7 +150,9 @@ final class TenantBackup {
         needsNewStart = false;
         return Futures.attempt(() -> context.taker().take(tenant, archive.url(), id))
                 .handle((manifest, thrown) -> {
-                    isUnborn = thrown != null && home == null && ServiceException.of(thrown).failure() == Failure.UNKNOWN_TENANT;
+                    isUnborn = thrown != null
+                            && home == null
+                            && ServiceException.of(thrown).failure() == Failure.UNKNOWN_TENANT;
                     if (thrown != null) {
                         needsNewStart |= wasNeeded;
                         failedAt.put(id, context.loop().millis());

@@ -2,7 +2,6 @@ package io.idgraph.cluster.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.LongPredicate;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Layout;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 
 /** Carries out {@code backup verify}: reads all that restores could need, and follows each log as a restore would. */
 final class VerifyJob {
@@ -107,7 +107,8 @@ final class VerifyJob {
             return noting(archive.get(Layout.claim(cluster)))
                     .thenCompose(_ -> noting(Register.fetch(archive, cluster)
                             .thenAccept(register -> register.ifPresent(found -> tenants.addAll(found.tenants())))))
-                    .thenRun(() -> tenants.removeIf(tenant -> isUnborn.test(tenant.lineage().id())))
+                    .thenRun(() -> tenants.removeIf(
+                            tenant -> isUnborn.test(tenant.lineage().id())))
                     .thenRun(() -> job.expect(tenants.size()))
                     .thenCompose(_ -> Sweep.over(tenants, this::checkSnapshots))
                     .thenCompose(_ -> followLogs())

@@ -42,7 +42,7 @@ final class CensusArchive {
                 : new ArchivedKeys(loop, archives, backups)
                         .revocations()
                         .thenCompose(revoked -> backups.revoke(revoked.hashes(), loop.millis() + COMMIT_MILLIS)
-                        .thenApply(_ -> revoked.areComplete()));
+                                .thenApply(_ -> revoked.areComplete()));
     }
 
     /** By lineage, the last positions in what these shards have forgotten archiving, and in these tenants' snapshots. */

@@ -1,6 +1,5 @@
 package io.idgraph.server.store;
 
-import java.nio.file.NotDirectoryException;
 import io.idgraph.platform.ObjectStore;
 import io.idgraph.platform.StoreException;
 import io.idgraph.platform.StoreException.Kind;
@@ -14,6 +13,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
