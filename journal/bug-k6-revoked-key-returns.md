@@ -22,3 +22,5 @@ Refusing every older key would stop all clients after each restore. The reopenin
 **Cost.** The directory keeps 100,000 revoked hashes, at 32 bytes each, where it kept 1,024.
 
 **Test.** `ControlLossTest`. Its `aRevocationSurvivesARestoreOfEveryNode` is expected to fail.
+
+**Settled in 0.5.0:** a restored cluster applies its archive's revocations before any key works. Without an archive all keys are suspended until `keys resume`. `RestoredKeysTest` replaces `ControlLossTest`. See [the census](census.md).

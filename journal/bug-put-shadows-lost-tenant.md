@@ -9,3 +9,5 @@
 - **Another:** it stayed free if [a restored node led its home](bug-lost-tenant-waits-for-leader.md).
 - **Still open:** the name stays free if no running node knows of the tenant. No fix is possible: the running nodes are in just the state that they would be in had the tenant never been made, where the `PUT` must succeed. They may not even know that the other nodes exist.
 - **Tests:** `AcceptedLossTest.aPutRightAfterTheLossOfAMovedHomeMakesNoEmptyTenant`, `ControlLossTest.theNameOfALostTenantWaitsForItsHomeToHaveALeader` and `soDoesTheNameOfOneWhoseHomeIsLostFromTheDirectoryToo`. `soDoesTheNameOfOneThatNoRunningNodeKnows` is expected to fail. `aLostTenantComesBackOnlyIfItsHomeHasIt` demanded a new tenant while the old one's shard was stalled, and accepts that loss first.
+
+**Settled in 0.5.0:** a restore waits for every listed node and takes the newest directory, and no name is resolved or made before the census. Records without a name become `lost-ID`. The test is `RestoredNamesTest.noPutShadowsATenantThatOnlyALateNodeKnows`. See [the census](census.md).

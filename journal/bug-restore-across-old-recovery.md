@@ -14,3 +14,5 @@
   - If the new home has moved since and its shard is restored too, the tenant gets 404 for up to 5 seconds. A `PUT` gets 503, since it asks the former homes.
 - **Cost:** a shard that has gone back looks through its tenants before it calls one unknown. No format changes.
 - **Tests:** `OldRecoveryRestoredTest`, which writes the entries and the directory that 0.3.0 would have left. Two of its tests are expected to fail. Both stories were also run with backups from real 0.3.0 nodes, and lost nothing.
+
+**Settled in 0.5.0:** the census sees all shards before any tenant serves, so it tells half a replay by its source on another shard, and no tenant is unknown meanwhile. The tests are in `RestoredNamesTest`. See [the census](census.md).

@@ -9,3 +9,5 @@
 - **Still open:** until it hears the news, such a node takes the key for what it can answer alone. By the code, that is `/v1/key`, `/v1/routes`, `/metrics`, and reads with `at_least` in the first 10 seconds of the cut. So does one that wakes and hears nobody for 2 seconds.
   Refusing those would stop keys in an outage of the control group. Naming retired nodes would make every later `revoke` fail, since most are gone for good. Neither was built.
 - **Test:** `RetiredGatewayTest`, where a link and a policy were saved before the fix. On real nodes the calls that had been saved now get 503. Expected to fail: `RevocationTest.norTwoThatWereCutOffTogether` and `norOneThatWakesAndHearsNobody`.
+
+**Settled in 0.5.0:** `revoke` names every retired node that has not confirmed leaving, until it does or is declared dead, so the two tests now pass. Such a node still takes the key while it is cut off. No fix is possible, since to it the cut looks like an outage of the control group, so that is in the fault model. See [the census](census.md).

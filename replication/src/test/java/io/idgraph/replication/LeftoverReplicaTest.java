@@ -131,6 +131,7 @@ class LeftoverReplicaTest {
         reopenCopies();
         cluster.write(1);
         long generation = cluster.group(cluster.awaitLeader(0), 0).generation();
+        cluster.unawareOfLosses.addAll(DEF);
         DEF.forEach(cluster::start);
         cluster.await("two leaders", () -> cluster.leaders(0).size() == 2);
 

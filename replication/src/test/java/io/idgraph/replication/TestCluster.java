@@ -30,6 +30,9 @@ final class TestCluster {
 
     final World world;
 
+    /** The nodes that do not hear of accepted losses. */
+    final Set<String> unawareOfLosses = new HashSet<>();
+
     /** By group, the generations that a control group would have on record. */
     private final Map<Integer, Long> granted = new HashMap<>();
 
@@ -106,7 +109,9 @@ final class TestCluster {
                 onHint.accept(node);
                 Hint hint = hints.getOrDefault(node, Hint.NONE);
                 return new Hint(
-                        Math.max(hint.generation(), granted.getOrDefault(group, 0L)),
+                        Math.max(
+                                hint.generation(),
+                                unawareOfLosses.contains(node) ? 0 : granted.getOrDefault(group, 0L)),
                         hint.version(),
                         hint.voters(),
                         hint.others());

@@ -44,29 +44,46 @@ public final class DecommissionCommand implements Callable<Integer> {
         client.call(Request.of("POST", "v1", "nodes", node, "decommission"));
         terminal.say(node + " is draining.");
         if (!noWait) {
-            while (!hasLeft(client.call(Request.get("v1", "cluster")))) {
-                Thread.sleep(Duration.ofSeconds(1));
+            JsonNode cluster = view(client);
+            while (!hasLeft(cluster)) {
+                cluster = viewAfterAWhile(client);
             }
-            settleLeaving(client);
+            settleLeaving(client, cluster);
             terminal.say(node + " holds nothing now, and can be stopped.");
         }
         return Exit.OK;
     }
 
-    private void settleLeaving(IdgraphClient client) throws InterruptedException {
+    private void settleLeaving(IdgraphClient client, JsonNode seen) throws InterruptedException {
         if (dead) {
             client.declareDead(node);
             return;
         }
-        for (int left = CONFIRMATION_SECONDS; left > 0; left--) {
-            JsonNode unconfirmed = client.call(Request.get("v1", "cluster")).path("unconfirmed_nodes");
-            if (unconfirmed.valueStream().map(JsonNode::asText).noneMatch(node::equals)) {
-                return;
-            }
-            Thread.sleep(Duration.ofSeconds(1));
+        JsonNode cluster = seen;
+        for (int left = CONFIRMATION_SECONDS; isUnconfirmed(cluster) && left > 0; left--) {
+            cluster = viewAfterAWhile(client);
         }
-        terminal.remark(node + " has not confirmed leaving. If it runs behind a cut, it may take keys that you revoke."
-                + " Once it is off for good, run this again with --dead.");
+        if (isUnconfirmed(cluster)) {
+            terminal.remark(
+                    node + " has not confirmed leaving. If it runs behind a cut, it may take keys that you revoke."
+                            + " Once it is off for good, run this again with --dead.");
+        }
+    }
+
+    private boolean isUnconfirmed(JsonNode cluster) {
+        return cluster.path("unconfirmed_nodes")
+                .valueStream()
+                .map(JsonNode::asText)
+                .anyMatch(node::equals);
+    }
+
+    private static JsonNode viewAfterAWhile(IdgraphClient client) throws InterruptedException {
+        Thread.sleep(Duration.ofSeconds(1));
+        return view(client);
+    }
+
+    private static JsonNode view(IdgraphClient client) {
+        return client.call(Request.get("v1", "cluster"));
     }
 
     /** Without a control leader the list is the asked node's own, and one that has not joined knows nobody. */

@@ -33,6 +33,7 @@ final class Case {
     private final SortedMap<Integer, Part> parts;
     private final OpenCensus census;
     private final Set<Integer> reported;
+    private final List<Part> setAsideWithSeed;
 
     /** The parts are by shard. The tenant is null if the directory lacks it. */
     Case(
@@ -40,7 +41,9 @@ final class Case {
             @Nullable TenantEntry listed,
             SortedMap<Integer, Part> parts,
             OpenCensus census,
-            Set<Integer> reported) {
+            Set<Integer> reported,
+            List<Part> setAsideWithSeed) {
+        this.setAsideWithSeed = setAsideWithSeed;
         this.tenant = tenant;
         this.listed = listed;
         this.parts = parts;
@@ -67,7 +70,7 @@ final class Case {
     }
 
     boolean hasFinishedHome() {
-        return latestHome().filter(part -> !stateOf(part).isUnfinished()).isPresent();
+        return latestHome().filter(part -> !isUnfinished(part)).isPresent();
     }
 
     boolean hasUnfinishedHome() {
@@ -82,7 +85,10 @@ final class Case {
     /** @param archived the last position that the archive has, or 0 */
     Ruling rule(long archived) {
         Part latest = latestHome().orElse(null);
-        long furthest = parts.values().stream().mapToLong(Part::certainPosition).reduce(archived, Math::max);
+        // A recovery must not take part of a replay for all that there was.
+        long furthest = parts.values().stream()
+                .mapToLong(part -> part.certainPosition() + (part.home() != null && isUnfinished(part) ? 1 : 0))
+                .reduce(archived, Math::max);
         String flaw = latest == null ? lostHome() : flawOf(latest, archived);
         if (latest != null && flaw == null) {
             return Ruling.sound(
@@ -91,8 +97,7 @@ final class Case {
                     winner(latest));
         }
         // A recovery starts from the home that the directory names, so that should be one whose records agree.
-        Part best = homes().filter(
-                        home -> disagreement(home).isEmpty() && !stateOf(home).isUnfinished())
+        Part best = homes().filter(home -> disagreement(home).isEmpty() && !isUnfinished(home))
                 .max(LATEST_LAST)
                 .orElse(latest);
         var verdict =
@@ -117,7 +122,7 @@ final class Case {
                                         > home.standing().lastMove()),
                         lostHome()))
                 .or(() -> when(
-                        state.isUnfinished(),
+                        isUnfinished(home),
                         "shard " + home.shard()
                                 + " has gone back to the middle of its recovery, and holds only part of it"))
                 .or(() -> homes().filter(
@@ -252,6 +257,11 @@ final class Case {
 
     private Optional<Part> latestHome() {
         return homes().max(LATEST_LAST);
+    }
+
+    private boolean isUnfinished(Part home) {
+        return stateOf(home).isUnfinished()
+                || setAsideWithSeed.stream().anyMatch(source -> source.showsUnfinished(home));
     }
 
     private Part partOn(int shard) {

@@ -32,6 +32,8 @@ record Part(
         @Nullable HomeState home,
         @Nullable Policy policy) {
 
+    private static final long POSITION_BEFORE_ANY_LEAP = (1L << 32) - 1;
+
     /**
      * @param certainPosition the last that clients can have seen with the meaning that it has here
      * @param epochsAccepted see {@link HomeReplica#epochsAccepted}
@@ -41,18 +43,19 @@ record Part(
             long position,
             long certainPosition,
             boolean isUnfinished,
+            boolean mayBeOldReplay,
             SortedMap<Integer, List<Long>> epochsAccepted,
             SortedMap<Integer, Long> sliceEpochs) {
 
         static HomeState read(ByteReader in) {
-            var home = new HomeState(in.varint(), in.varint(), in.bool(), new TreeMap<>(), new TreeMap<>());
+            var home = new HomeState(in.varint(), in.varint(), in.bool(), in.bool(), new TreeMap<>(), new TreeMap<>());
             in.list(item -> home.epochsAccepted.put(item.smallVarint(), item.list(ByteReader::zigzag)));
             in.list(item -> home.sliceEpochs.put(item.smallVarint(), item.varint()));
             return home;
         }
 
         void writeTo(ByteWriter out) {
-            out.varint(position).varint(certainPosition).bool(isUnfinished);
+            out.varint(position).varint(certainPosition).bool(isUnfinished).bool(mayBeOldReplay);
             out.list(
                     epochsAccepted.entrySet(),
                     (slice, item) ->
@@ -80,6 +83,7 @@ record Part(
                                 home.rules().position(),
                                 home.certainPosition(),
                                 tenant.isUnfinished(),
+                                tenant.mayBeOldReplay(),
                                 home.epochsAccepted(),
                                 home.view().sliceEpochs()),
                 ownership.policy());
@@ -113,6 +117,16 @@ record Part(
 
     long certainPosition() {
         return home == null ? position : home.certainPosition();
+    }
+
+    /** Up to 0.3.0 a replay's last entry leapt past the tenant that it was read from, and nothing else marked its end. */
+    boolean showsUnfinished(Part replay) {
+        return whySetAside != null
+                && tenant.seed() == replay.tenant.seed()
+                && tenant.id() < replay.tenant.id()
+                && replay.home != null
+                && replay.home.mayBeOldReplay()
+                && replay.standing.position() <= (isFreed ? POSITION_BEFORE_ANY_LEAP : standing.position());
     }
 
     boolean hasRecords() {

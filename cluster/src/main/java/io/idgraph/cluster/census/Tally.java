@@ -34,6 +34,10 @@ final class Tally {
         reports.forEach(report -> report.parts()
                 .forEach(part -> parts.computeIfAbsent(part.tenant(), _ -> new TreeMap<>())
                         .put(report.shard(), part)));
+        Map<Long, List<Part>> setAside = reports.stream()
+                .flatMap(report -> report.parts().stream())
+                .filter(part -> part.whySetAside() != null)
+                .collect(Collectors.groupingBy(part -> part.tenant().seed()));
         Set<Integer> ids = new HashSet<>();
         for (TenantEntry entry : listed) {
             var ref = new TenantRef(entry.id(), entry.seed());
@@ -44,12 +48,13 @@ final class Tally {
                             entry,
                             Objects.requireNonNullElseGet(parts.remove(ref), TreeMap::new),
                             census,
-                            reported),
+                            reported,
+                            setAside.getOrDefault(ref.seed(), List.of())),
                     entry,
                     census);
         }
         parts.forEach((ref, found) -> {
-            var unlisted = new Case(ref, null, found, census, reported);
+            var unlisted = new Case(ref, null, found, census, reported, setAside.getOrDefault(ref.seed(), List.of()));
             if (unlisted.hasRecords() && ids.add(ref.id())) {
                 sortUnlisted(unlisted, isReplaced.test(ref));
             }

@@ -125,10 +125,18 @@ public final class TenantReplica implements WorkScheduler.Worker {
                 && (stage == StandInStage.NONE ? isPartOfOldReplay() : stage == StandInStage.UNFINISHED);
     }
 
+    /** Whether its home was made here, by a release that logged no stage, and has taken no entry since. */
+    public boolean mayBeOldReplay() {
+        HomeReplica home = ownership.active();
+        return home != null
+                && stage == StandInStage.NONE
+                && home.rules().edition().compareTo(Edition.THIRD) < 0
+                && ownership.lastMove() == 0;
+    }
+
     /** Up to 0.3.0 a replay logged no stage, but its last entry leapt past the tenant that it was read from. */
     private boolean isPartOfOldReplay() {
-        HomeReplica home = ownership.active();
-        if (home == null || home.rules().edition() == Edition.CURRENT || ownership.lastMove() > 0) {
+        if (!mayBeOldReplay()) {
             return false;
         }
         for (TenantReplica source : shard.tenantsSetAside()) {
