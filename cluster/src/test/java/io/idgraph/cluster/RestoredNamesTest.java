@@ -89,7 +89,6 @@ class RestoredNamesTest extends GrownClusterFixture {
     void halfAReplayOfThatReleaseServesNobody(boolean isOnAnotherShard) {
         heirsHome = isOnAnotherShard ? otherShard() : heirsHome;
         beginReplay();
-        listHeirAlone();
 
         assertThat(restoreUnder(RestoredNamesTest::writeOne))
                 .doesNotContain(Failure.UNKNOWN_TENANT)
@@ -108,7 +107,6 @@ class RestoredNamesTest extends GrownClusterFixture {
         beginReplay();
         replay(linked, end, LogEntry.encode(EventBatch.of(List.of(UNLINK))));
         replay(end, Leap.firstPositionAfter(end, 0), LogEntry.encode(OLD_POLICY, false));
-        listHeirAlone();
 
         assertThat(restoreUnder(RestoredNamesTest::writeOne).getLast()).isNull();
 
@@ -116,13 +114,14 @@ class RestoredNamesTest extends GrownClusterFixture {
         assertHasBothEvents("t");
     }
 
-    /** The stand-in has the link, and lacks the retraction. */
+    /** The heir has the link, and lacks the retraction. The backup must follow at once, before this release upgrades it. */
     private void beginReplay() {
         new FaultyPeer(cluster.world)
                 .send(
                         Method.STOP_HOME,
                         new Address(original.home(), original.id()).request().i64(original.seed()));
         cluster.awaitSetAside(true);
+        listHeirAlone();
         replay(0, linked - 1, LogEntry.encode(OLD_POLICY, false));
         replay(linked - 1, linked, LogEntry.encode(EventBatch.of(List.of(LINK))));
     }
@@ -143,6 +142,7 @@ class RestoredNamesTest extends GrownClusterFixture {
     /** The name passes through a tenant with another seed, so that nothing ties the original to its heir. */
     private void listHeirAlone() {
         cluster.wish(listing(HEIR - 1, ~original.seed(), original.id()), listing(HEIR, original.seed(), HEIR - 1));
+        cluster.world.runFor(300);
     }
 
     private Change listing(int id, long seed, int inPlaceOf) {
@@ -156,7 +156,6 @@ class RestoredNamesTest extends GrownClusterFixture {
 
     /** Gives how each call ended, with null for success. */
     private List<Failure> restoreUnder(Function<IdentityService, CompletableFuture<?>> call) {
-        cluster.world.runFor(300);
         restoreFounders(backUp());
         List<Failure> ends = new ArrayList<>();
         for (int step = 0; step < 300; step++) {
