@@ -173,7 +173,8 @@ export const calls: Statements = {
       (await waiting).changes.map(({ kind }) => kind),
       ["created", "created"],
     );
-    assert.deepEqual(await user.ok(`/changes?after=${(position ?? 0) + 1}&wait=1`), { changes: [] });
+    const empty = await user.ok<{ changes: Change[] }>(`/changes?after=${(position ?? 0) + 1}&wait=1`);
+    assert.deepEqual(empty.changes, []);
   },
 
   async "history that is no longer kept gives 410, and the newest is kept"(user) {

@@ -105,7 +105,7 @@ export const commands: Statements = {
     const written = await answer;
     await ended;
     await nodes.up();
-    assert.deepEqual([polled.status, polled.text.trim()], [200, '{"changes":[]}']);
+    assert.deepEqual([polled.status, JSON.parse(polled.text).changes], [200, []]);
     assert.match(written, /^HTTP\/1.1 200.*"applied"/s);
     await user.resolve("login:last");
   },

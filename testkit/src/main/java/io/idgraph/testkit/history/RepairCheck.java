@@ -40,10 +40,10 @@ final class RepairCheck {
 
     /** @param apply gives the entry to the model */
     void around(LogEntry logged, Runnable apply) {
-        // A split's held pair may be freed only by what came between the split and the search.
+        // A pair may have been held or freed only between the unblock or split and the search.
         while (!comingRetries.isEmpty() && searchedAt(comingRetries.element()) < logged.position()) {
             Event retry = comingRetries.remove();
-            if (model.isDue(retry)) {
+            if (model.isDue(retry) || isHeldAfterAnUnblock(retry)) {
                 everDue.add(task(retry));
             }
         }
@@ -83,6 +83,11 @@ final class RepairCheck {
         if (entry.op() == Op.BLOCK && entry.identifiers().stream().anyMatch(model::wasEverUnblocked)) {
             violations.add(Promise.REPAIR, logged + " follows an unblock");
         }
+    }
+
+    private boolean isHeldAfterAnUnblock(Event retry) {
+        return model.isHeldWithoutABlock(retry.pairs().getFirst())
+                && retry.identifiers().stream().anyMatch(model::wasEverUnblocked);
     }
 
     private void noteNewPartner(String identifier) {

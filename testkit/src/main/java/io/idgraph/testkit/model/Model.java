@@ -137,6 +137,11 @@ public final class Model {
         return claim != null && claim.linked;
     }
 
+    public boolean isHeldWithoutABlock(Pair pair) {
+        Claim claim = claims.find(spellings.key(pair));
+        return claim != null && claim.isHeld() && !blocks.hasAnEndOf(claim);
+    }
+
     /** The number of pairs in a shortest chain between two identifiers, if there is a chain. */
     public OptionalInt distance(String from, String to) {
         Member start = find(from);

@@ -348,6 +348,17 @@ class CheckerTest {
     }
 
     @Test
+    void anUnblocksRetriesMayTakeInAPairThatWasHeldBeforeTheirSearch() {
+        history.markSettled();
+        logUnanswered(5, Event.of(Op.UNBLOCK, "u", C));
+        logUnanswered(6, link(3, B, C));
+        log(7, new Event(Op.RETRY, "auto-retry-6", 3, List.of(B, C)));
+        assertThat(broken()).doesNotContain(Promise.REPAIR);
+        log(8, new Event(Op.RETRY, "auto-retry-7", 2, List.of(A, C)));
+        assertThat(broken()).contains(Promise.REPAIR);
+    }
+
+    @Test
     void aBlockOfWhatIsNoHub() {
         history.markSettled();
         assertThat(broken()).doesNotContain(Promise.REPAIR);
