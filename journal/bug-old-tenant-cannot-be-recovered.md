@@ -12,3 +12,5 @@
 - **Cost of a salvage:** new IDs and forgotten event IDs. It must be asked for, since it is not exact.
 - **What no fix can bring back.** A merge deletes a profile on one slice and writes its links on another. If only the first slice has that epoch, those links are on no disk, however old they are. The home's changes name the members that moved, but not which were linked with which. Links made up from that would outlast the retraction of the true ones, and so keep strangers merged. A link that the log's end repeats does come back.
 - **Tests:** `FailingEntryTest.aWholeTenantWhoseLogHasExpiredKeepsItsProfilesAndRetractions`, `RecoveryGapsTest`, `SpreadRecoveryTest` and `SalvageTest`, whose `anOldLinkOutlivesALostMerge` and `aProfileThatNoLostEntryTouchedKeepsItsId` are expected to fail. The test that demanded a refusal for any spread tenant now demands it in `SalvageTest`, for one whose shards disagree.
+
+**Settled in 0.5.0** by [the archive](exact-prefix.md), with the same IDs and every old link (`ArchiveRecoveryTest`). Without one no fix is possible, for the reason above, so the case is in the fault model and `status` warns of it.
