@@ -72,4 +72,5 @@ It asks the archive only if the shards lack something, so a failing entry can be
 | `OverwrittenWriteTest.norAPosition` | A bare position [cannot be mended](bug-lost-tail-reuses-ids.md) | The same case, with digests |
 | `AcceptedLossTest.aSpreadTenantWhoseShardsDisagree…` | A home that went back now needs `--yes` | Itself, and it also checks that the old records stay |
 | `MemorySharesTest.aTenantThatFitsItsNodesCanBeRecovered` | It has an archive and frees first | Itself, and it also checks the counts and the memory |
+| `AccessTest` | A key that is let in may get 409, as from `remains` for a tenant that serves | Itself: 401 and 403 are demanded as before |
 | `RestoredRecoveryTest` | Restores are marked, and no tenant takes a name back by itself. Seven cases of that contest went | Its main case, for every stage and set of nodes: no part of a replay serves, and what the disks hold can be had under some name |

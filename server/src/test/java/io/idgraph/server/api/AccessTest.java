@@ -76,7 +76,8 @@ class AccessTest {
             boolean isSdkCall = operation.keys().equals(List.of("write", "admin"));
             if (operation.keys().contains(scope)
                     || (!isSdkCall && operation.keys().contains(scope.replace("every-", "")))) {
-                assertThat(call(key, operation, tenant).status()).as(scope).isIn(200, 400, 404);
+                // Some calls are let in, and then find no archive, or no tenant that is set aside.
+                assertThat(call(key, operation, tenant).status()).as(scope).isIn(200, 400, 404, 409);
             } else {
                 call(key, operation, tenant).fails(403, "forbidden");
             }
