@@ -18,7 +18,6 @@ import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.cluster.state.Address;
-import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.Outbox;
 import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.state.TenantRef;
@@ -219,7 +218,6 @@ class CallFuzzTest {
                                 .bool(true)
                                 .varint(0)
                                 .varint(0)));
-        var winner = new Standing(tenant.home() + 1, 5, 1, 0, List.of(1), List.of(new FormerHome(tenant.home(), 3)));
         add(Method.CONTROL_CHANGE, Ask.DECOMMISSION.request(0).string("nobody"));
         add(Method.KEEP_EXPORT, new ByteWriter().varint(1).i64(1));
         add(Method.STOP_HOME, new Address(tenant.home(), spare.id()).request().i64(spare.seed()));

@@ -1,28 +1,30 @@
 package io.idgraph.system;
 
-import io.idgraph.cli.local.LocalCluster;
-import io.idgraph.client.Tenant;
-import io.idgraph.client.Event;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.time.Duration;
-import java.nio.file.StandardCopyOption;
-import org.junit.jupiter.api.io.CleanupMode;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.idgraph.cli.local.LocalCluster;
+import io.idgraph.client.Event;
+import io.idgraph.client.Tenant;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
 /** A cold backup is restored beside an archive that has more, which sets its spread tenant aside. */
 @Tag("long")
 class RecoverCommandTest {
@@ -56,19 +58,32 @@ class RecoverCommandTest {
             Tenant restored = cluster.client().tenant("shop");
             assertThatThrownBy(restored::info).hasMessageContaining("set aside");
 
-            run("export", "-t", "shop", "--remains", directory.resolve("remains").toString()).succeeded();
-            assertThat(run("tenant", "recover", "shop", "--discard", "--free-first").err()).contains("cannot both");
+            run(
+                            "export",
+                            "-t",
+                            "shop",
+                            "--remains",
+                            directory.resolve("remains").toString())
+                    .succeeded();
+            assertThat(run("tenant", "recover", "shop", "--discard", "--free-first")
+                            .err())
+                    .contains("cannot both");
             assertThat(run("tenant", "recover", "shop").succeeded().err()).contains("Recovered up to position");
 
             assertThat(profilesIn(export("shop"))).containsExactlyInAnyOrderElementsOf(profilesIn(late));
-            String cursor = new ObjectMapper().readTree(late.getFirst()).get("cursor").asText();
+            String cursor =
+                    new ObjectMapper().readTree(late.getFirst()).get("cursor").asText();
             restored.send(List.of(Event.link(1, "cookie:later")));
             assertThat(restored.changes(cursor, Duration.ZERO).changes()).hasSize(1);
-            assertThat(run("changes", "-t", "shop", "--after", cursor).succeeded().out()).hasLineCount(1);
+            assertThat(run("changes", "-t", "shop", "--after", cursor)
+                            .succeeded()
+                            .out())
+                    .hasLineCount(1);
 
             run("tenant", "create", "reloaded").succeeded();
             try (Stream<Path> files = Files.list(directory.resolve("remains"))) {
-                files.forEach(file -> run("import", "-t", "reloaded", file.toString()).succeeded());
+                files.forEach(
+                        file -> run("import", "-t", "reloaded", file.toString()).succeeded());
             }
             assertThat(membersIn(export("reloaded"))).containsExactlyInAnyOrderElementsOf(membersIn(early));
         }
@@ -98,7 +113,11 @@ class RecoverCommandTest {
     private static List<Set<JsonNode>> membersIn(List<String> export) throws IOException {
         List<Set<JsonNode>> members = new ArrayList<>();
         for (String profile : profilesIn(export)) {
-            members.add(new ObjectMapper().readTree(profile).get("identifiers").valueStream().collect(Collectors.toSet()));
+            members.add(new ObjectMapper()
+                    .readTree(profile)
+                    .get("identifiers")
+                    .valueStream()
+                    .collect(Collectors.toSet()));
         }
         return members;
     }

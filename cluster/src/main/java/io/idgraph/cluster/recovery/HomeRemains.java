@@ -9,7 +9,6 @@ import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -18,7 +17,7 @@ import java.util.TreeMap;
  * @param unearned what a leap has added to its position, while its only entries since are from before the loss
  * @param repairedBefore see {@code LogSource#repairedBefore}
  * @param logParts the shards that have its log, oldest first, each with the position at which its part ends
- * @param epochs for each shard whose records it needs, those from which the home's write sets lead to its position
+ * @param epochs for each shard whose records it needs, where that may stand
  */
 record HomeRemains(
         int shard,
@@ -28,13 +27,19 @@ record HomeRemains(
         int moves,
         long repairedBefore,
         List<FormerHome> logParts,
-        Map<Integer, List<Long>> epochs) {
+        Map<Integer, Epochs> epochs) {
     static HomeRemains of(Shard shard, int tenant, HomeReplica home) {
         List<FormerHome> logParts = new ArrayList<>(home.formerHomes());
         logParts.add(new FormerHome(shard.id(), shard.histories().log().lastPosition(tenant)));
         Map<Integer, List<Long>> possible = home.epochsPossible();
-        Map<Integer, List<Long>> epochs = new TreeMap<>();
-        new CopiedTenant(home).shards().forEach(slice -> epochs.put(slice, possible.getOrDefault(slice, List.of())));
+        Map<Integer, Epochs> epochs = new TreeMap<>();
+        new CopiedTenant(home)
+                .shards()
+                .forEach(slice -> epochs.put(
+                        slice,
+                        new Epochs(
+                                possible.getOrDefault(slice, List.of()),
+                                home.view().epochOf(slice))));
         long position = home.rules().position();
         return new HomeRemains(
                 shard.id(),
@@ -57,7 +62,7 @@ record HomeRemains(
                 in.varint(),
                 in.list(FormerHome::read),
                 new TreeMap<>());
-        in.list(item -> home.epochs.put(item.smallVarint(), item.list(ByteReader::varint)) == null);
+        in.list(item -> home.epochs.put(item.smallVarint(), Epochs.read(item)) == null);
         return home;
     }
 
@@ -69,9 +74,7 @@ record HomeRemains(
                 .varint(moves)
                 .varint(repairedBefore);
         out.list(logParts, FormerHome::writeTo);
-        out.list(
-                epochs.entrySet(),
-                (slice, item) -> item.varint(slice.getKey()).list(slice.getValue(), (epoch, to) -> to.varint(epoch)));
+        out.list(epochs.entrySet(), (slice, item) -> slice.getValue().writeTo(item.varint(slice.getKey())));
     }
 
     /** It lies before the position only if an entry failed halfway. */
@@ -79,9 +82,22 @@ record HomeRemains(
         return logParts.stream().mapToLong(FormerHome::throughPosition).max().orElseThrow();
     }
 
-    /** Whether its write sets lead the slice to its position. One that is about to get its first range may be anywhere. */
-    boolean leadsOn(int slice, long epoch) {
-        List<Long> possible = Objects.requireNonNull(epochs.get(slice));
-        return possible.isEmpty() || possible.contains(epoch);
+    /**
+     * The epochs of one slice from which the home's write sets lead to its position.
+     *
+     * @param possible empty if one of them is the slice's first range, which replaces whatever it has
+     */
+    record Epochs(List<Long> possible, long newest) {
+        static Epochs read(ByteReader in) {
+            return new Epochs(in.list(ByteReader::varint), in.varint());
+        }
+
+        void writeTo(ByteWriter out) {
+            out.list(possible, (epoch, to) -> to.varint(epoch)).varint(newest);
+        }
+
+        boolean allow(long epoch) {
+            return possible.isEmpty() ? epoch <= newest : possible.contains(epoch);
+        }
     }
 }

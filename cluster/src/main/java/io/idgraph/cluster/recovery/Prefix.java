@@ -39,7 +39,7 @@ sealed interface Prefix {
         }
     }
 
-    /** @param tail the home's log, if that goes on from the archived one */
+    /** A snapshot and the archived log, and then the home's log as the {@code tail}, if that goes on from there. */
     record OfArchive(ArchivedTenant archived, @Nullable HomeLog tail) implements Prefix, LogSource {
         @Override
         public long end() {

@@ -78,7 +78,9 @@ final class Recovery {
     }
 
     CompletableFuture<RecoveryProgress> run() {
+        // A home that moves while the shards are asked can be missed, and a sound tenant would pass for a lost one.
         return survey(false)
+                .thenCompose(first -> first.home() == null ? survey(false) : CompletableFuture.completedFuture(first))
                 .thenApply(Remains::requireSetAside)
                 .thenCompose(remains -> request.discards() ? discard(remains) : rebuild(remains))
                 .whenComplete((_, thrown) -> {
@@ -180,7 +182,8 @@ final class Recovery {
                 makeStandIn(partitions, remains.bytes()).thenCompose(made -> replay(made, log));
             case Prefix.OfRecords(HomeRemains home) ->
                 patience.with(() -> standIns.makeBeside(tenant, home.shard(), context.deadline()))
-                        .thenCompose(made -> copy(standIn = made, home));
+                        .thenApply(this::noteStandIn)
+                        .thenCompose(made -> copy(made, home));
             case Prefix.OfArchive source -> {
                 SnapshotManifest snapshot = source.archived().snapshot();
                 yield makeStandIn(
@@ -200,7 +203,12 @@ final class Recovery {
     private CompletableFuture<TenantEntry> makeStandIn(int shards, long bytes) {
         var wish = new StandIns.Wish(tenant.name(), tenant.seed(), tenant.lineage(), tenant.id(), shards, bytes);
         return patience.with(() -> standIns.make(wish, context.loop().millis() + MAKING_MILLIS))
-                .thenApply(made -> standIn = made);
+                .thenApply(this::noteStandIn);
+    }
+
+    private TenantEntry noteStandIn(TenantEntry made) {
+        standIn = made;
+        return made;
     }
 
     private CompletableFuture<TenantEntry> replay(TenantEntry made, LogSource log) {

@@ -97,12 +97,12 @@ record Remains(SortedMap<Integer, ShardRemains> shards) {
         HomeRemains home = home();
         return home != null
                 && Objects.requireNonNull(shards.get(home.shard())).isSound()
-                && home.epochs().keySet().stream().allMatch(slice -> {
-                    ShardRemains found = shards.get(slice);
+                && home.epochs().entrySet().stream().allMatch(slice -> {
+                    ShardRemains found = shards.get(slice.getKey());
                     return found != null
                             && found.isSound()
-                            && (slice == home.shard() || !found.hasHomeInOffice())
-                            && home.leadsOn(slice, found.epoch());
+                            && (slice.getKey() == home.shard() || !found.hasHomeInOffice())
+                            && slice.getValue().allow(found.epoch());
                 });
     }
 
