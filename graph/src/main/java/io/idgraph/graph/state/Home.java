@@ -347,7 +347,7 @@ public final class Home implements AutoCloseable {
         largestProfiles.writeTo(out);
         busiestHubs.writeTo(out);
         giantLine.writeTo(out);
-        sharedRates.writeTo(out);
+        if (edition().isAtLeast(Edition.FOURTH)) { sharedRates.writeTo(out); }
         return out.toBytes();
     }
 
@@ -361,6 +361,6 @@ public final class Home implements AutoCloseable {
         if (in.hasMore()) { // Version 1 ends here.
             giantLine.restore(in);
         }
-        sharedRates.restore(in);
+        if (edition().isAtLeast(Edition.FOURTH)) { sharedRates.restore(in); }
     }
 }

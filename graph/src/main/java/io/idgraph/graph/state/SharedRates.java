@@ -47,11 +47,12 @@ public final class SharedRates {
     }
 
     void writeTo(ByteWriter out) {
-        byType.forEach((type, rate) -> out.string(type).varint(rate.pairs).varint(rate.shared));
+        out.varint(byType.size());
+byType.forEach((type, rate) -> out.string(type).varint(rate.pairs).varint(rate.shared));
     }
 
     void restore(ByteReader in) {
-        while (in.hasMore()) {
+        for (int left = in.count(); left > 0; left--) {
             Rate rate = byType.computeIfAbsent(in.string(), _ -> new Rate());
             rate.pairs = in.smallVarint();
             rate.shared = in.smallVarint();
