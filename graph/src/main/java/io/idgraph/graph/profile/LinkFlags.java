@@ -23,14 +23,14 @@ public final class LinkFlags {
      * Whether a repeat may do more to a pair than {@link #afterLink} says. Once false, it stays so while other repeats
      * raise the mark.
      *
-     * @param crowded whether an end may be {@link History#CROWDED}
+     * @param watched whether an end may be one that {@link Profile#isWatched}
      */
-    public static boolean needRules(int flags, long mark, long ts, boolean vouched, boolean crowded) {
+    public static boolean needRules(int flags, long mark, long ts, boolean vouched, boolean watched) {
         boolean unconfirmed = (flags & CONFIRMED) == 0;
         if (vouched && (flags & ONCE_RETRACTED) != 0 && (unconfirmed || (flags & DOUBTED) != 0)) {
             return true;
         }
-        return crowded
+        return watched
                 && unconfirmed
                 && (vouched || Marks.isLaterDay(ts, mark) || (Marks.isDate(ts) && !Marks.isDate(mark)));
     }

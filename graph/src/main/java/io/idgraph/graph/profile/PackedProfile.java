@@ -115,10 +115,10 @@ public final class PackedProfile {
 
     /** Whether {@link LinkFlags#needRules} holds for a pair among these members. The record must have histories. */
     public static boolean needsRules(byte[] record, int offset, long members, long ts, boolean vouched) {
-        boolean crowded = (record[offset] & ProfileRecord.CROWDED) != 0;
-        for (int i = 0, count = crowded || vouched ? edgeCount(record, offset) : 0; i < count; i++) {
+        boolean watched = (record[offset] & ProfileRecord.WATCHED) != 0;
+        for (int i = 0, count = watched || vouched ? edgeCount(record, offset) : 0; i < count; i++) {
             long edge = edge(record, offset, i);
-            if (LinkFlags.needRules(flags(edge), edge >> MARK_SHIFT, ts, vouched, crowded)
+            if (LinkFlags.needRules(flags(edge), edge >> MARK_SHIFT, ts, vouched, watched)
                     && joins(edge, members) == 1) {
                 return true;
             }

@@ -260,7 +260,12 @@ public final class Profile implements LargeRecord, Tally {
         return history(owner) != History.NONE;
     }
 
-    public Seniors seniors() {
+    /** Whether a confirmation of one of the member's pairs may call for automatic repair. */
+public boolean isWatched(int member) { return History.is(history(member), History.CROWDED) || needsParting(member); }
+
+public boolean needsParting(int member) { return History.is(history(member), History.CONTESTED) && !edges.provisionalNeighbours(member).isEmpty(); }
+
+public Seniors seniors() {
         return seniors;
     }
 

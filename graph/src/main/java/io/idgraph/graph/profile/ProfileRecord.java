@@ -26,14 +26,14 @@ import java.util.BitSet;
  * times, and its holds no times either. The owner is not stored, since it follows from types and ages.
  *
  * <p>Only records of the fourth edition have histories and links' flags. Their packed form has up to 63 members, and its first
- * byte is their number plus {@link #WITH_HISTORIES}, and plus {@link #CROWDED} if a member is that. Their long form starts
+ * byte is their number plus {@link #WITH_HISTORIES}, and plus {@link #WATCHED} if a member is that. Their long form starts
  * with {@link #WITH_SEEN} and a zero byte, and has a byte of flags after each mark.
  */
 public final class ProfileRecord {
     static final int LONG_FORM = 0;
     static final int WITH_SEEN = 0x80;
     static final int WITH_HISTORIES = 0x40;
-    static final int CROWDED = 0x80;
+    static final int WATCHED = 0x80;
 
     /** In place of the number of members. */
     private static final int OTHER_FORM = 0;
@@ -129,11 +129,11 @@ public final class ProfileRecord {
     }
 
     private static int formWithHistories(Profile profile) {
-        long all = 0;
+        boolean watched = false;
         for (int member = 0; member < profile.size(); member++) {
-            all |= profile.history(member);
+            watched |= profile.isWatched(member);
         }
-        return WITH_HISTORIES + (History.is(all, History.CROWDED) ? CROWDED : 0);
+        return WITH_HISTORIES + (watched ? WATCHED : 0);
     }
 
     private static void readTwins(ByteReader in, Profile first) {

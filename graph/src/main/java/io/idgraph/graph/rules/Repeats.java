@@ -109,8 +109,8 @@ public final class Repeats {
                     return false;
                 }
                 int flags = edges.flags(edge);
-                boolean crowded = History.is(live.history(members[i]) | live.history(members[j]), History.CROWDED);
-                if (confirms && LinkFlags.needRules(flags, edges.mark(edge), ts, vouched, crowded)) {
+                // Whether an end is watched can take a walk of its links, so it is asked last.
+if (confirms && LinkFlags.needRules(flags, edges.mark(edge), ts, vouched, true) && LinkFlags.needRules(flags, edges.mark(edge), ts, vouched, live.isWatched(members[i]) || live.isWatched(members[j]))) {
                     return false;
                 }
                 marksRise |= edges.mark(edge) < ts

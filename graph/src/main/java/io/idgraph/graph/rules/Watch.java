@@ -15,7 +15,9 @@ import io.idgraph.graph.profile.Partners;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairTask;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Counts each identifier's partners, and tells automatic repair of hubs and of contested introductions. */
@@ -27,9 +29,8 @@ final class Watch {
     private final ProfileStore profiles;
     private final Work work;
     private final PartnerRate partnerRate;
-    // The event's ends that are to be looked at when it is done.
-    private final Set<End> crowded = new LinkedHashSet<>(0);
-    private final Set<End> contested = new LinkedHashSet<>(0);
+    /** The event's ends that are to be looked at when it is done. */
+private final List<End> noted = new ArrayList<>(0);
 
     Watch(Decision decision) {
         home = decision.home();
@@ -55,19 +56,18 @@ final class Watch {
     }
 
     void noteConfirmation(End a, End b) {
-        noteIfCrowded(a);
-        noteIfCrowded(b);
-    }
+        note(a);
+note(b); }
 
-    /** Must come before the profiles are saved. */
-    void finishEvent() {
-        if (home.policy().autoRepair() && !(crowded.isEmpty() && contested.isEmpty())) {
-            crowded.forEach(this::judgeCrowds);
-            contested.forEach(this::queueForParting);
-        }
-        crowded.clear();
-        contested.clear();
-    }
+/** Must come before the profiles are saved. */
+void finishEvent() {
+for (int i = 0; i < noted.size(); i++) {
+End end = noted.get(i);
+if (History.is(end.history(), History.CROWDED)) { judgeCrowds(end); }
+if (end.profile().needsParting(end.member)) { home.repairs().parts().add(new RepairTask(RepairTask.Cause.CONTEST, end.identifier(), home.position())); }
+}
+noted.clear();
+}
 
     private void count(End end, Kind partner, boolean isFirst, boolean doubted) {
         long history = end.history();
@@ -85,29 +85,17 @@ final class Watch {
         history |= most >= PEOPLE_PER_HUB ? History.CROWDED : 0;
         profiles.willChange(end.draft());
         end.profile().setHistory(end.member, history);
-        noteIfCrowded(end);
-        if (History.is(history, History.CONTESTED)) {
-            contested.add(end);
-        }
-    }
+        note(end); }
 
-    private void noteIfCrowded(End end) {
-        if (History.is(end.history(), History.CROWDED)) {
-            crowded.add(end);
-        }
-    }
+private void note(End end) {
+if (History.is(end.history(), History.CROWDED | History.CONTESTED) && home.policy().autoRepair() && !noted.contains(end)) { noted.add(end); }
+}
 
     private void noteType(End end, boolean heldAsShared) {
         if (end.kind == Kind.PHONE) {
             home.sharedRates().note(Kind.PHONE.type(), heldAsShared);
         } else if (end.kind == Kind.OTHER && end.level(home.limits()) != Level.BROWSER) {
             home.sharedRates().note(PackedIdentifier.type(end.array, end.offset), heldAsShared);
-        }
-    }
-
-    private void queueForParting(End end) {
-        if (!end.profile().edges().provisionalNeighbours(end.member).isEmpty()) {
-            home.repairs().parts().add(new RepairTask(RepairTask.Cause.CONTEST, end.identifier(), home.position()));
         }
     }
 
