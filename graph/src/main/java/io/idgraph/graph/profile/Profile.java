@@ -261,11 +261,16 @@ public final class Profile implements LargeRecord, Tally {
     }
 
     /** Whether a confirmation of one of the member's pairs may call for automatic repair. */
-public boolean isWatched(int member) { return History.is(history(member), History.CROWDED) || needsParting(member); }
+    public boolean isWatched(int member) {
+        return History.is(history(member), History.CROWDED) || needsParting(member);
+    }
 
-public boolean needsParting(int member) { return History.is(history(member), History.CONTESTED) && !edges.provisionalNeighbours(member).isEmpty(); }
+    public boolean needsParting(int member) {
+        return History.is(history(member), History.CONTESTED)
+                && !edges.provisionalNeighbours(member).isEmpty();
+    }
 
-public Seniors seniors() {
+    public Seniors seniors() {
         return seniors;
     }
 

@@ -81,7 +81,8 @@ final class Cutter {
             End end = workspace.end(i);
             IntList members = end.exists() ? end.profile().edges().provisionalNeighbours(end.member) : IntList.of();
             // From the last, so that no removal moves the rest of a long list of neighbours.
-steps.repeat(members.size(), n -> holdAsShared(end, neighbourOf(end, members.getInt(members.size() - 1 - n))));
+            steps.repeat(
+                    members.size(), n -> holdAsShared(end, neighbourOf(end, members.getInt(members.size() - 1 - n))));
         });
         splitter.splitAndSaveAll(this::passOnEarlierSplit);
         steps.once(() -> outcomes.add(Status.APPLIED));

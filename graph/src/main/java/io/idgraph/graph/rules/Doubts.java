@@ -40,10 +40,10 @@ final class Doubts {
         }
         boolean knowsA = knows(subject, a);
         End stranger = knowsA ? b : a;
-        if (knowsA == knows(subject, b) || !stranger.kind.isContact() || isKnownByOtherSpelling(subject, stranger)) {
+        if (knowsA == knows(subject, b) || !stranger.kind.isContact()) {
             return false;
         }
-        return knowsOneOf(subject, stranger.kind)
+        return (knowsOneOf(subject, stranger.kind) && !isKnownByOtherSpelling(subject, stranger))
                 || (stranger.kind == Kind.EMAIL
                         && (isIntroducedToAnother(subject, stranger) || isIntroducedToAnother(stranger, subject)));
     }

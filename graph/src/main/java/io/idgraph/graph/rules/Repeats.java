@@ -6,7 +6,6 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
-import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
@@ -110,7 +109,14 @@ public final class Repeats {
                 }
                 int flags = edges.flags(edge);
                 // Whether an end is watched can take a walk of its links, so it is asked last.
-if (confirms && LinkFlags.needRules(flags, edges.mark(edge), ts, vouched, true) && LinkFlags.needRules(flags, edges.mark(edge), ts, vouched, live.isWatched(members[i]) || live.isWatched(members[j]))) {
+                if (confirms
+                        && LinkFlags.needRules(flags, edges.mark(edge), ts, vouched, true)
+                        && LinkFlags.needRules(
+                                flags,
+                                edges.mark(edge),
+                                ts,
+                                vouched,
+                                live.isWatched(members[i]) || live.isWatched(members[j]))) {
                     return false;
                 }
                 marksRise |= edges.mark(edge) < ts

@@ -16,9 +16,7 @@ import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairTask;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /** Counts each identifier's partners, and tells automatic repair of hubs and of contested introductions. */
 final class Watch {
@@ -30,7 +28,7 @@ final class Watch {
     private final Work work;
     private final PartnerRate partnerRate;
     /** The event's ends that are to be looked at when it is done. */
-private final List<End> noted = new ArrayList<>(0);
+    private final List<End> noted = new ArrayList<>(0);
 
     Watch(Decision decision) {
         home = decision.home();
@@ -57,17 +55,22 @@ private final List<End> noted = new ArrayList<>(0);
 
     void noteConfirmation(End a, End b) {
         note(a);
-note(b); }
+        note(b);
+    }
 
-/** Must come before the profiles are saved. */
-void finishEvent() {
-for (int i = 0; i < noted.size(); i++) {
-End end = noted.get(i);
-if (History.is(end.history(), History.CROWDED)) { judgeCrowds(end); }
-if (end.profile().needsParting(end.member)) { home.repairs().parts().add(new RepairTask(RepairTask.Cause.CONTEST, end.identifier(), home.position())); }
-}
-noted.clear();
-}
+    /** Must come before the profiles are saved. */
+    void finishEvent() {
+        for (int i = 0; i < noted.size(); i++) {
+            End end = noted.get(i);
+            if (History.is(end.history(), History.CROWDED)) {
+                judgeCrowds(end);
+            }
+            if (end.profile().needsParting(end.member)) {
+                home.repairs().parts().add(new RepairTask(RepairTask.Cause.CONTEST, end.identifier(), home.position()));
+            }
+        }
+        noted.clear();
+    }
 
     private void count(End end, Kind partner, boolean isFirst, boolean doubted) {
         long history = end.history();
@@ -85,11 +88,16 @@ noted.clear();
         history |= most >= PEOPLE_PER_HUB ? History.CROWDED : 0;
         profiles.willChange(end.draft());
         end.profile().setHistory(end.member, history);
-        note(end); }
+        note(end);
+    }
 
-private void note(End end) {
-if (History.is(end.history(), History.CROWDED | History.CONTESTED) && home.policy().autoRepair() && !noted.contains(end)) { noted.add(end); }
-}
+    private void note(End end) {
+        if (History.is(end.history(), History.CROWDED | History.CONTESTED)
+                && home.policy().autoRepair()
+                && !noted.contains(end)) {
+            noted.add(end);
+        }
+    }
 
     private void noteType(End end, boolean heldAsShared) {
         if (end.kind == Kind.PHONE) {

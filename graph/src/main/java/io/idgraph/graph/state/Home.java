@@ -347,7 +347,9 @@ public final class Home implements AutoCloseable {
         largestProfiles.writeTo(out);
         busiestHubs.writeTo(out);
         giantLine.writeTo(out);
-        if (edition().isAtLeast(Edition.FOURTH)) { sharedRates.writeTo(out); }
+        if (edition().isAtLeast(Edition.FOURTH)) {
+            sharedRates.writeTo(out);
+        }
         return out.toBytes();
     }
 
@@ -361,6 +363,8 @@ public final class Home implements AutoCloseable {
         if (in.hasMore()) { // Version 1 ends here.
             giantLine.restore(in);
         }
-        if (edition().isAtLeast(Edition.FOURTH)) { sharedRates.restore(in); }
+        if (edition().isAtLeast(Edition.FOURTH)) {
+            sharedRates.restore(in);
+        }
     }
 }

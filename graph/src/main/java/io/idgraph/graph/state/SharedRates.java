@@ -48,7 +48,7 @@ public final class SharedRates {
 
     void writeTo(ByteWriter out) {
         out.varint(byType.size());
-byType.forEach((type, rate) -> out.string(type).varint(rate.pairs).varint(rate.shared));
+        byType.forEach((type, rate) -> out.string(type).varint(rate.pairs).varint(rate.shared));
     }
 
     void restore(ByteReader in) {
