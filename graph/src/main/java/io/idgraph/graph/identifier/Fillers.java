@@ -110,7 +110,8 @@ final class Fillers {
             // The name of a .NET type.
             "System\\.[A-Z][^@]*+",
             // A macro that was never filled in: {sha1_idfa}, __GAID__, %ADID%, $IDFA, {0}, %s.
-            "[<\\[{]" + MACRO_NAME + "[>\\]}]|(__|%|##?|@@|!!|\\$\\$?)(?=.*(?:[A-Z]{2}|_))" + MACRO_NAME + "\\1",
+            "[<\\[{]" + MACRO_NAME + "[>\\]}]|(__|%|##?|@@|!!|\\$\\$?)(?=.*[A-Z]{2}|(?<!_).*[a-z]_[a-z])" + MACRO_NAME
+                    + "\\1",
             "\\$(?:[A-Z_]*(?:ID|IDFA|IDFV)|\\([A-Za-z_.]++\\))|\\{\\d}|%(?:\\(\\w++\\))?[sdv@]|%![a-z]\\(.*",
             // An object as JSON that has no value but zeros and nulls, or is React Native's promise.
             "\\{(?:\\s*+\"?\\w++\"?\\s*+:\\s*+(?:0|null|false|true|\\[]|\\{}|\"\")\\s*+,?)++}|\\{\\s*+\"?_(?:\\w|\\d\\d)\"?\\s*+:.*}",
