@@ -201,6 +201,19 @@ class DiskEvidenceTest {
     }
 
     @Test
+    void aNodeInWhoseNameAnotherHasSpokenCountsOnlyAfterARollCall() {
+        cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+        cluster.machine("c").kill();
+
+        cluster.host("b").giveUpProof();
+
+        cluster.world.runFor(5_000);
+        cluster.assertServesNothing("a", "b");
+        cluster.start("c");
+        cluster.write(1);
+    }
+
+    @Test
     void runsThatAPeerMissedCostNoProof() {
         cluster = TestCluster.ofThree(ReplicationSettings.tiny());
         cluster.machine("c").kill();
