@@ -1,5 +1,9 @@
 package io.idgraph.system;
 
+import java.util.Comparator;
+
+import io.idgraph.client.Request;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cli.local.LocalCluster;
@@ -75,6 +79,8 @@ class BackupBenchmark {
             whileWriting(client, () -> timed("snapshot", before, () -> snapshot(client, lone)), "meanwhile");
             System.out.printf("%.1f bytes an identifier%n", (double) bytesIn(Path.of(lone)) / before);
 
+            delete(Path.of(lone));
+
             client.backups().set(archive, null);
             whileWriting(client, () -> awaitArchived(client, false), "until archived");
             awaitArchived(client, true);
@@ -85,6 +91,7 @@ class BackupBenchmark {
                 source.kill(node);
             }
         }
+        delete(directory.resolve("source"));
 
         try (LocalCluster target = start(directory.resolve("target"))) {
             IdgraphClient client = patientClient(target);
@@ -207,7 +214,13 @@ class BackupBenchmark {
                     Path.of("/proc/" + cluster.process(node).orElseThrow().pid() + "/status"));
             peaks.add(Long.parseLong(status.replaceFirst("(?s).*VmHWM:\\s*(\\d+).*", "$1")) >> 10);
         }
-        System.out.println("peak memory " + peaks + " of " + MEMORY_MEBIBYTES + " MiB");
+        long graphBytes = cluster.client()
+                .call(Request.get("v1", "cluster"))
+                .path("shards")
+                .valueStream()
+                .mapToLong(shard -> shard.path("bytes").asLong())
+                .sum();
+        System.out.println("graph " + (graphBytes >> 20) + " MiB, peak memory " + peaks + " of " + MEMORY_MEBIBYTES);
         assertThat(peaks).allMatch(peak -> peak <= MEMORY_MEBIBYTES);
     }
 
@@ -245,6 +258,14 @@ class BackupBenchmark {
             return files.filter(Files::isRegularFile)
                     .mapToLong(file -> file.toFile().length())
                     .sum();
+        }
+    }
+
+    private static void delete(Path directory) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
         }
     }
 
