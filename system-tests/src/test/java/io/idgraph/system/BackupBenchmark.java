@@ -1,9 +1,5 @@
 package io.idgraph.system;
 
-import java.util.Comparator;
-
-import io.idgraph.client.Request;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cli.local.LocalCluster;
@@ -11,6 +7,7 @@ import io.idgraph.client.Backups;
 import io.idgraph.client.Event;
 import io.idgraph.client.Export;
 import io.idgraph.client.IdgraphClient;
+import io.idgraph.client.Request;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;

@@ -50,7 +50,7 @@ public final class HomeChooser {
     public int shardsFor(long bytes) {
         return !sizing.hasSpareNodes() || bytes <= sizing.wholeTenantBytes()
                 ? 1
-                : Math.min(shardCount, sizing.slicesFor(bytes));
+                : Math.min(shardCount, sizing.slicesFor((double) bytes));
     }
 
     public int next() {
