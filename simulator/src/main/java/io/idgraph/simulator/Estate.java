@@ -31,7 +31,6 @@ final class Estate {
     }
 
     private final World world;
-    private final Observer observer;
     private final Cluster cluster;
     private final Operator operator;
     private final Patience patience;
@@ -41,7 +40,6 @@ final class Estate {
 
     Estate(World world, Observer observer, Cluster cluster, Operator operator, boolean hasArchive) {
         this.world = world;
-        this.observer = observer;
         this.cluster = cluster;
         this.operator = operator;
         this.hasArchive = hasArchive;
