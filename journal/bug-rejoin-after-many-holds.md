@@ -1,4 +1,4 @@
-# A retry holds a person's own browser once her login has had many held pairs (open)
+# A retry holds a person's own browser once her login has had many held pairs
 
 - **Found by** a model checking its record of requests against the promises, once in 1.5 million random events.
 - **It shows** when a blocked login gets over 8 KiB of held partners, which is about 450 of the usual length. A `retry` of its cut browser is then held as `shared`, though that piece has her very email.

@@ -13,3 +13,4 @@
   - **Cost:** the held pairs of an end that is left alone wait for a `retry` or a new link, until it has none left. In a tenant from before 0.4.0, an unblock in advance counts as a lifted block.
   - **The judge** now forbids these retries at every end, and excuses a missing one only in those two cases.
   - **Tests:** `norIfItsBlockHeldAThousandPairs` and the three after it.
+- **Replaced** in [the fourth edition](fourth-edition.md#repair): an `unblock` retries its pairs itself, and cut pairs go first.

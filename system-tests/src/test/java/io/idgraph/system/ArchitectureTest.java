@@ -88,6 +88,19 @@ class ArchitectureTest {
     }
 
     @Test
+    void onlyTheChoiceOfAnEditionCallsTheOldRules() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.idgraph.graph.legacy")
+                .and()
+                .doNotHaveFullyQualifiedName("io.idgraph.graph.rules.Rules")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.idgraph.graph.legacy")
+                .check(PRODUCT);
+    }
+
+    @Test
     void theCheckersShareNoCodeWithTheClient() {
         noClasses()
                 .that()

@@ -59,9 +59,7 @@ class BlockedBuyersTest extends BlockStory {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a blocked placeholder's guest with her own card looks the same",
-            withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "her pair with the card is not in doubt", withExceptions = AssertionError.class)
     void norWithANewCard() {
         assertNoGiftComesBackWith(CARD);
     }
