@@ -114,8 +114,7 @@ class ArchiveRecoveryTest extends LossFixture {
         cluster.world.runFor(2_000);
         var sibling = backUp();
         cluster.world.runFor(60_000);
-        restore(backups);
-        setArchive();
+        rebootOn(backups);
         write(tenant, "cookie:only-there");
         archive.snapshotAll();
         write(1);

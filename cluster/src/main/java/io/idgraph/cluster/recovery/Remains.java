@@ -75,12 +75,16 @@ record Remains(SortedMap<Integer, ShardRemains> shards) {
                 .toList());
     }
 
-    /** The one that has got furthest, or null if the home is lost. */
+    /** The one that has got furthest, or null if the home is lost. One that has arrived comes before the copy that it left. */
     @Nullable
     HomeRemains home() {
         return shards.values().stream()
-                .flatMap(shard -> Stream.ofNullable(shard.home()))
-                .max(Comparator.comparingLong(HomeRemains::position).thenComparingInt(HomeRemains::moves))
+                .filter(shard -> shard.home() != null)
+                .max(Comparator.comparing(
+                                (ShardRemains shard) -> Objects.requireNonNull(shard.home()),
+                                Comparator.comparingLong(HomeRemains::position).thenComparingInt(HomeRemains::moves))
+                        .thenComparing(ShardRemains::hasHomeInOffice))
+                .map(ShardRemains::home)
                 .orElse(null);
     }
 
