@@ -79,7 +79,11 @@ docs/backups.md has the method and the present figures. Other runs, all on three
 | 4 million | Four shards, 4 nodes | 705,000 | 366,000 | 799 of 900 MiB |
 | 6 million | One shard, too little memory | | Refused | 901 of 1,000 MiB, and 701 of 800 |
 
-The loaded tables were 3% larger than their sources. I expected loading to be slow without the scan's hints of how many records follow, which a write set may not carry. It met the target without them,
+One run of 50 million, on eight shards and eight nodes, took its snapshot in 85 seconds, or 593,000 a second, with a peak of 3,610 of 4,096 MiB. It left twice the expected bytes, so it
+must have started again once. The planner was still moving replicas, which closes their scans. Nothing removed the first attempt's parts from a lone snapshot's place, and a failed attempt now does that itself.
+The same moves broke the benchmark's export, so that run never reached its restore. Holding a replica in place while it is being uploaded is not built.
+
+In the smaller runs the loaded tables were 3% larger than their sources. I expected loading to be slow without the scan's hints of how many records follow, which a write set may not carry. It met the target without them,
 so they were not tried.
 
 A restore onto nodes that its source had filled can be refused, since a large tenant must leave room for its neighbours, and they may have used it since. Lifting that for restores

@@ -9,6 +9,7 @@ import io.idgraph.cluster.api.JobProgress;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,22 @@ class InterruptedRestoreTest {
         assertThat(source.cluster.world.await(taken, 120_000).failures()).isEmpty();
         source.store().setDelayMillisMax(20);
         assertThat(source.export(source.restore(one("shop", "copy", 0)))).isEqualTo(source.export(shop));
+    }
+
+    @Test
+    void aSnapshotThatFailsLeavesNoParts() {
+        source.store().setDelayMillisMax(300);
+        CompletableFuture<JobProgress> taken = source.beginLoneSnapshot("n1", shop);
+        assertThat(source.cluster.world.runUntil(() -> !objectsOfTenants().isEmpty(), 60_000))
+                .isTrue();
+        source.store().setFull(true);
+
+        assertThat(source.cluster.world.await(taken, 600_000).failures())
+                .singleElement()
+                .asString()
+                .contains("full");
+        source.cluster.world.runFor(60_000);
+        assertThat(objectsOfTenants()).isEmpty();
     }
 
     @ParameterizedTest
@@ -123,6 +140,12 @@ class InterruptedRestoreTest {
         assertThat(target.describe(copy).policy())
                 .isEqualTo(source.describe(whole).policy());
         assertThat(target.export(copy)).isEqualTo(source.export(whole));
+    }
+
+    private List<String> objectsOfTenants() {
+        return source.store().names().stream()
+                .filter(name -> name.contains("/tenants/"))
+                .toList();
     }
 
     private RestoreFixture halfRestored() {

@@ -7,6 +7,7 @@ import io.idgraph.client.Backups;
 import io.idgraph.client.Event;
 import io.idgraph.client.Export;
 import io.idgraph.client.IdgraphClient;
+import io.idgraph.client.IdgraphException;
 import io.idgraph.client.Request;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
@@ -52,6 +53,7 @@ class BackupBenchmark {
     private static final int MEMORY_MEBIBYTES = Integer.getInteger("memory", 1024);
     private static final int PEOPLE_PER_BATCH = 500;
     private static final int SENDERS = 16;
+    private static final int EXPORTS_MAX = 10;
     private static final int LIVE_BATCH = 100;
     private static final long LIVE_PAUSE_MILLIS = 20;
 
@@ -190,8 +192,22 @@ class BackupBenchmark {
                 .sum();
     }
 
-    /** The same in any order of profiles and of members. */
+    /** A cluster that has just been filled moves replicas, which breaks an export. */
     private static long checksum(Tenant tenant) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return checksumOfExport(tenant);
+            } catch (IdgraphException broken) {
+                if (attempt == EXPORTS_MAX) {
+                    throw broken;
+                }
+                System.out.println("exporting again, since " + broken.getMessage());
+            }
+        }
+    }
+
+    /** The same in any order of profiles and of members. */
+    private static long checksumOfExport(Tenant tenant) {
         var sum = new AtomicLong();
         try (Export export = tenant.export()) {
             export.forEach(profile -> {

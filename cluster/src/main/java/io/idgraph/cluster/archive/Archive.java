@@ -111,6 +111,11 @@ public final class Archive {
                 .thenApply(children -> SnapshotListing.of(cluster, lineage, children));
     }
 
+    public CompletableFuture<Void> deleteParts(SnapshotId snapshot) {
+        String folder = Layout.parts(snapshot);
+        return list(folder).thenCompose(parts -> Sweep.over(parts, part -> delete(folder + part)));
+    }
+
     /** For damage that no single call shows. */
     public ServiceException damaged(String how) {
         return new ServiceException(Failure.CONFLICT, Faults.describe(url, new StoreException(Kind.DAMAGED, how)));

@@ -36,7 +36,6 @@ record SnapshotFiles(Archive archive) {
     }
 
     CompletableFuture<Void> deleteParts(SnapshotId snapshot) {
-        String folder = Layout.parts(snapshot);
-        return archive.list(folder).thenCompose(parts -> Sweep.over(parts, part -> archive.delete(folder + part)));
+        return archive.deleteParts(snapshot);
     }
 }

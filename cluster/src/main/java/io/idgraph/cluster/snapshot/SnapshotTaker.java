@@ -8,6 +8,7 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
@@ -22,6 +23,9 @@ import java.util.stream.IntStream;
 /** Takes a tenant's snapshot from any node. The records go from the nodes that hold them straight to the archive. */
 public record SnapshotTaker(LeaderContext context, Archives archives) {
     private static final long PATIENCE_MILLIS = 10_000;
+
+    /** By then the other parts' nodes have noticed that nobody asks. */
+    private static final long UPLOADS_END_MILLIS = 20_000;
 
     /** One attempt. It fails once a part's node is lost or the archive stops taking objects, and leaves no manifest. */
     public CompletableFuture<SnapshotManifest> take(TenantEntry tenant, String url, SnapshotId id) {
@@ -56,7 +60,16 @@ public record SnapshotTaker(LeaderContext context, Archives archives) {
                     return await(pins.get(i).node(), tenant.home(), request, hasEnded)
                             .thenAccept(part -> parts[i] = part);
                 })
-                .whenComplete((_, _) -> hasEnded.set(true))
+                .whenComplete((_, thrown) -> {
+                    hasEnded.set(true);
+                    // Nothing prunes the place of a lone snapshot.
+                    if (thrown != null) {
+                        context.loop()
+                                .schedule(
+                                        UPLOADS_END_MILLIS,
+                                        () -> Futures.detach(archives.open(url).deleteParts(id)));
+                    }
+                })
                 .thenApply(_ -> new SnapshotManifest(
                         id,
                         tenant.name(),
