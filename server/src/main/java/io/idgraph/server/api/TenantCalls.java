@@ -12,9 +12,6 @@ import java.util.function.Function;
 
 /** A tenant's policy and recent refusals. */
 record TenantCalls(Tenants tenants) {
-    private static final String MOSTLY_SHARED = "Most new pairs that would join a %s to a profile are held as shared."
-            + " Name it in one link with the person's login or email, or set the policy weak_joins to any.";
-
     List<Route> routes() {
         return List.of(
                 Route.of(HttpMethod.PUT, Route.TENANT, Access.TENANT_ADMIN, this::put),
@@ -72,7 +69,10 @@ record TenantCalls(Tenants tenants) {
             JsonParts.objects(json, "notices", info.typesKeptApart(), type -> {
                 json.writeStringField("kind", "mostly_shared");
                 json.writeStringField("type", type);
-                json.writeStringField("message", MOSTLY_SHARED.formatted(type));
+                json.writeStringField(
+                        "message",
+                        "Most new pairs that would join a " + type
+                                + " to a profile are held as shared. Name it in one link with the person's login or email, or set the policy weak_joins to any.");
             });
         });
     }
