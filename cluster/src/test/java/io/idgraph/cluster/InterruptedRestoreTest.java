@@ -83,6 +83,27 @@ class InterruptedRestoreTest {
     }
 
     @Test
+    void aStallAtAnyMomentOnlyDelaysIt() {
+        TenantEntry small = source.tenant("small", 1);
+        source.cluster.write("n0", small, history(0, 5));
+        source.loneSnapshot(small);
+        source.store().setDelayMillisMax(0);
+
+        boolean wasDone = false;
+        for (int millis = 0; !wasDone; millis++) {
+            String name = "copy" + millis;
+            String id = source.begin("n2", one("small", name, 0));
+            var ended = source.cluster.service("n2").restoreProgress(id, 0);
+            source.cluster.world.runFor(millis);
+            wasDone = ended.isDone();
+            source.cluster.nodeMachines().forEach(machine -> machine.skipMonotonicClock(2_100));
+
+            assertThat(source.await("n2", id).results().getFirst().error()).isNull();
+            source.cluster.world.runFor(3_000);
+        }
+    }
+
+    @Test
     void oneWhoseNodeDiesLeavesNothingBehind() {
         RestoreFixture target = halfRestored();
         target.cluster.world.machine("n2").kill();

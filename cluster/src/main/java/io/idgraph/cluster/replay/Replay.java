@@ -9,6 +9,7 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
@@ -53,7 +54,7 @@ public record Replay(Loop loop, GroupCalls groups) {
                     last.position(),
                     1,
                     LogEntry.encode(last.policy(), false).reader());
-            return send(standIn, List.of(), List.of(record))
+            return sendLast(standIn, record, reached.position())
                     .thenCompose(_ -> call(standIn, Method.FINISH_STAND_IN, out -> out.varint(last.position())))
                     .thenApply(_ -> last);
         });
@@ -61,6 +62,17 @@ public record Replay(Loop loop, GroupCalls groups) {
 
     /** The last entry of a stand-in that may take the name. */
     public record Finished(long position, Policy policy) {}
+
+    /** A slow home answers before it has run anything. */
+    private CompletableFuture<Void> sendLast(TenantEntry standIn, HistoryRecord record, long after) {
+        return new Patience(loop, PATIENCE_MILLIS)
+                .with(() -> send(standIn, List.of(), List.of(record)).thenAccept(reached -> {
+                    if (reached.position() == after) {
+                        throw new ServiceException(
+                                Failure.UNAVAILABLE, "the tenant's new shard is too slow; try again");
+                    }
+                }));
+    }
 
     private CompletableFuture<Reached> send(TenantEntry standIn, List<Integer> shards, List<HistoryRecord> records) {
         return call(
