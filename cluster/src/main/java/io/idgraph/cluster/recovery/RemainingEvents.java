@@ -20,6 +20,7 @@ import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Blocklist;
+import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.PairRecord;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.Calls;
@@ -137,8 +138,8 @@ public final class RemainingEvents {
         for (int step = 0; step < STEPS_PER_PAGE && !isFull() && key < Keys.END; step++) {
             key = slice.walkPairs(key, KEYS_PER_STEP, (_, name, value) -> {
                 var ends = new ByteReader(name);
-                PairRecord record = PairRecord.of(value);
-                if (!record.isHeld()) {
+                PairRecord record = Claim.retractionIn(value);
+                if (record != null) {
                     addOperation(Op.UNLINK, record.mark(), List.of(Identifier.read(ends), Identifier.read(ends)));
                 }
             });

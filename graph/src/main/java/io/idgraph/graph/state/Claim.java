@@ -75,6 +75,12 @@ public record Claim(
         return new Hold(pair, claim.mark == Marks.NONE ? null : claim.mark, claim.is(CUT), claim.trust(), claim.block);
     }
 
+    /** The pair with this value in the pair table, or null unless it is retracted now. */
+    public static @Nullable PairRecord retractionIn(byte[] value) {
+        PairRecord record = value[0] < FORM ? PairRecord.of(value) : null;
+        return record == null || record.isHeld() ? null : record;
+    }
+
     public static byte[] pastEntryOf(PairRecord past) {
         return new ByteWriter().u8(PAST).raw(past.toBytes()).toBytes();
     }
