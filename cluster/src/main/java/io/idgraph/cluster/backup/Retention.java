@@ -2,6 +2,7 @@ package io.idgraph.cluster.backup;
 
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
+import io.idgraph.cluster.logarchive.LogObjectName;
 import java.time.Duration;
 import java.util.List;
 
@@ -17,15 +18,19 @@ record Retention(long nowMillis, long keepMillis, boolean isAgreed) {
     private static final long EVENTS_BETWEEN_SNAPSHOTS_MAX = 30_000_000;
 
     private static final long PERIOD_MILLIS_MIN = 30_000;
+    private static final long AHEAD_MILLIS_MAX = LogObjectName.CLOCK_MARGIN_MILLIS / 2;
 
-    /** Even an idle tenant gets one a day: that replaces one which has rotted, and lets the shards' old logs go. */
+    /**
+     * Even an idle tenant gets one a day: that replaces one which has rotted, and lets the shards' old logs go. One that is
+     * dated in the future does not say which objects of the log follow it, so it is replaced as soon as any do.
+     */
     boolean isStale(SavedSnapshot newest, long position) {
-        long age = Math.abs(ageOf(newest.id()));
+        long age = ageOf(newest.id());
         long events = position - newest.position();
         return newest.id().release() != SnapshotId.RELEASE
                 || age > DAY_MILLIS
                 || events > EVENTS_BETWEEN_SNAPSHOTS_MAX
-                || (events > 0 && age > Math.max(keepMillis, PERIOD_MILLIS_MIN));
+                || (events > 0 && (age > Math.max(keepMillis, PERIOD_MILLIS_MIN) || age < -AHEAD_MILLIS_MAX));
     }
 
     /** How many of these, oldest first, can go. The last from before the window stays, since a restore to its start needs it. */

@@ -72,7 +72,7 @@ public final class ArchivedLog {
         var log = new ArchivedLog(loop, scratch, archive);
         starts.forEach(start -> log.tenants.put(start.lineage(), log.new Gatherer(start)));
         long oldest = starts.stream().mapToLong(Start::millis).min().orElse(Long.MAX_VALUE);
-        return log.namesSince(cluster, oldest - LogObjectName.CLOCK_MARGIN_MILLIS)
+        return log.namesSince(cluster, oldest)
                 .thenCompose(log::sortAll)
                 .thenApply(_ -> log)
                 .whenComplete((_, thrown) -> Optional.ofNullable(thrown).ifPresent(_ -> log.close()));
@@ -123,9 +123,7 @@ public final class ArchivedLog {
                         shard -> patience.with(() -> LogObjectName.list(archive, cluster, shard))
                                 .thenAccept(names -> {
                                     noteMissing(names);
-                                    names.stream()
-                                            .filter(name -> name.millis() >= millis)
-                                            .forEach(wanted::add);
+                                    wanted.addAll(LogObjectName.since(names, millis));
                                 })))
                 .thenApply(_ -> wanted.stream()
                         .sorted(Comparator.comparingLong(LogObjectName::millis).thenComparing(LogObjectName::text))

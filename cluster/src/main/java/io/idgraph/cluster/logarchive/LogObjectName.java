@@ -2,6 +2,7 @@ package io.idgraph.cluster.logarchive;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Layout;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -44,6 +45,20 @@ public record LogObjectName(long cluster, int shard, long millis, long sequence,
                 .thenApply(children -> Layout.numbersAmong(children).stream()
                         .map(Long::intValue)
                         .toList());
+    }
+
+    /**
+     * Those of a shard's objects that a snapshot of that time may need. The clocks may have been set back since, so all
+     * that follow a wanted one are wanted, and so are the shard's last.
+     */
+    public static List<LogObjectName> since(List<LogObjectName> ofShard, long millis) {
+        List<LogObjectName> inOrder = ofShard.stream()
+                .sorted(Comparator.comparingLong(LogObjectName::sequence))
+                .toList();
+        return inOrder.stream()
+                .dropWhile(name ->
+                        name.millis() < Math.min(millis, inOrder.getLast().millis()) - CLOCK_MARGIN_MILLIS)
+                .toList();
     }
 
     /** Those of a shard's objects that follow a missing one. The oldest are pruned, so only one between two others can be missed. */
