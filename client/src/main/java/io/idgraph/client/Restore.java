@@ -49,6 +49,16 @@ public final class Restore {
         return with("to", position);
     }
 
+    /** Starts from a snapshot at or before this position, as when a later one is damaged. */
+    public Restore from(long position) {
+        return with("from", position);
+    }
+
+    /** Takes a tenant whose log has a gap or damage as far as that, where it would otherwise fail. */
+    public Restore acceptLoss() {
+        return with("accept_loss", true);
+    }
+
     /** Gives the tenant another name, and none of its keys. */
     public Restore as(String name) {
         return with("as", name);
@@ -61,6 +71,11 @@ public final class Restore {
     /** Chooses among clusters that wrote to the archive side by side. */
     public Restore cluster(String id) {
         return with("cluster", id);
+    }
+
+    /** Takes the keys even from an archive that its cluster has left. Those revoked since then work again. */
+    public Restore keepKeys() {
+        return with("keep_keys", true);
     }
 
     /** Is told about once a second what share of the work is done. */

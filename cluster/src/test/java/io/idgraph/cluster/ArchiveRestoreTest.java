@@ -4,10 +4,12 @@ import static io.idgraph.cluster.RestoreFixture.URL;
 import static io.idgraph.cluster.RestoreFixture.history;
 import static io.idgraph.cluster.RestoreFixture.one;
 import static io.idgraph.cluster.TestCluster.link;
+import static io.idgraph.cluster.api.RestoreRequest.END;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.cluster.archive.Layout;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
@@ -16,6 +18,7 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.rpc.Failure;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +106,49 @@ class ArchiveRestoreTest {
     }
 
     @Test
+    void oneRunTakesAllTenantsAsFarAsADamagedLogAllows() {
+        List<TenantEntry> tenants = List.of(source.tenant("busy", 1), source.tenant("idle", 1));
+        tenants.forEach(tenant -> source.cluster.write("n0", tenant, history(0, 50)));
+        List<Set<ProfileView>> profiles = tenants.stream().map(source::export).toList();
+        source.archive();
+        source.cluster.world.runFor(PROMISED_MILLIS);
+        List<String> sound = source.store().names();
+        source.cluster.write("n0", tenants.getFirst(), history(50, 100));
+        source.cluster.world.runFor(PROMISED_MILLIS);
+        RestoreFixture target = source.elsewhere();
+        target.store().names().stream().filter(name -> !sound.contains(name)).forEach(target.store()::damage);
+
+        assertThat(statuses(target.run(RestoreRequest.ofAll(URL))))
+                .isEqualTo(Map.of(RestoreProgress.Status.FAILED, 2L));
+        target.run(new RestoreRequest(URL, null, END, END, null, 0, 0, false, true));
+        assertThat(Stream.of("busy", "idle").map(target::find).map(target::export))
+                .isEqualTo(profiles);
+    }
+
+    @Test
+    void anOlderSnapshotAndTheLogMakeUpForADamagedOneButNeverFallShortUnasked() {
+        TenantEntry shop = source.tenant("shop", 1);
+        source.archive();
+        source.cluster.write("n0", shop, history(0, 50));
+        source.cluster.world.runFor(PROMISED_MILLIS);
+        List<String> sound = source.store().names();
+        source.snapshotAll();
+        List<String> newest = source.store().names().stream()
+                .filter(name -> !sound.contains(name))
+                .toList();
+        source.cluster.write("n0", shop, history(50, 100));
+        source.cluster.world.runFor(PROMISED_MILLIS);
+        RestoreFixture target = source.elsewhere();
+        newest.forEach(target.store()::damage);
+
+        assertThat(target.failureOf(one("shop", null, 0))).contains("fails its checksum");
+        assertThat(target.export(target.restore(from(50, "shop")))).isEqualTo(source.export(shop));
+
+        target.store().names().stream().filter(name -> name.contains("/log/")).forEach(target.store()::lose);
+        assertThat(target.failureOf(from(50, "short"))).contains("no log leads to its snapshot at position 51");
+    }
+
+    @Test
     void keysComeBackUnlessRevokedSinceOrTheNameIsAnother() {
         source.tenant("shop", 1);
         List.of("kept", "leaked").forEach(key -> createKey("shop", key));
@@ -175,8 +221,48 @@ class ArchiveRestoreTest {
         assertThat(third.export(third.restore(to(51, "before")))).isEqualTo(source.export(shop));
     }
 
+    /** The shard has written no log before the clocks are mended, or has. The source dies soon after, or much later. */
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "false, 8", "true, 8"})
+    void clocksThatAreSetBackHideNoneOfTheLog(boolean hasWrittenBefore, int halfHours) {
+        TenantEntry shop = source.tenant("shop", 1);
+        source.cluster.world.runFor(PROMISED_MILLIS);
+        jumpClocks(Duration.ofHours(20));
+        source.archive();
+        if (hasWrittenBefore) {
+            source.cluster.write("n0", shop, history(0, 20));
+        }
+        jumpClocks(Duration.ofHours(-20));
+        for (int i = 1; i <= halfHours; i++) {
+            source.cluster.write("n0", shop, history(20 * i, 20 * i + 20));
+            jumpClocks(Duration.ofMinutes(30));
+        }
+
+        RestoreFixture target = source.elsewhere();
+        assertThat(target.export(target.restore(RestoreRequest.ofAll(URL)))).isEqualTo(source.export(shop));
+
+        // As if the source had died before it took another snapshot.
+        if (halfHours == 1) {
+            RestoreFixture early = source.elsewhere();
+            early.store().names().stream()
+                    .filter(name -> name.endsWith(
+                            "." + Layout.number(source.describe(shop).position())))
+                    .forEach(early.store()::lose);
+            assertThat(early.export(early.restore(RestoreRequest.ofAll(URL)))).isEqualTo(source.export(shop));
+        }
+    }
+
+    private void jumpClocks(Duration span) {
+        source.cluster.nodeMachines().forEach(machine -> machine.jumpWallClock(span.toMillis()));
+        source.cluster.world.runFor(PROMISED_MILLIS);
+    }
+
+    private static RestoreRequest from(long position, String as) {
+        return new RestoreRequest(URL, "shop", END, position, as, 0, 0, false, false);
+    }
+
     private static RestoreRequest to(long position, String as) {
-        return new RestoreRequest(URL, "shop", position, as, 0, 0);
+        return RestoreRequest.ofOne(URL, "shop", position, as, 0);
     }
 
     private void createKey(String tenant, String key) {

@@ -75,8 +75,8 @@ class BackupWindowTest extends BackupFixture {
                 .toList();
         assertThat(kept).isNotEmpty();
         for (Moment moment : kept) {
-            var request = new RestoreRequest(
-                    URL, moment.tenant(), moment.position(), moment.tenant() + moment.position(), 0, 0);
+            var request = RestoreRequest.ofOne(
+                    URL, moment.tenant(), moment.position(), moment.tenant() + moment.position(), 0);
             assertThat(restores.export(restores.restore(request))).isEqualTo(moment.profiles());
         }
     }

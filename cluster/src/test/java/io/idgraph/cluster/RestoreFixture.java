@@ -54,7 +54,7 @@ final class RestoreFixture {
     }
 
     static RestoreRequest one(String tenant, String as, int partitions) {
-        return new RestoreRequest(URL, tenant, RestoreRequest.END, as, partitions, 0);
+        return RestoreRequest.ofOne(URL, tenant, RestoreRequest.END, as, partitions);
     }
 
     /** Few enough identifiers for merges, holds, retractions, blocks and splits, and long enough for many objects. */

@@ -56,8 +56,8 @@ class RestoreUnderFaultsTest {
         RestoreFixture target = source.elsewhere(new TestCluster(TestCluster.TINY, 4L << 30, NODES));
         target.store().setDelayMillisMax(random.nextInt(500));
         long position = List.copyOf(moments.keySet()).get(random.nextInt(moments.size()));
-        String id = target.begin(
-                "n0", new RestoreRequest(RestoreFixture.URL, "shop", position, null, random.nextInt(6), 0));
+        String id =
+                target.begin("n0", RestoreRequest.ofOne(RestoreFixture.URL, "shop", position, null, random.nextInt(6)));
         while (!target.cluster
                 .call("n0", service -> service.restoreProgress(id, 0))
                 .done()) {

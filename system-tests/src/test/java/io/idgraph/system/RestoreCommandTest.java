@@ -86,8 +86,13 @@ class RestoreCommandTest {
             shop.keys().revoke(revoked.keyId());
             position = shop.send(links(1_000, 2_000)).getLast().position();
             profiles = profiles(shop);
-            while (!Long.valueOf(position)
-                    .equals(client.backups().status().tenants().getFirst().archivedTo())) {
+            while (!client.backups().status().keysArchived()
+                    || !Long.valueOf(position)
+                            .equals(client.backups()
+                                    .status()
+                                    .tenants()
+                                    .getFirst()
+                                    .archivedTo())) {
                 Thread.sleep(200);
             }
             for (int node = 0; node < lost.size(); node++) {

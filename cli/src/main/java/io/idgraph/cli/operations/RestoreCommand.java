@@ -40,6 +40,15 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--to", paramLabel = "POSITION", description = "Leave out what follows this position of its log.")
     private @Nullable Long to;
 
+    @Option(
+            names = "--from",
+            paramLabel = "POSITION",
+            description = "Start from a snapshot at or before this position, as when a later one is damaged.")
+    private @Nullable Long from;
+
+    @Option(names = "--yes", description = "Take a tenant whose log has a gap or damage as far as that.")
+    private boolean acceptsLoss;
+
     @Option(names = "--as", paramLabel = "NAME", description = "Give it another name, and none of its keys.")
     private @Nullable String as;
 
@@ -48,6 +57,11 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Option(names = "--cluster", paramLabel = "ID", description = "Whose tenants, if two clusters shared the archive.")
     private @Nullable String cluster;
+
+    @Option(
+            names = "--keep-keys",
+            description = "Take the keys even if the cluster left this archive. Those revoked since then work again.")
+    private boolean keepsKeys;
 
     @Mixin
     private Connection connection = new Connection();
@@ -62,8 +76,8 @@ public final class RestoreCommand implements Callable<Integer> {
         if (all == (tenant != null)) {
             throw new IllegalArgumentException("give either --all or -t NAME");
         }
-        if (all && (to != null || as != null || partitions != null)) {
-            throw new IllegalArgumentException("--to, --as and --partitions need one tenant: -t NAME");
+        if (all && (to != null || from != null || as != null || partitions != null)) {
+            throw new IllegalArgumentException("--to, --from, --as and --partitions need one tenant: -t NAME");
         }
         String source = url.contains("://")
                 ? url
@@ -77,8 +91,15 @@ public final class RestoreCommand implements Callable<Integer> {
         if (all) {
             restore.all();
         }
+        if (keepsKeys) {
+            restore.keepKeys();
+        }
+        if (acceptsLoss) {
+            restore.acceptLoss();
+        }
         Optional.ofNullable(tenant).ifPresent(restore::tenant);
         Optional.ofNullable(to).ifPresent(restore::to);
+        Optional.ofNullable(from).ifPresent(restore::from);
         Optional.ofNullable(as).ifPresent(restore::as);
         Optional.ofNullable(partitions).ifPresent(restore::partitions);
         Optional.ofNullable(cluster).ifPresent(restore::cluster);

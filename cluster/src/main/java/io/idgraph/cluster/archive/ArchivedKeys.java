@@ -22,18 +22,17 @@ public record ArchivedKeys(Loop loop, Archives archives, BackupCatalog catalog) 
     public CompletableFuture<Revocations> revocations() {
         return Futures.attempt(() -> {
             Archive archive = archives.open(catalog.setting().url());
-            return Registers.read(archive).thenCompose(registers -> {
+            return Registers.read(archive).thenApply(registers -> {
                 long latest =
                         registers.latestWithKeys().orElseThrow(() -> archive.damaged("it has no register of keys"));
-                return archive.has(Layout.closed(latest))
-                        .thenApply(isClosed -> new Revocations(registers.revoked(), !isClosed));
+                return new Revocations(registers.revoked(), !registers.isClosed(latest));
             });
         });
     }
 
     /** For a restore, before any tenant opens. A cluster without an archive then has this one, to read. */
-    public CompletableFuture<Void> apply(String url, Registers registers) {
-        return catalog.revoke(registers.revoked(), loop.millis() + COMMIT_MILLIS)
+    public CompletableFuture<Void> apply(String url, Collection<KeyHash> revoked) {
+        return catalog.revoke(revoked, loop.millis() + COMMIT_MILLIS)
                 .thenCompose(_ -> catalog.setting().hasArchive()
                         ? CompletableFuture.completedFuture(null)
                         : catalog.set(new BackupSetting(url, 0, 0), loop.millis() + COMMIT_MILLIS));

@@ -8,6 +8,7 @@ import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /** The newest register of each cluster that has written to an archive: what can be restored, and with which keys. */
@@ -23,10 +25,11 @@ public final class Registers {
     private final SortedMap<String, List<Source>> sources = new TreeMap<>();
     private final Map<Long, List<KeyEntry>> clusterKeys = new HashMap<>();
     private final Map<Long, List<Long>> ranBeside = new HashMap<>();
-    private final Set<KeyHash> revoked = new LinkedHashSet<>();
+    private final SortedMap<Long, Register> byCluster = new TreeMap<>();
+    private final Set<Long> closed = new HashSet<>();
     private OptionalLong latestWithKeys = OptionalLong.empty();
 
-    /** A tenant of one of the clusters, with those of its keys that none of them has revoked. */
+    /** A tenant of one of the clusters, with those of its keys that are not {@link #revokedFor revoked}. */
     public record Source(long cluster, String name, TenantLineage lineage, List<KeyEntry> keys, boolean isLone) {}
 
     private Registers() {}
@@ -34,17 +37,10 @@ public final class Registers {
     /** Fails if any cluster's is damaged, since it may hold a revocation. */
     public static CompletableFuture<Registers> read(Archive archive) {
         var registers = new Registers();
-        SortedMap<Long, Register> found = new TreeMap<>();
         return archive.clusters()
-                .thenCompose(clusters -> Sweep.over(
-                        clusters,
-                        cluster -> Register.fetch(archive, cluster)
-                                .thenAccept(register -> register.ifPresent(it -> found.put(cluster, it)))
-                                .thenCompose(_ -> archive.list(Layout.rivals(cluster)))
-                                .thenAccept(rivals -> registers.ranBeside.put(cluster, Layout.numbersAmong(rivals)))))
+                .thenCompose(clusters -> Sweep.over(clusters, cluster -> registers.fetch(archive, cluster)))
                 .thenApply(_ -> {
-                    found.values().forEach(register -> registers.revoked.addAll(register.revoked()));
-                    found.forEach(registers::add);
+                    registers.byCluster.forEach(registers::add);
                     return registers;
                 });
     }
@@ -54,7 +50,7 @@ public final class Registers {
     }
 
     /** The last cluster to have begun, of those that did more than leave a lone snapshot. */
-    OptionalLong latestWithKeys() {
+    public OptionalLong latestWithKeys() {
         return latestWithKeys;
     }
 
@@ -75,30 +71,75 @@ public final class Registers {
         if (cluster != 0) {
             return all.stream().filter(source -> source.cluster() == cluster).toList();
         }
-        for (Source earlier : all) {
-            long latest = all.getFirst().cluster();
-            if (ranBeside.getOrDefault(earlier.cluster(), List.of()).contains(latest)) {
-                throw new ServiceException(
-                        Failure.CONFLICT,
-                        "the clusters " + Layout.number(earlier.cluster()) + " and " + Layout.number(latest)
-                                + " both archived a tenant named " + name + " at the same time; choose with --cluster");
-            }
-        }
+        all.forEach(earlier -> requireNoRivals(earlier.cluster(), all.getFirst().cluster(), "a tenant named " + name));
         return Collections.unmodifiableList(all);
     }
 
-    /** Those for every tenant that none has revoked. */
+    /** For a restore of everything, which must not give one cluster's tenants the keys of another that ran beside it. */
+    public void requireNoRivals() {
+        latestWithKeys.ifPresent(
+                latest -> byCluster.keySet().forEach(earlier -> requireNoRivals(earlier, latest, "tenants")));
+    }
+
+    /** Those for every tenant that are not revoked. */
     public List<KeyEntry> clusterKeys(long cluster) {
         return clusterKeys.getOrDefault(cluster, List.of());
     }
 
-    /** A key is one secret wherever it was copied to, so any cluster's revocation counts. */
+    /** Whether the cluster went on without this archive, which may then lack revocations. */
+    public boolean isClosed(long cluster) {
+        return closed.contains(cluster);
+    }
+
+    /** Those of every cluster. */
     public Set<KeyHash> revoked() {
-        return Collections.unmodifiableSet(revoked);
+        return revokedBy(_ -> true);
+    }
+
+    /**
+     * A key is one secret wherever it was copied to, so other clusters' revocations count too. Those of a drill do not: it
+     * began beside a running cluster, and this one did not.
+     */
+    public Set<KeyHash> revokedFor(long cluster) {
+        Set<Long> drills = ranBeside.values().stream()
+                .filter(rivals -> !rivals.contains(cluster))
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
+        return revokedBy(other -> !drills.contains(other));
+    }
+
+    private Set<KeyHash> revokedBy(LongPredicate counts) {
+        return byCluster.entrySet().stream()
+                .filter(entry -> counts.test(entry.getKey()))
+                .flatMap(entry -> entry.getValue().revoked().stream())
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    private void requireNoRivals(long earlier, long latest, String what) {
+        if (ranBeside.getOrDefault(earlier, List.of()).contains(latest)) {
+            throw new ServiceException(
+                    Failure.CONFLICT,
+                    "the clusters " + Layout.number(earlier) + " and " + Layout.number(latest) + " both archived "
+                            + what + " at the same time; choose with --cluster");
+        }
+    }
+
+    private CompletableFuture<Void> fetch(Archive archive, long cluster) {
+        return Register.fetch(archive, cluster)
+                .thenAccept(register -> register.ifPresent(it -> byCluster.put(cluster, it)))
+                .thenCompose(_ -> archive.list(Layout.rivals(cluster)))
+                .thenAccept(rivals -> ranBeside.put(cluster, Layout.numbersAmong(rivals)))
+                .thenCompose(_ -> archive.has(Layout.closed(cluster)))
+                .thenAccept(isClosed -> {
+                    if (isClosed) {
+                        closed.add(cluster);
+                    }
+                });
     }
 
     private void add(long cluster, Register register) {
         latestWithKeys = register.isLone() ? latestWithKeys : OptionalLong.of(cluster);
+        Set<KeyHash> revoked = revokedFor(cluster);
         Map<String, List<KeyEntry>> keys = register.keys().stream()
                 .filter(key -> !revoked.contains(key.hash()))
                 .collect(Collectors.groupingBy(KeyEntry::tenant));

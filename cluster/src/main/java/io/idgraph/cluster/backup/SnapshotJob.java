@@ -3,13 +3,12 @@ package io.idgraph.cluster.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.archive.Archive;
-import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.Register;
+import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.snapshot.SnapshotManifest;
-import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -41,19 +40,18 @@ record SnapshotJob(BackupContext context, List<TenantEntry> tenants, Job job) {
         job.expect(tenants.size());
         RandomGenerator random = context.loop().random();
         var register = new Register(true, Register.namesOf(tenants), List.of(), List.of());
-        return requireOther(elsewhere)
+        return requireNoArchive(elsewhere)
                 .thenCompose(_ -> elsewhere.claim(random))
                 .thenCompose(cluster -> register.save(elsewhere, cluster, 0, random)
                         .thenCompose(_ -> takeAll(tenant -> takeLone(tenant, elsewhere, cluster))));
     }
 
-    /** Under another spelling of the cluster's own URL, lone snapshots would hide the log. */
-    private CompletableFuture<Void> requireOther(Archive archive) {
-        BackupSetting own = context.catalog().setting();
-        return (own.writes() ? archive.has(Layout.claim(own.cluster())) : completedFuture(false)).thenAccept(isOwn -> {
-            if (isOwn) {
+    /** A restore takes the latest folder, so lone snapshots would hide an archive's log and keys. */
+    private static CompletableFuture<Void> requireNoArchive(Archive place) {
+        return Registers.read(place).thenAccept(registers -> {
+            if (registers.latestWithKeys().isPresent()) {
                 throw new ServiceException(
-                        Failure.CONFLICT, archive.url() + " is the cluster's own archive; leave the URL out");
+                        Failure.CONFLICT, place.url() + " is a cluster's archive; give lone snapshots another place");
             }
         });
     }

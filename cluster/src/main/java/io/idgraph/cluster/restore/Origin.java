@@ -20,8 +20,9 @@ import java.util.concurrent.CompletableFuture;
  * @param latest has the keys, which do not go back with the position
  * @param hasLog false for a lone snapshot
  * @param eraOnRecord the highest that its snapshots show
+ * @param furthest the position of its newest snapshot
  */
-record Origin(SnapshotManifest snapshot, Registers.Source latest, boolean hasLog, long eraOnRecord) {
+record Origin(SnapshotManifest snapshot, Registers.Source latest, boolean hasLog, long eraOnRecord, long furthest) {
     private record Candidate(Registers.Source source, SavedSnapshot snapshot) {}
 
     /**
@@ -58,7 +59,8 @@ record Origin(SnapshotManifest snapshot, Registers.Source latest, boolean hasLog
                             manifest,
                             latest,
                             !best.source().isLone(),
-                            Math.max(manifest.head().era(), Leap.eraOf(positions.getMax()))));
+                            Math.max(manifest.head().era(), Leap.eraOf(positions.getMax())),
+                            positions.getMax()));
         });
     }
 

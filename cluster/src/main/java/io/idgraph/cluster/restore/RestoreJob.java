@@ -14,6 +14,7 @@ import io.idgraph.cluster.logarchive.ArchivedLog;
 import io.idgraph.cluster.snapshot.NewEras;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -75,6 +77,7 @@ final class RestoreJob {
                 .thenCompose(
                         _ -> new Patience(context.loop(), FIRST_PATIENCE_MILLIS).with(() -> Registers.read(archive)))
                 .thenCompose(registers -> findOrigins(registers)
+                        .thenRun(() -> chooseKeys(registers))
                         .thenCompose(_ -> readLogs())
                         .thenCompose(
                                 _ -> tenants.isEmpty() ? CompletableFuture.completedFuture(null) : build(registers)));
@@ -123,6 +126,9 @@ final class RestoreJob {
         if (registers.isEmpty()) {
             throw new ServiceException(Failure.NOT_FOUND, "there is no archive or snapshot at " + archive.url());
         }
+        if (request.tenant() == null && request.cluster() == 0) {
+            registers.requireNoRivals();
+        }
         List<String> names = request.tenant() != null
                 ? List.of(request.tenant())
                 : registers.names().stream()
@@ -158,8 +164,35 @@ final class RestoreJob {
             results.add(new RestoreProgress.Result(name, RestoreProgress.Status.RESTORED_BEFORE, 0, 0, null));
             return CompletableFuture.completedFuture(null);
         }
-        return patience.with(() -> Origin.find(archive, sources, request.to()))
+        return patience.with(() -> Origin.find(archive, sources, Math.min(request.from(), request.to())))
                 .thenAccept(origin -> tenants.put(name, new TenantRestore(context, request, name, origin)));
+    }
+
+    private void chooseKeys(Registers registers) {
+        OptionalLong cluster = latestCluster();
+        if (request.tenant() == null && cluster.isPresent()) {
+            clusterKeys = registers.clusterKeys(cluster.getAsLong());
+            requireRevocations(registers, cluster.getAsLong(), clusterKeys);
+        }
+        tenants.values()
+                .forEach(tenant ->
+                        requireRevocations(registers, tenant.origin().latest().cluster(), tenant.keys()));
+    }
+
+    private void requireRevocations(Registers registers, long cluster, List<KeyEntry> keys) {
+        if (!keys.isEmpty() && registers.isClosed(cluster) && !request.keepsKeys()) {
+            throw new ServiceException(
+                    Failure.CONFLICT,
+                    "cluster " + Layout.number(cluster) + " went on without this archive, so keys that it revoked"
+                            + " later would work again. Add --keep-keys, and revoke those again");
+        }
+    }
+
+    private OptionalLong latestCluster() {
+        return tenants.values().stream()
+                .filter(tenant -> tenant.origin().hasLog())
+                .mapToLong(tenant -> tenant.origin().latest().cluster())
+                .max();
     }
 
     /** Each cluster's is read once, for all its tenants. */
@@ -196,17 +229,14 @@ final class RestoreJob {
                 .mapToLong(TenantRestore::eraOnRecord)
                 .max()
                 .orElseThrow();
-        OptionalLong cluster = tenants.values().stream()
-                .filter(tenant -> tenant.origin().hasLog())
-                .mapToLong(tenant -> tenant.origin().latest().cluster())
-                .max();
-        if (request.tenant() == null && cluster.isPresent()) {
-            clusterKeys = registers.clusterKeys(cluster.getAsLong());
-        }
+        OptionalLong cluster = latestCluster();
+        Set<KeyHash> revoked = cluster.isEmpty() || tenants.values().stream().allMatch(TenantRestore::isCopy)
+                ? Set.of()
+                : registers.revokedFor(cluster.getAsLong());
         var keys = new ArchivedKeys(
                 context.loop(), tools.archives(), context.directory().backups());
         return patience.with(() -> cluster.isPresent()
-                        ? keys.apply(archive.url(), registers)
+                        ? keys.apply(archive.url(), revoked)
                         : CompletableFuture.completedFuture(null))
                 .thenCompose(_ -> new NewEras(context).claim(archive, onRecord))
                 .thenCompose(era -> Sweep.over(

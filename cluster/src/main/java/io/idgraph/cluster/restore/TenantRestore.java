@@ -77,6 +77,15 @@ final class TenantRestore {
         return lineage;
     }
 
+    /** One under another name has nothing to do with its source's keys. */
+    boolean isCopy() {
+        return !name.equals(origin.latest().name());
+    }
+
+    List<KeyEntry> keys() {
+        return isCopy() ? List.of() : origin.latest().keys();
+    }
+
     boolean isBuilding() {
         return isBuilding;
     }
@@ -87,12 +96,17 @@ final class TenantRestore {
         requireReachable(run.end(), run.flaw());
     }
 
-    private void requireReachable(long end, @Nullable String flaw) {
-        if (request.to() > end && (flaw != null || request.to() != RestoreRequest.END)) {
+    private void requireReachable(long end, @Nullable String flawOfLog) {
+        boolean wantsAll = request.to() == RestoreRequest.END;
+        String flaw = flawOfLog == null && wantsAll && end < origin.furthest()
+                ? "no log leads to its snapshot at position " + origin.furthest()
+                : flawOfLog;
+        if (wantsAll ? flaw != null && !request.acceptsLoss() : request.to() > end) {
             throw new ServiceException(
                     Failure.CONFLICT,
                     (flaw == null ? "the archive has nothing" : flaw + ", so nothing can be restored")
-                            + " past position " + end + "; --to " + end + " gives what comes before");
+                            + " past position " + end + "; " + (wantsAll ? "--yes or " : "") + "--to " + end
+                            + " gives what comes before");
         }
     }
 
@@ -112,8 +126,7 @@ final class TenantRestore {
     /** @param clusterKeys come with it, beside its own */
     CompletableFuture<RestoreProgress.Result> run(long era, Supplier<List<KeyEntry>> clusterKeys) {
         isBuilding = true;
-        List<KeyEntry> keys =
-                name.equals(origin.latest().name()) ? origin.latest().keys() : List.of();
+        List<KeyEntry> keys = keys();
         return patience.with(() -> standIns.make(wish(), context.loop().millis() + MAKING_MILLIS))
                 .thenCompose(made -> build(made, era).thenCompose(last -> {
                     List<KeyEntry> all = Stream.concat(keys.stream(), clusterKeys.get().stream())

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Begins a restore, and tells how it is going. */
 record RestoreCalls(IdentityService service) {
-    private static final List<String> FIELDS = List.of("url", "all", "tenant", "to", "as", "partitions", "cluster");
-    private static final List<String> ONLY_FOR_ONE = List.of("to", "as", "partitions");
+    private static final List<String> FIELDS =
+            List.of("url", "all", "tenant", "to", "from", "as", "partitions", "cluster", "keep_keys", "accept_loss");
+    private static final List<String> ONLY_FOR_ONE = List.of("to", "from", "as", "partitions");
 
     private static final long POSITION_MAX = 1L << 53;
 
@@ -72,9 +73,12 @@ record RestoreCalls(IdentityService service) {
                 body.get("url").asText(),
                 name(body, "tenant"),
                 body.has("to") ? positive(body, "to", POSITION_MAX) : RestoreRequest.END,
+                body.has("from") ? positive(body, "from", POSITION_MAX) : RestoreRequest.END,
                 name(body, "as"),
                 body.has("partitions") ? (int) positive(body, "partitions", PolicyChange.PARTITIONS_MAX) : 0,
-                cluster.isEmpty() ? 0 : HexFormat.fromHexDigitsToLong(cluster));
+                cluster.isEmpty() ? 0 : HexFormat.fromHexDigitsToLong(cluster),
+                flag(body, "keep_keys"),
+                flag(body, "accept_loss"));
     }
 
     private static @Nullable String name(JsonNode body, String field) {
@@ -83,6 +87,11 @@ record RestoreCalls(IdentityService service) {
                 !body.has(field) || (name != null && Api.isTenantName(name)),
                 field + " must match [a-z0-9][a-z0-9_-]{0,62}");
         return name;
+    }
+
+    private static boolean flag(JsonNode body, String field) {
+        JsonBody.require(!body.has(field) || body.get(field).isBoolean(), field + " must be true or false");
+        return body.path(field).booleanValue();
     }
 
     private static long positive(JsonNode body, String field, long most) {
