@@ -9,14 +9,19 @@ import io.idgraph.wire.ByteWriter;
  *
  * @param history see {@link History}
  * @param intactSince see {@link Partners.Count#INTACT_SINCE}
+ * @param hasCutEmail whether a block has cut its pair with an email
  */
-public record Member(long age, long history, long intactSince) {
-    public static final Member NOBODY = new Member(-1, History.BLANK, 0);
+public record Member(long age, long history, long intactSince, boolean hasCutEmail) {
+    public static final Member NOBODY = new Member(-1, History.BLANK, 0, false);
 
     public static Member in(Profile profile, int member) {
         long history = profile.hasHistories() ? profile.history(member) : FormerHistory.of(profile, member, false);
+        Partners partners = profile.holds().of(member);
         return new Member(
-                profile.age(member), history, profile.holds().of(member).get(Partners.Count.INTACT_SINCE));
+                profile.age(member),
+                history,
+                partners.get(Partners.Count.INTACT_SINCE),
+                partners.get(Partners.Count.CUT_EMAILS) > 0);
     }
 
     /** The oldest login, else the oldest email, else {@link #NOBODY}. */
@@ -38,10 +43,10 @@ public record Member(long age, long history, long intactSince) {
     }
 
     public static Member read(ByteReader in) {
-        return new Member(in.zigzag(), in.i64(), in.varint());
+        return new Member(in.zigzag(), in.i64(), in.varint(), in.bool());
     }
 
     public void writeTo(ByteWriter out) {
-        out.zigzag(age).i64(history).varint(intactSince);
+        out.zigzag(age).i64(history).varint(intactSince).bool(hasCutEmail);
     }
 }

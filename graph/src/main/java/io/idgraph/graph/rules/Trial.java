@@ -37,10 +37,14 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
         if (isShared() && !introduces()) {
             return HoldReason.SHARED;
         }
-        boolean needsConfirming = limits.confirmsEmails()
-                && !claim.is(LinkFlags.CONFIRMED | Claim.CUT)
-                && (claim.is(LinkFlags.DOUBTED) || bringsASecond(first) || bringsASecond(second));
-        return needsConfirming ? HoldReason.UNCONFIRMED : null;
+        if (!limits.confirmsEmails()) {
+            return null;
+        }
+        boolean needsConfirming = !claim.is(LinkFlags.CONFIRMED | Claim.CUT);
+        if (needsConfirming && (claim.is(LinkFlags.DOUBTED) || bringsASecond(first) || bringsASecond(second))) {
+            return HoldReason.UNCONFIRMED;
+        }
+        return claim.is(Claim.CUT | Claim.DEFERRED) ? reasonAfterBlock(needsConfirming) : null;
     }
 
     /** Whether it is cut, and neither end's profile has since gained anything but uncut browsers. */
@@ -111,6 +115,19 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
 
     private boolean bringsASecond(Party end) {
         return end.kind().isContact() && limits.bothBring(first.profile(), second.profile(), end.kind());
+    }
+
+    /** While a block kept the two profiles apart, one could gain an email or a phone that would have been a second. */
+    private @Nullable HoldReason reasonAfterBlock(boolean needsConfirming) {
+        boolean hasASecond = limits.bothBring(first.profile(), second.profile(), Kind.EMAIL)
+                || limits.bothBring(first.profile(), second.profile(), Kind.PHONE);
+        if (second.kind().isContact()) {
+            return hasASecond && needsConfirming ? HoldReason.UNCONFIRMED : null;
+        }
+        // Her own email may be yet to return. And confirming a card would not vouch for what the card has gained.
+        return hasASecond || (first.member().hasCutEmail() && second.profile().count(Kind.EMAIL) > 0)
+                ? HoldReason.SHARED
+                : null;
     }
 
     private boolean isIntactAt(Party end) {

@@ -38,6 +38,8 @@ public record Claim(
     public static final int FORMER_FORM = 32;
     /** With that form: its ends have counted its cut. */
     public static final int PARTED_A_PERSON = 64;
+    /** It has been held as blocked, and has not linked since. A pair that is {@link #CUT} need not have this too. */
+    public static final int DEFERRED = 128;
 
     /** A {@link PairRecord} starts with a lower byte. */
     private static final int FORM = 3;
@@ -121,7 +123,8 @@ public record Claim(
     }
 
     public Claim heldAs(HoldReason newReason, long newBlock) {
-        return new Claim(newReason, mark, flags, newBlock, cutAt, pageOfOlder, pageOfYounger);
+        int newFlags = newReason == HoldReason.BLOCKED ? flags | DEFERRED : flags;
+        return new Claim(newReason, mark, newFlags, newBlock, cutAt, pageOfOlder, pageOfYounger);
     }
 
     public Claim cutBy(long position) {
@@ -145,6 +148,7 @@ public record Claim(
         int flags = FORMER_FORM
                 | (confirmed ? LinkFlags.CONFIRMED : doubted ? LinkFlags.DOUBTED : 0)
                 | (former.wasLinked() ? CUT : 0)
+                | (former.reason() == HoldReason.BLOCKED ? DEFERRED : 0)
                 | (former.partedAPerson() ? PARTED_A_PERSON : 0);
         return new Claim(
                 former.reason(), former.mark(), flags, former.block(), 0, Partners.NOT_FILED, Partners.NOT_FILED);

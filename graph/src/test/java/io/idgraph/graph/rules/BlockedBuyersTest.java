@@ -10,7 +10,6 @@ import io.idgraph.graph.identifier.Identifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block of the buyer's login or email lets no gift's recipient in. */
 class BlockedBuyersTest extends BlockStory {
@@ -53,18 +52,8 @@ class BlockedBuyersTest extends BlockStory {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {PHONE, TABLET})
+    @ValueSource(strings = {PHONE, TABLET, CARD})
     void norDoesItComeBackWithSomethingNew(String fresh) {
-        assertNoGiftComesBackWith(fresh);
-    }
-
-    @Test
-    @ExpectedToFail(value = "her pair with the card is not in doubt", withExceptions = AssertionError.class)
-    void norWithANewCard() {
-        assertNoGiftComesBackWith(CARD);
-    }
-
-    private void assertNoGiftComesBackWith(String fresh) {
         tenant.apply(link(1, LOGIN, EMAIL));
         send(Op.BLOCK, LOGIN, EMAIL);
         tenant.apply(link(2, LOGIN, FRIEND, fresh));

@@ -20,6 +20,9 @@ final class Claim {
     /** By a block, and not linked since. */
     boolean cut;
 
+    /** Held as blocked, whether cut or not, and not linked since. */
+    boolean deferred;
+
     /** Cut, and its two profiles are still the ones that the block left. */
     boolean intact;
 

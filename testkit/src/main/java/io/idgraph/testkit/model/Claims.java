@@ -132,6 +132,7 @@ final class Claims {
 
     void hold(Claim claim, HoldReason reason) {
         claim.reason = reason;
+        claim.deferred |= reason == HoldReason.BLOCKED;
         claim.provisional &= claim.intact;
         held.add(claim);
     }
@@ -207,6 +208,7 @@ final class Claims {
         held.remove(claim);
         claim.reason = null;
         claim.cut = false;
+        claim.deferred = false;
         claim.intact = false;
         profiles.connect(claim);
     }

@@ -42,12 +42,21 @@ record Holds(Policy policy) {
         if (isShared(claim) && !mayIntroduce(claim)) {
             return HoldReason.SHARED;
         }
-        if (!policy.confirmEmails() || claim.confirmed || claim.cut) {
-            return null;
-        }
+        return policy.confirmEmails() ? objectionToASecond(claim) : null;
+    }
+
+    private @Nullable HoldReason objectionToASecond(Claim claim) {
+        boolean isVouchedFor = claim.confirmed || claim.cut;
         boolean bringsASecond =
                 claim.ends().stream().anyMatch(end -> end.isEmailOrPhone() && together(claim, end.kind) > 0);
-        return claim.doubted || bringsASecond ? HoldReason.UNCONFIRMED : null;
+        boolean carriesASecond = claim.deferred && together(claim, "email") + together(claim, "phone") > 0;
+        if (!isVouchedFor && (claim.doubted || bringsASecond || (carriesASecond && claim.second.isEmailOrPhone()))) {
+            return HoldReason.UNCONFIRMED;
+        }
+        boolean replacesACutEmail = claim.deferred
+                && claim.second.profile.count("email") > 0
+                && claim.first.claims.entrySet().stream().anyMatch(tie -> tie.getKey().is("email") && tie.getValue().cut);
+        return (carriesASecond || replacesACutEmail) && !claim.second.isEmailOrPhone() ? HoldReason.SHARED : null;
     }
 
     /** For a pair between two profiles. */
