@@ -55,7 +55,8 @@ record Holds(Policy policy) {
         }
         boolean replacesACutEmail = claim.deferred
                 && claim.second.profile.count("email") > 0
-                && claim.first.claims.entrySet().stream().anyMatch(tie -> tie.getKey().is("email") && tie.getValue().cut);
+                && claim.first.claims.entrySet().stream()
+                        .anyMatch(tie -> tie.getKey().is("email") && tie.getValue().cut);
         return (carriesASecond || replacesACutEmail) && !claim.second.isEmailOrPhone() ? HoldReason.SHARED : null;
     }
 
