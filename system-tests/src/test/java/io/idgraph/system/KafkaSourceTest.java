@@ -163,7 +163,7 @@ class KafkaSourceTest {
         Tenant other = SharedCluster.newTenant("not-by-topic", Map.of());
         broker.create("in.by-topic", "in.refused");
         var withHeader = new ProducerRecord<String, String>("in.by-topic", link("b"));
-        withHeader.headers().add("tenant", "not-by-topic".getBytes(UTF_8));
+        withHeader.headers().add("Tenant", "not-by-topic".getBytes(UTF_8));
         broker.send(List.of(
                 withHeader,
                 new ProducerRecord<>("in.by-topic", "{\"schema\":null,\"payload\":" + link("c") + "}"),
@@ -381,6 +381,7 @@ class KafkaSourceTest {
 
             startSource("open", "native", broker.address());
             await(() -> log("open").contains("An open transaction holds open-0 back at offset 1"));
+            await(() -> broker.committed("open") > 0);
             assertThat(broker.committed("open")).isOne();
 
             producer.commitTransaction();

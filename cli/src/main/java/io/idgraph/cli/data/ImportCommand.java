@@ -10,6 +10,7 @@ import io.idgraph.client.EventWriter;
 import io.idgraph.client.IdgraphException;
 import io.idgraph.client.Request;
 import io.idgraph.client.Tenant;
+import io.idgraph.connectors.file.Brands;
 import io.idgraph.connectors.file.ColumnChoice;
 import io.idgraph.connectors.file.CsvHeader;
 import io.idgraph.connectors.file.CsvOptions;
@@ -70,7 +71,7 @@ public final class ImportCommand extends TenantScoped {
             description = "Read these in place of the well-known columns.")
     private Set<String> only = new LinkedHashSet<>();
 
-    @Option(names = "--ignore", split = ",", paramLabel = "NAME", description = "Well-known columns to leave out.")
+    @Option(names = "--ignore", split = ",", paramLabel = "NAME", description = "Well-known columns to leave out, or a column or JSON field that names no tenant or brand.")
     private Set<String> ignored = new LinkedHashSet<>();
 
     @Option(
@@ -171,6 +172,7 @@ public final class ImportCommand extends TenantScoped {
 
     private void check(Rows rows, List<FileCheck> others, ZeroedIds zeroed) throws IOException {
         List<FileCheck> checks = new ArrayList<>(others);
+        checks.add(new Brands(tenantName));
         if (!roundIds) {
             checks.add(zeroed);
         }
@@ -224,13 +226,13 @@ public final class ImportCommand extends TenantScoped {
     }
 
     private Rows json(TextFile text, Target target) throws IOException {
-        if (!renames.isEmpty() || !only.isEmpty() || !ignored.isEmpty() || !accepted.isEmpty()) {
+        if (!renames.isEmpty() || !only.isEmpty() || !accepted.isEmpty()) {
             throw new IOException("the file is JSON, which has no columns to choose");
         }
         if (timeFormat != null || !timeZone.normalized().equals(ZoneOffset.UTC)) {
             throw new IOException(
                     "--time-zone and --time-format are only for CSV. Give each time in the JSON its offset");
         }
-        return new JsonLines(text, format, target);
+        return new JsonLines(text, format, target, ignored);
     }
 }

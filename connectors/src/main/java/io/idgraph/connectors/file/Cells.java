@@ -29,7 +29,11 @@ final class Cells {
             Pattern.compile("#(\\p{Lu}/\\p{Lu}+|[\\p{L}¡¿/_]{3,}+[!?]|YOK|HIÁNYZIK|NENÍ_K_DISPOZICI|NEDOSTUPNÝ"
                     + "|Errore?|Erro|Erreur|Fehler|Fout|Deleted|Gelöscht|Supprimé|Elimina[dt]o|Excluído|Verwijderd)");
 
-    private static final Pattern ROUNDED = Pattern.compile("[+-]?\\d([.,]\\d+)?[Ee]\\+\\d{1,3}");
+    private static final Pattern ROUNDED = Pattern.compile("[+-]?\\d([.,]\\d+)?[Ee]\\+\\d{1,3}|\\d[.,]\\d+[Ee]\\d\\d");
+
+    private static final String MONTH = "(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)";
+    private static final Pattern DATE = Pattern.compile(
+            "\\d\\d?-" + MONTH + "(?:-\\d\\d)?|" + MONTH + "-\\d\\d|[0-3]?\\d/[0-3]?\\d/(?:19|20)\\d\\d");
 
     private static final Pattern GROUPED =
             Pattern.compile("[1-9]\\d{0,2}([ .,'\\u2019\\u00A0\\u202F])\\d{3}(\\1\\d{3})*([.,]00?)?");
@@ -82,6 +86,14 @@ final class Cells {
 
     /** A long number that has lost digits, as in 4.15556E+09. */
     static boolean isRounded(String text) {
-        return text.indexOf('+', 1) > 1 && ROUNDED.matcher(text).matches();
+        boolean mayBe = text.indexOf('+', 1) > 1 || text.indexOf('.') == 1 || text.indexOf(',') == 1;
+        return mayBe && ROUNDED.matcher(text).matches();
+    }
+
+    /** An ID such as 3-1 or MAR1 that was taken for a date, and is now the same as 03-01 and MARCH1. */
+    static boolean isDate(String text) {
+        return text.length() <= 10
+                && (text.indexOf('-') > 0 || text.indexOf('/') > 0)
+                && DATE.matcher(text).matches();
     }
 }

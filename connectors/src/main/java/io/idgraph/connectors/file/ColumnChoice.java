@@ -39,7 +39,8 @@ public record ColumnChoice(Map<String, String> types, Set<String> only, Set<Stri
                             name,
                             isOthers && !isNamed(name) ? null : type,
                             has(verbatim, name),
-                            KnownColumns.namesTenant(name) && !has(ignored, name));
+                            KnownColumns.namesTenant(name) && !has(ignored, name),
+                            KnownColumns.mayNameBrand(name) && !isNamed(name));
                 })
                 .toList();
     }

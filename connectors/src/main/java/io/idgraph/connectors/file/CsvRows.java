@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
@@ -79,17 +81,17 @@ public final class CsvRows implements Rows {
 
     private Row toRow(long line, List<String> cells) {
         List<String> identifiers = new ArrayList<>();
-
+        Map<String, String> brands = new HashMap<>();
         long ts = 0;
         for (int i = 0; i < shape.namedWidth(); i++) {
             Column column = header.columns().get(i);
             String type = column.type();
             String cell = cells.get(i);
             if (column.namesTenant() && !cell.isEmpty() && !cell.equalsIgnoreCase(tenant)) {
-                return new Row.Unusable(
-                        line,
-                        "the row names the tenant \"%s\". If every row is %s's, add --ignore '%s'"
-                                .formatted(cell, tenant, column.name()));
+                return Row.Unusable.ofOtherTenant(line, column.name(), cell, tenant);
+            }
+            if (column.mayNameBrand() && !cell.isEmpty()) {
+                brands.put(column.name(), cell);
             }
             if (type == null || Cells.isMissing(cell)) {
                 continue;
@@ -118,7 +120,7 @@ public final class CsvRows implements Rows {
         }
         return identifiers.isEmpty()
                 ? new Row.Unusable(line, "the row has no identifier")
-                : new Row.Link(line, new Event("link", null, ts, identifiers).asConfirmed());
+                : new Row.Link(line, new Event("link", null, ts, identifiers).asConfirmed(), brands);
     }
 
     /** A person named Total has something besides counts. */
@@ -137,6 +139,9 @@ public final class CsvRows implements Rows {
             return "a spreadsheet has rounded this number to " + cell + "; save the column as text";
         } else if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
             return "the cell runs over several lines; is there a stray quote?";
+        } else if (!column.isVerbatim() && !column.isTime() && Cells.isDate(cell)) {
+            return "a spreadsheet seems to have made the date " + cell + " of this value; save the column as text,"
+                    + " or keep such values with --accept '" + column.name() + "'";
         } else if (!column.isVerbatim()
                 && !column.isTime()
                 && !"phone".equals(column.type())

@@ -10,6 +10,7 @@ import io.idgraph.client.EventFormat;
 import io.idgraph.client.EventJson;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -44,6 +45,7 @@ final class JsonEvents {
 
     private static final String NATIVE_PLACE = "/identifiers/";
     private static final int DEPTH_MAX = 4;
+    private static final int PLACES_MAX = 10_000;
     private static final Pattern MAY_BE_READ = Pattern.compile("(?i).*(id|email|phone|identifiers/)");
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:(u\\p{XDigit}{4}|[\"\\\\/bfnrt])|.)", Pattern.DOTALL);
     private static final Set<String> REACH_BOTH_SPELLINGS = Set.of("unlink", "block", "unblock");
@@ -53,10 +55,17 @@ final class JsonEvents {
 
     private final EventFormat format;
     private final Repairs repairs;
+    private final String tenant;
+    private final Set<String> ignored;
 
-    JsonEvents(EventFormat format, Repairs repairs) {
+    /** The name of the field at each place that may name a brand, or else empty. Lines repeat their places. */
+    private final Map<String, String> brandFields = new HashMap<>();
+
+    JsonEvents(EventFormat format, Target target, Set<String> ignored) {
         this.format = format;
-        this.repairs = repairs;
+        this.repairs = new Repairs(target.spelling());
+        this.tenant = target.tenant();
+        this.ignored = ignored;
     }
 
     Row toRow(long line, String text) {
@@ -65,6 +74,17 @@ final class JsonEvents {
                 .anyMatch(value -> TextFile.isGarbled(value.text())
                         && MAY_BE_READ.matcher(value.place()).matches())) {
             return new Row.Unusable(line, "an identifier was garbled before this file was written");
+        }
+        Map<String, String> brands = new HashMap<>();
+        for (Value value : values) {
+            String field = value.text().isEmpty() ? "" : brandFieldAt(value.place());
+            if (field.isEmpty()) {
+                continue;
+            }
+            if (namesTenant(field) && !value.text().equalsIgnoreCase(tenant)) {
+                return Row.Unusable.ofOtherTenant(line, field, value.text(), tenant);
+            }
+            brands.put(field, value.text());
         }
         // The damaged spelling may be stored too, and a retraction must reach both.
         boolean keepsBoth = format != EventFormat.SEGMENT
@@ -89,7 +109,31 @@ final class JsonEvents {
                 }
             }
         }
-        return new Row.Json(line, repaired.toString().getBytes(UTF_8), identifiers);
+        return new Row.Json(line, repaired.toString().getBytes(UTF_8), identifiers, brands);
+    }
+
+    /** Whether {@code --ignore} can mean this field, as in {@code context.brand}. */
+    static boolean mayNameBrand(String field) {
+        return KnownColumns.mayNameBrand(field.substring(field.lastIndexOf('.') + 1));
+    }
+
+    private String brandFieldAt(String place) {
+        if (brandFields.size() > PLACES_MAX) {
+            brandFields.clear();
+        }
+        return brandFields.computeIfAbsent(place, _ -> {
+            String field = place.replaceFirst("^/", "").replace('/', '.');
+            // A node judges the event's own "tenant", and no option passes it.
+            boolean isLeft = field.equalsIgnoreCase("tenant")
+                    || field.contains("..")
+                    || ignored.stream().anyMatch(field::equalsIgnoreCase);
+            return !isLeft && mayNameBrand(field) ? field : "";
+        });
+    }
+
+    /** Among traits and properties it is as often a tenant of the sender's own product. */
+    private static boolean namesTenant(String field) {
+        return KnownColumns.namesTenant(field.startsWith("context.") ? field.substring("context.".length()) : field);
     }
 
     private static @Nullable String segmentTypeOf(Value value) {

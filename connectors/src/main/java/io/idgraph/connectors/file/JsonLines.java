@@ -2,6 +2,7 @@ package io.idgraph.connectors.file;
 
 import io.idgraph.client.EventFormat;
 import java.io.IOException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One event on each line. Their identifiers are repaired, and the cluster judges the rest. */
@@ -11,7 +12,15 @@ public final class JsonLines implements Rows {
     private long line;
 
     public JsonLines(TextFile file, EventFormat format, Target target) throws IOException {
-        this.events = new JsonEvents(format, new Repairs(target.spelling()));
+        this(file, format, target, Set.of());
+    }
+
+    /** @param ignored fields that seem to name a tenant or a brand, but do not */
+    public JsonLines(TextFile file, EventFormat format, Target target, Set<String> ignored) throws IOException {
+        if (!ignored.stream().allMatch(JsonEvents::mayNameBrand)) {
+            throw new IOException("the file is JSON, which has no columns to choose");
+        }
+        this.events = new JsonEvents(format, target, ignored);
         this.file = file;
         if (file.head().stripLeading().startsWith("[")) {
             throw new BadFileException(1, "this is a JSON array; write one event on each line, as jq -c '.[]' does");
@@ -27,7 +36,7 @@ public final class JsonLines implements Rows {
             if (text == null) {
                 return null;
             }
-        } while (text.isBlank());
+        } while (text.isBlank() || TextFile.isComment(text));
         return TextFile.isUndecodable(text)
                 ? new Row.Unusable(line, TextFile.WRONG_ENCODING)
                 : events.toRow(line, text);

@@ -41,9 +41,20 @@ final class KnownColumns {
 
     /** Where a table has such a column, its "user" is often whoever entered the record. A client ID may be a browser's. */
     private static final Pattern CUSTOMERS = Pattern.compile(
-            "(customer|cust|buyer|shopper|guest|patient|requester)[:/]?(id|no|number|ref|uuid|email)|contactid|partnerid");
+            "(customer|cust|buyer|shopper|guest|patient|requester|invitee|attendee|donor)[:/]?(id|no|number|code|ref|uuid|email)"
+                    + "|(contact|partner|person|member|lead)id");
 
-    private static final List<String> MARKS_OF_A_TILL = List.of("locationid", "sourcename");
+    private static final List<List<String>> MARKS_OF_A_TILL = List.of(
+            List.of("locationid", "sourcename"), List.of("registerid"), List.of("tillid"), List.of("terminalid"));
+
+    private static final Pattern TENANTS = Pattern.compile("tenant(id|name|key|slug|code|uuid)?");
+
+    /** Each may divide a file among businesses that number their customers separately, or among one's branches. */
+    private static final Pattern BRANDS = Pattern.compile(
+            "(tenant|brand|store|shop|site|website|workspace|org|organi[sz]ation|merchant|business|portal|project|app|market"
+                    + "|instance)(id|name|key|slug|code|uuid|domain|url)?|writekey|sourcerelation");
+
+    private static final Pattern PUNCTUATION = Pattern.compile("[\\s\\p{Z}_.$-]");
 
     private static final Map<String, String> TYPES = new HashMap<>();
 
@@ -82,7 +93,11 @@ final class KnownColumns {
     }
 
     static boolean namesTenant(String name) {
-        return fold(name).matches("tenant(id|name)?");
+        return TENANTS.matcher(fold(name)).matches();
+    }
+
+    static boolean mayNameBrand(String name) {
+        return BRANDS.matcher(fold(name)).matches();
     }
 
     static boolean isCustomers(String name) {
@@ -102,7 +117,9 @@ final class KnownColumns {
         if ("phone".equals(typeOf(name)) && !isMobile(name) && names.stream().anyMatch(KnownColumns::isMobile)) {
             return "stands beside a column of mobiles, so it may be a whole office's number";
         }
-        boolean isSale = names.stream().anyMatch(KnownColumns::isCustomers) || all.containsAll(MARKS_OF_A_TILL);
+        boolean isSale = names.stream().anyMatch(KnownColumns::isCustomers) || MARKS_OF_A_TILL.stream().anyMatch(all::containsAll)
+                || (fold(name).equals("useremail")
+                        && names.stream().filter(other -> "email".equals(typeOf(other))).count() > 1);
         if (fold(name).matches("user(id|email)")
                 && isSale
                 && !all.contains("receivedat")
@@ -131,7 +148,7 @@ final class KnownColumns {
 
     /** A question mark or a # stays: "Email?" asks for consent, and holds no address. */
     private static String fold(String name) {
-        return name.toLowerCase(Locale.ROOT).replaceAll("[\\s\\p{Z}_.$-]", "");
+        return PUNCTUATION.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
     }
 
     /** Whether an identifier is an address or the hash of one, which the rules take alike. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Repairs {
     /** A double holds 15 digits. A longer ID has lost some, and may be another's. */
-    private static final Pattern ZERO_FRACTION = Pattern.compile("(\\+?\\d{1,15})[.,]00?");
+    private static final Pattern ZERO_FRACTION = Pattern.compile("(\\+?\\d{1,15})[.,](?:00?|0{4,})");
 
     private static final Pattern WIDE_DIGITS = Pattern.compile("[\\uFF10-\\uFF19]+");
     private static final String BARE_ADDRESS = "[^\\s<>,;:\"@]+@[^\\s<>,;:\"@]*[^\\s<>,;:\"@.]";
@@ -38,6 +38,9 @@ final class Repairs {
     /** Minus signs, Japanese and Chinese marks, tildes, dots in the middle of the line, and tabs. */
     private static final Pattern ODD_PUNCTUATION = Pattern.compile(
             "[\\u2212\\u2043\\u30FC\\uFF70\\u30FB\\uFF65\\u00B7\\u2022\\uFF08\\uFF09\\uFF0E\\uFF0F\\uFF3B\\uFF3D\\u2053\\u223C\\uFF5E~\\t]");
+
+    /** As in Facebook's leads, in Twilio's logs, and in a spreadsheet that took the number for a formula. */
+    private static final Pattern BEFORE_PLUS = Pattern.compile("^(?:p:|whatsapp:|=)(?=\\+)");
 
     private static final Pattern MAY_LACK_ZERO = Pattern.compile("[1-9][\\d .-]{6,20}");
 
@@ -100,12 +103,12 @@ final class Repairs {
 
     /** What libphonenumber reads besides the punctuation that a node takes. Such a phone was invalid, so none changes. */
     private static String withPlainPunctuation(String phone) {
-        return ODD_PUNCTUATION.matcher(phone).replaceAll(" ").strip();
+        return ODD_PUNCTUATION.matcher(BEFORE_PLUS.matcher(phone).replaceFirst("")).replaceAll(" ").strip();
     }
 
     /** Spares nearly every value the patterns. */
     private static boolean isPlain(String type, String value) {
-        if (type.endsWith("_sha256")) {
+        if (type.endsWith("_sha256") || value.endsWith("0000")) {
             return false;
         }
         for (int i = 0; i < value.length(); i++) {

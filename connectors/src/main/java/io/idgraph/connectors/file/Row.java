@@ -3,6 +3,7 @@ package io.idgraph.connectors.file;
 import io.idgraph.client.Event;
 import io.idgraph.client.Result;
 import java.util.List;
+import java.util.Map;
 
 /** What one row of a file holds, and the line on which it starts. */
 public sealed interface Row {
@@ -11,19 +12,34 @@ public sealed interface Row {
     /** As {@code type:value}, for the checks before an import. */
     List<String> identifiers();
 
-    record Link(long line, Event event) implements Row {
+    /** The values that may say whose customer this is, by the name of their column or field. */
+    Map<String, String> brands();
+
+    record Link(long line, Event event, Map<String, String> brands) implements Row {
         @Override
         public List<String> identifiers() {
             return event.identifiers();
         }
     }
 
-    record Json(long line, byte[] event, List<String> identifiers) implements Row {}
+    record Json(long line, byte[] event, List<String> identifiers, Map<String, String> brands) implements Row {}
 
     record Unusable(long line, String reason) implements Row {
+        static Unusable ofOtherTenant(long line, String column, String named, String tenant) {
+            return new Unusable(
+                    line,
+                    "the row names the tenant \"%s\". If every row is %s's, add --ignore '%s'"
+                            .formatted(named, tenant, column));
+        }
+
         @Override
         public List<String> identifiers() {
             return List.of();
+        }
+
+        @Override
+        public Map<String, String> brands() {
+            return Map.of();
         }
 
         public Result result() {

@@ -12,6 +12,7 @@ import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
+import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
@@ -27,6 +28,8 @@ public final class TextFile {
 
     /** What other programs put there. */
     private static final char REPLACEMENT = '\uFFFD';
+
+    private static final Pattern OBJECT = Pattern.compile("\\s*\\{\\s*\"");
 
     private final BufferedReader reader;
     private long rowLine = 1;
@@ -47,10 +50,20 @@ public final class TextFile {
                 new BufferedReader(new Metered(new WithoutMarks(new InputStreamReader(marked, decoder))), 1 << 16);
     }
 
-    /** Whether the file starts as JSON does. Consumes nothing. */
+    /** Whether the file starts as JSON does, perhaps below comments. Consumes nothing. */
     public boolean looksLikeJson() throws IOException {
         String start = head().stripLeading();
-        return start.startsWith("{") || start.startsWith("[");
+        // Below "#id,email" a row may start with a GUID in braces.
+        return start.startsWith("{")
+                || start.startsWith("[")
+                || start.lines()
+                        .filter(line -> !line.isBlank() && !isComment(line))
+                        .limit(1)
+                        .anyMatch(line -> OBJECT.matcher(line).lookingAt());
+    }
+
+    static boolean isComment(String line) {
+        return line.startsWith("#") || line.startsWith("//");
     }
 
     /** The whole lines among the first 64K characters, as a file of their own. Consumes nothing. */

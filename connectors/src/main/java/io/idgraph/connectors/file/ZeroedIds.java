@@ -5,31 +5,46 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Finds long numeric IDs that have been through a floating-point number. A spreadsheet keeps 15 digits and JavaScript up
- * to 17, and both print zeros for the rest, so neighbours become one. A true ID may end in zeros too, but most do not.
+ * to 17, and both print zeros for the rest, so neighbours become one. Saved as 6.40012E+12 and read again, an ID keeps six.
+ * A true ID may end in zeros too, but most do not.
  */
 public final class ZeroedIds implements FileCheck {
     private static final int DIGITS_KEPT = 15;
-    private static final Pattern LONG_NUMBER = Pattern.compile("[1-9]\\d{15,}");
+    private static final int DIGITS_SHOWN = 6;
+    private static final Pattern LONG_NUMBER = Pattern.compile("-?0*+([1-9]\\d{11,})");
 
     /** Chance gives so many, in most of a column's IDs, to about one small file in a thousand. */
     private static final int ZEROS_MIN = 5;
 
+    /** Even of IDs that are multiples of a power of two, under one in a hundred ends in so many. */
+    private static final int ZEROS_OF_RARE_ID = 3;
+
     private static final int IDS_MAX = 10_000;
     private static final int ROWS_MAX = 100_000;
+
+    /** IDs that a double holds whole are counted apart, so that they hide no others. */
+    private record Sort(String type, boolean isTooLong) {}
 
     private static final class OfType {
         final Set<String> ids = new HashSet<>();
         int zeroed;
         int zeros;
+        int rare;
         String example = "";
+
+        /** The second test finds a file of which only a part has been rounded. */
+        boolean seemsRounded() {
+            return (zeros >= ZEROS_MIN && 2 * zeroed > ids.size()) || (rare >= 3 && 10 * rare > ids.size());
+        }
     }
 
     private final List<Column> columns;
-    private final Map<String, OfType> byType = new LinkedHashMap<>();
+    private final Map<Sort, OfType> byType = new LinkedHashMap<>();
     private int rows;
 
     private ZeroedIds(List<Column> columns) {
@@ -54,32 +69,45 @@ public final class ZeroedIds implements FileCheck {
         rows++;
         for (String identifier : row.identifiers()) {
             int colon = identifier.indexOf(':');
-            String value = identifier.substring(colon + 1);
-            if (colon > 0 && LONG_NUMBER.matcher(value).matches()) {
-                note(byType.computeIfAbsent(identifier.substring(0, colon), _ -> new OfType()), value, row.line());
+            Matcher number = LONG_NUMBER.matcher(identifier).region(colon + 1, identifier.length());
+            if (colon > 0 && number.matches()) {
+                String id = number.group(1);
+                var sort = new Sort(identifier.substring(0, colon), id.length() > DIGITS_KEPT);
+                note(byType.computeIfAbsent(sort, _ -> new OfType()), id, row);
             }
         }
     }
 
-    private static void note(OfType seen, String id, long line) {
-        if (seen.ids.size() == IDS_MAX || !seen.ids.add(id) || !id.endsWith("0")) {
+    /** An ID counts again with each further email, since that is how two people who became one look. */
+    private static void note(OfType seen, String id, Row row) {
+        String email = row.identifiers().stream()
+                .filter(KnownColumns::isEmail)
+                .findFirst()
+                .orElse("");
+        int zeros = zerosForLostDigits(id);
+        if (seen.ids.size() == IDS_MAX || !seen.ids.add(id + ' ' + email) || zeros == 0) {
             return;
         }
         if (seen.zeroed++ == 0) {
-            seen.example = id + " on line " + line;
+            seen.example = id + " on line " + row.line();
         }
-        for (int at = id.length() - 1; at >= DIGITS_KEPT && id.charAt(at) == '0'; at--) {
-            seen.zeros++;
+        seen.zeros += zeros;
+        seen.rare += zeros >= ZEROS_OF_RARE_ID ? 1 : 0;
+    }
+
+    private static int zerosForLostDigits(String id) {
+        int digits = id.length();
+        while (id.charAt(digits - 1) == '0') {
+            digits--;
         }
+        return Math.max(0, id.length() - (digits <= DIGITS_SHOWN ? DIGITS_SHOWN : Math.max(digits, DIGITS_KEPT)));
     }
 
     @Override
     public List<String> objections() {
         return byType.entrySet().stream()
-                .filter(entry -> isQuestioned(entry.getKey()))
-                .filter(entry -> entry.getValue().zeros >= ZEROS_MIN
-                        && 2 * entry.getValue().zeroed > entry.getValue().ids.size())
-                .map(entry -> objection(entry.getKey(), entry.getValue()))
+                .filter(entry -> isQuestioned(entry.getKey().type()) && entry.getValue().seemsRounded())
+                .map(entry -> objection(entry.getKey().type(), entry.getValue()))
                 .toList();
     }
 

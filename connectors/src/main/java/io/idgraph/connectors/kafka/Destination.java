@@ -1,10 +1,13 @@
 package io.idgraph.connectors.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.idgraph.client.EventWriter;
 import io.idgraph.client.MultiTenantWriter;
 import io.idgraph.client.Result;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
 
 /** Where the events of Kafka's records go. */
 public interface Destination {
@@ -27,8 +30,13 @@ public interface Destination {
 
     /** A node does the same for the event's own field. */
     private static boolean isOthers(ConsumerRecord<byte[], byte[]> record, String tenant) {
-        String named = new TenantSource.InHeader("tenant").tenantOf(record, record.value());
-        return named != null && !named.isEmpty() && !named.equals(tenant);
+        for (Header header : record.headers()) {
+            byte[] named = header.key().equalsIgnoreCase("tenant") ? header.value() : null;
+            if (named != null && named.length > 0 && !new String(named, UTF_8).equals(tenant)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static CompletableFuture<Result> refusedAsOthers() {

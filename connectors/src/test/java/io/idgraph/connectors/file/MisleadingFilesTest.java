@@ -3,6 +3,7 @@ package io.idgraph.connectors.file;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.client.EventFormat;
 import io.idgraph.graph.identifier.Spelling;
@@ -28,7 +29,7 @@ class MisleadingFilesTest {
     private final Random random = new Random(1);
 
     @ParameterizedTest
-    @ValueSource(strings = {"tenant", "Tenant ID", "tenant_name"})
+    @ValueSource(strings = {"tenant", "Tenant ID", "tenant_name", "tenant_key", "Tenant Slug"})
     void aRowOfAnotherTenantIsRefused(String column) throws IOException {
         String file = column + ",login\nshop,a\n,b\nbank,c\n";
         Rows rows = csv(file);
@@ -127,6 +128,100 @@ class MisleadingFilesTest {
                 .isEmpty();
     }
 
+    @Test
+    void staffAreFoundInASmallFileInAPartOfALargeOneAndAmongEmails() throws IOException {
+        assertThat(objections(csv(rows("user_id,email", 6, i -> "clerk" + i % 2 + ",a" + i + "@x.org"))))
+                .hasSize(1);
+        assertThat(objections(csv(rows("user_id,email", 100, i -> (i % 4 == 0 ? "clerk" : "u" + i) + ",a" + i + "@x.org"))))
+                .singleElement().asString().contains("login:clerk has 25");
+        assertThat(objections(csv(rows("email,phone", 9, i -> "rep" + i % 2 + "@x.org,+1415555200" + i))))
+                .singleElement().asString().contains("--ignore 'email'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "user_id,customer_code,email", "user_id,person_id,email", "user_id,register_id,email",
+        "User Email,Invitee Email,Phone", "user_email,contact_email,phone"})
+    void aUserBesideSomebodyElseIsAskedAbout(String header) {
+        assertThatThrownBy(() -> csv(header + "\n")).hasMessageContaining("--ignore '" + header.split(",", 2)[0] + "'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"brand", "store_id", "_shop", "Website ID"})
+    void brandsThatNumberTheirCustomersSeparatelyStopTheImport(String column) throws IOException {
+        String header = column + ",customer_id,email";
+        String brands = rows(header, 4000, i -> "b" + i / 2000 + "," + (1 + i % 2000) + ",a" + i + "@x.org");
+        String branches = rows(header, 40, i -> "b" + i / 20 + "," + (1 + i % 20) + ",a" + (i == 0 ? 99 : i % 20) + "@x.org");
+
+        assertThat(objections(csv(brands))).singleElement().asString().contains("line 2002", "--ignore '" + column + "'");
+        assertThat(objections(csv(brands, new ColumnChoice(Map.of(), Set.of(), Set.of(column), Set.of())))).isEmpty();
+        assertThat(objections(csv(branches))).isEmpty();
+        assertThat(objections(csv(header + "\nShop,1,a@x.org\nbank,2,b@x.org"))).hasSize(1);
+    }
+
+    @Test
+    void soDoTheyInJsonLines() throws IOException {
+        String lines = rows("", 2, i -> "{\"userId\":7,\"context\":{\"brand\":%1$d},\"traits\":{\"email\":\"a%1$d@x.org\"}}".formatted(i));
+
+        assertThat(FileCheck.run(List.of(new Brands("shop")), segment(lines)))
+                .singleElement().asString().contains("--ignore 'context.brand'");
+        assertThat(FileCheck.run(List.of(new Brands("shop")), segment(lines, "context.brand"))).isEmpty();
+    }
+
+    @Test
+    void aLineOfAnotherTenantIsRefusedUnderAnyName() throws IOException {
+        assertThat(((Row.Unusable) segment("{\"tenantId\":\"bank\"}").next()).reason()).contains("--ignore 'tenantId'");
+        assertThat(segment("{\"context\":{\"tenant\":\"bank\"}}").next()).isInstanceOf(Row.Unusable.class);
+        assertThat(List.of(
+                        segment("{\"tenantId\":\"bank\"}", "tenantId").next(),
+                        segment("{\"tenantId\":\"shop\"}").next(),
+                        segment("{\"properties\":{\"tenant_id\":7}}").next()))
+                .hasOnlyElementsOfType(Row.Json.class);
+    }
+
+    @Test
+    void commentsAboveJsonLinesAreSkipped() throws IOException {
+        String file = "# Exported today\n\n// by hand\n{\"userId\":\"a\"}";
+
+        assertThat(text(file).looksLikeJson()).isTrue();
+        assertThat(segment(file).next().line()).isEqualTo(4);
+        assertThat(text("#id,email\n{6BA7B810-9DAD},a@x.org").looksLikeJson()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-12345678901234%d0000", "0012345678901234%d000", "64001%d0000000"})
+    void idsAreZeroedWithASignWithPaddingAndByWayOfAnExponent(String id) throws IOException {
+        assertThat(objections(csv(rows("login", 3, i -> id.formatted(i + 1))))).hasSize(1);
+    }
+
+    @Test
+    void andInAPartOfAFileOrInTwoRows() throws IOException {
+        assertThat(objections(csv(rows("login", 30, i -> i < 6 ? id(15) + "000" : id(18))))).hasSize(1);
+        assertThat(objections(csv(rows("login,email", 2, i -> "123456789012345000,a" + i + "@x.org")))).hasSize(1);
+        assertThat(objections(csv(rows("login", 5000, i -> Long.toString(700_000_000_000L + i))))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1-Mar", "Mar-01", "3/1/2026", "1.23457e17"})
+    void anIdThatBecameADateOrAnExponentIsRefused(String id) throws IOException {
+        assertThat(((Row.Unusable) csv("login\n" + id).next()).reason()).contains(id, "as text");
+    }
+
+    @Test
+    void aDecimalColumnsZerosAreTakenOff() throws IOException {
+        assertThat(csv("login\n48211.000000").next().identifiers()).containsExactly("login:48211");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"p:", "whatsapp:", "="})
+    void soIsAVendorsMarkBeforeAPhone(String mark) throws IOException {
+        assertThat(csv("phone\n" + mark + "+441614960123").next().identifiers()).containsExactly("phone:+441614960123");
+    }
+
+    private static Rows segment(String lines, String... ignored) throws IOException {
+        return new JsonLines(text(lines), EventFormat.SEGMENT, Targets.SHOP, Set.of(ignored));
+    }
+
     private String id(int digits) {
         return random.ints(digits - 1, 0, 10).mapToObj(Integer::toString).collect(joining("", "7", ""));
     }
@@ -136,7 +231,7 @@ class MisleadingFilesTest {
     }
 
     private static List<String> objections(CsvRows rows) throws IOException {
-        return FileCheck.run(List.of(ZeroedIds.inCsv(rows.header()), new StaffLogins(rows.header())), rows);
+        return FileCheck.run(List.of(ZeroedIds.inCsv(rows.header()), new StaffLogins(rows.header()), new Brands("shop")), rows);
     }
 
     private static CsvRows csv(String file) throws IOException {

@@ -19,6 +19,17 @@ final class FillerDigests {
     private static final List<String> OTHER_SPELLINGS = List.of(
             "",
             " ",
+            "  ",
+            "\n",
+            "\r\n",
+            "null\n",
+            // As SQL Server hashes its Unicode text.
+            "N\0U\0L\0L\0",
+            "n\0u\0l\0l\0",
+            "@",
+            "+",
+            "+1",
+            "+undefined",
             "0",
             "-",
             "--",
@@ -73,7 +84,7 @@ final class FillerDigests {
 
     private static List<String> words() {
         List<String> spellings = new ArrayList<>(OTHER_SPELLINGS);
-        Stream.of(Placeholders.VALUES, Fillers.WORDS, Fillers.SENTINELS)
+        Stream.of(Placeholders.VALUES, Fillers.WORDS, Fillers.SENTINELS, Fillers.OVERFLOWS)
                 .flatMap(List::stream)
                 .forEach(word -> {
                     String lower = word.toLowerCase(Locale.ROOT);

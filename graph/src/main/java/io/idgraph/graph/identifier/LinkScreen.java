@@ -32,7 +32,7 @@ final class LinkScreen {
     private static final Pattern EMAIL =
             Pattern.compile("[^\\p{Z}\\p{Cc}<>()\\[\\],;:\"@\\\\]++@[\\p{L}\\p{M}\\p{N}_.+-]++(?<![_.+-])");
     private static final Pattern FLOATING_POINT =
-            Pattern.compile("\\d+\\.0{1,2}|\\d([.,]\\d+)?[Ee]\\+\\d{1,3}|\\d[.,]\\d+E\\d\\d?");
+            Pattern.compile("\\d+(?:\\.0+|,00?)|\\d([.,]\\d+)?[Ee]\\+\\d{1,3}|\\d[.,]\\d+[Ee]\\d\\d?");
 
     private static final Pattern WELL_ESCAPED = Pattern.compile("[^%]*+(?:%\\p{XDigit}{2}[^%]*+)++");
 
@@ -61,6 +61,9 @@ final class LinkScreen {
 
     private static @Nullable Flaw flawOfText(Kind kind, byte[] packed, byte[] text, int start, int end) {
         int length = end - start;
+        if (Fillers.isOverflow(text, start, end)) {
+            return Flaw.PLACEHOLDER;
+        }
         int digits = PackedIdentifier.hexDigitsAt(packed);
         if (digits > 0) {
             boolean isDigest = length == 32 || length == 40 || length == 64;
@@ -98,7 +101,7 @@ final class LinkScreen {
         long sum = sum(text, start, end);
         int length = end - start;
         int letters = (int) (sum & COUNT);
-        if ((sum & (COUNT * ODD)) != 0 || text[start] == '_' || Digests.mayBePrinted(text, start, end)) {
+        if ((sum & (COUNT * ODD)) != 0 || text[start] == '_' || Digests.mayBePrinted(text, start, end) || Fillers.mayEndInNoValue(text, start, end)) {
             return false;
         }
         if ((sum & (COUNT * AT)) != 0) {

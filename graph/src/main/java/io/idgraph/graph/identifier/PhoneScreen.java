@@ -85,7 +85,7 @@ public final class PhoneScreen {
         while (same < end && text[same] == text[national]) {
             same++;
         }
-        if (same == end && end - national >= 7) {
+        if ((same == end && end - national >= 7) || Fillers.isOverflow(text, national, end)) {
             return Flaw.PLACEHOLDER;
         }
         if (text[national] > '2' || (text[national] != '0' && text[national + 1] != text[national] + 1)) {

@@ -16,7 +16,7 @@ public final class Wrappings {
     /** A value with its type, as MongoDB's tools, Python, Swift, Scala, Rust and Java print it. */
     private static final Pattern TYPED = Pattern.compile(
             "(?:new )?(?:ObjectI[dD]|UUID|Number(?:Long|Int)|Long|Int64|Decimal|np\\.(?:u?int\\d\\d|str_)|Optional|Some)\\((.*)\\)"
-                    + "|Optional\\[(.*)]|\\{ ?\"\\$(?:oid|uuid|numberLong|numberInt)\" ?: ?(\".*\") ?}|[bu]('.*')");
+                    + "|Optional\\[(.*)]|\\{ ?[\"']\\$(?:oid|uuid|numberLong|numberInt)[\"'] ?: ?([\"'].*[\"']) ?}|[bu]('.*')");
 
     /** Persian and emoji need the two joiners, but only between characters outside ASCII. */
     private static final Pattern INVISIBLE = Pattern.compile(

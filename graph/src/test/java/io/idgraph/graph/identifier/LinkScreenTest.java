@@ -103,6 +103,31 @@ class LinkScreenTest {
                 "%s",
                 "%(uid)s",
                 "%!s(<nil>)",
+                "user_undefined",
+                "auth0|undefined",
+                "gid://shopify/Customer/null",
+                "None-None",
+                "nullnull",
+                "GA1.2.undefined",
+                "{uid2}",
+                "__IMEI1__",
+                "%recipient.id%",
+                "%1$s",
+                "Future<String>",
+                "[B@1b6d3586",
+                "HASH(0x55d0c8a1b2c8)",
+                "Resource id #3",
+                "TypeError: id is not a function",
+                "Liquid error: internal",
+                "NSNull",
+                "Former member",
+                "GDPR_ERASED",
+                "Gel\u00f6schter Benutzer",
+                "Guest Customer",
+                "{00000000-0000-0000-0000-000000000000}",
+                "2147483647",
+                "9223372036854775807",
+                "-2147483648",
                 "0xD41D8CD98F00B204E9800998ECF8427E",
                 "\\xda39a3ee5e6b4b0d3255bfef95601890afd80709",
                 "1B2M2Y8AsgTpgAmY7PhCfg==",
@@ -140,8 +165,13 @@ class LinkScreenTest {
             login:'@ada                          | QUOTED
             login:ObjectId("5f1d7f3e")           | QUOTED
             login:Optional(17)                   | QUOTED
+            login:{'$oid': '5f1d7f3e'}           | QUOTED
             login:b'17'                          | QUOTED
             email:anonymized@example.com         | PLACEHOLDER
+            email:gdpr-anonymized@shop.com       | PLACEHOLDER
+            email:customer@anonymized.local      | PLACEHOLDER
+            login:1.23457e17                     | FLOATING_POINT
+            login:48211.000000                   | FLOATING_POINT
             email:anonym@shop.de                 | PLACEHOLDER
             email:Deleted.User@shop.de           | PLACEHOLDER
             email:u7@anonymous.INVALID           | PLACEHOLDER
@@ -169,6 +199,11 @@ class LinkScreenTest {
                 "login:__ada_b__",
                 "login:__x9__",
                 "login:$ADA",
+                "login:$DAVID",
+                "login:john.a.doe@dcb",
+                "login:anna.null",
+                "login:2147483646",
+                "email:user@shop.com",
                 "login:function",
                 "login:Promise",
                 "login:Long (Ann)",
@@ -211,6 +246,7 @@ class LinkScreenTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             US | 999-999-9999     | PLACEHOLDER
+            US | 2147483647       | PLACEHOLDER
             US | +11234567890     | PLACEHOLDER
             GB | 07777 777777     | PLACEHOLDER
             US | 212-555-0101     |
@@ -331,6 +367,12 @@ class LinkScreenTest {
             "@1f",
             ".invalid",
             "deleted",
+            "user",
+            "null",
+            "undefined",
+            "None",
+            "NaN",
+            "2147483647",
             "="
         };
         Random random = new Random(1);

@@ -27,7 +27,7 @@ public enum RefusalReason {
     REQUEST_TOO_LARGE("an SDK's whole request, or one tenant's part of a request, was too large"),
     OTHER_TENANT("the event's \"tenant\" names another tenant than the one that it was sent to"),
     IN_ENVELOPE(
-            "the event seems to lie in an envelope's \"payload\", \"after\" or \"data\", as Kafka Connect, Debezium and CloudEvents put it; send it alone");
+            "the event seems to lie in an envelope's \"payload\", \"after\", \"data\", \"message\" or the like, as Kafka Connect, Debezium and CloudEvents put it; send it alone");
 
     private final String code = name().toLowerCase(Locale.ROOT);
     private final String explanation;

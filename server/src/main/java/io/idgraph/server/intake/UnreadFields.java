@@ -12,6 +12,10 @@ final class UnreadFields {
     private static final List<SegmentField> NEVER_READ = List.of(
             SegmentField.LOOSE_EMAIL,
             SegmentField.LOOSE_PHONE,
+            SegmentField.TRAITS_OTHER_EMAIL,
+            SegmentField.TRAITS_OTHER_PHONE,
+            SegmentField.CONTEXT_OTHER_EMAIL,
+            SegmentField.CONTEXT_OTHER_PHONE,
             SegmentField.TRAITS_USER_ID,
             SegmentField.CONTEXT_USER_ID);
 
@@ -26,13 +30,17 @@ final class UnreadFields {
                 SegmentField.LOOSE_EMAIL,
                 SegmentField.TRAITS_EMAIL,
                 SegmentField.CONTEXT_EMAIL,
-                SegmentField.PROPERTIES_EMAIL);
+                SegmentField.TRAITS_OTHER_EMAIL,
+SegmentField.CONTEXT_OTHER_EMAIL,
+SegmentField.PROPERTIES_EMAIL);
         ofType(
                 "phone",
                 SegmentField.LOOSE_PHONE,
                 SegmentField.TRAITS_PHONE,
                 SegmentField.CONTEXT_PHONE,
-                SegmentField.PROPERTIES_PHONE);
+                SegmentField.TRAITS_OTHER_PHONE,
+SegmentField.CONTEXT_OTHER_PHONE,
+SegmentField.PROPERTIES_PHONE);
         ofType("external_ids", SegmentField.EXTERNAL_IDS);
     }
 

@@ -63,6 +63,9 @@ class StrayFieldsTest {
             strings = {
                 "{'schema':{},'payload':{%s}}",
                 "{'before':null,'after':{%s},'op':'c'}",
+                "{'detail-type':'t','detail':{%s}}",
+                "{'operationType':'insert','fullDocument':{%s}}",
+                "{'records':[{'value':{%s}}]}",
                 "{'specversion':'1.0','type':'t','data':{%s}}"
             })
     void anEnvelopeIsNamed(String envelope) {
@@ -106,6 +109,8 @@ class StrayFieldsTest {
             {'batch':[{%s,'properties':{'Email':'b@x.org'}}]}                  | email:b@x.org
             {'batch':[{%s,'email':'b@x.org'}]}                                 | email:b@x.org
             {'batch':[{%s,'traits':{'user_id':'v'}}]}                          | login:v
+            {'batch':[{%s,'traits':{'work_email':'b@x.org'}}]}                 | email:b@x.org
+            {'batch':[{%s,'context':{'traits':{'tel':'+14155550141'}}}]}       | phone:+14155550141
             {'batch':[{%s,'UserID':'v'}]}                                      | login:v
             {'batch':[{%s}],'context':{'traits':{'Email':'b@x.org'}}}          | email:b@x.org
             """)
