@@ -71,7 +71,11 @@ public final class ImportCommand extends TenantScoped {
             description = "Read these in place of the well-known columns.")
     private Set<String> only = new LinkedHashSet<>();
 
-    @Option(names = "--ignore", split = ",", paramLabel = "NAME", description = "Well-known columns to leave out, or a column or JSON field that names no tenant or brand.")
+    @Option(
+            names = "--ignore",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Well-known columns to leave out, or a column or JSON field that names no tenant or brand.")
     private Set<String> ignored = new LinkedHashSet<>();
 
     @Option(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cli.remote.Connection;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.terminal.Terminal;
+import io.idgraph.client.Census;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.Request;
 import java.io.IOException;
@@ -65,6 +66,9 @@ public final class AcceptLossCommand implements Callable<Integer> {
                 .valueStream()
                 .filter(stall -> !isReopening(stall))
                 .toList();
+        boolean isRestore = report.path("stalls")
+                .valueStream()
+                .anyMatch(stall -> stall.path("id").asInt() == 0);
         while (report.path("stalls").valueStream().anyMatch(AcceptLossCommand::isReopening)) {
             Thread.sleep(Duration.ofMillis(500));
             report = client.call(list);
@@ -73,8 +77,19 @@ public final class AcceptLossCommand implements Callable<Integer> {
             terminal.remark("Some still wait. Two of a shard's nodes must be running, if only with empty directories,"
                     + " and any other must be named with --gone. The control group must serve.");
         }
+        if (remaining.isEmpty() && !isRestore && !hasCensusBegun(client, censusBefore)) {
+            terminal.remark("No shard has reopened. The node with the best copy has given up, as its log says, or does"
+                    + " not answer. Run this again.");
+            return Exit.FAILED;
+        }
         // A census waits for every shard.
         return remaining.isEmpty() && CensusCommand.report(client, censusBefore, terminal) ? Exit.OK : Exit.FAILED;
+    }
+
+    /** The entry that accepts a loss also opens a census. */
+    private static boolean hasCensusBegun(IdgraphClient client, int after) {
+        Census census = client.census();
+        return census.open() || census.lastEnded() > after;
     }
 
     /** Nodes that wait for a restore have no control group to ask. */

@@ -117,9 +117,13 @@ final class KnownColumns {
         if ("phone".equals(typeOf(name)) && !isMobile(name) && names.stream().anyMatch(KnownColumns::isMobile)) {
             return "stands beside a column of mobiles, so it may be a whole office's number";
         }
-        boolean isSale = names.stream().anyMatch(KnownColumns::isCustomers) || MARKS_OF_A_TILL.stream().anyMatch(all::containsAll)
+        boolean isSale = names.stream().anyMatch(KnownColumns::isCustomers)
+                || MARKS_OF_A_TILL.stream().anyMatch(all::containsAll)
                 || (fold(name).equals("useremail")
-                        && names.stream().filter(other -> "email".equals(typeOf(other))).count() > 1);
+                        && names.stream()
+                                        .filter(other -> "email".equals(typeOf(other)))
+                                        .count()
+                                > 1);
         if (fold(name).matches("user(id|email)")
                 && isSale
                 && !all.contains("receivedat")

@@ -103,7 +103,10 @@ final class Repairs {
 
     /** What libphonenumber reads besides the punctuation that a node takes. Such a phone was invalid, so none changes. */
     private static String withPlainPunctuation(String phone) {
-        return ODD_PUNCTUATION.matcher(BEFORE_PLUS.matcher(phone).replaceFirst("")).replaceAll(" ").strip();
+        return ODD_PUNCTUATION
+                .matcher(BEFORE_PLUS.matcher(phone).replaceFirst(""))
+                .replaceAll(" ")
+                .strip();
     }
 
     /** Spares nearly every value the patterns. */

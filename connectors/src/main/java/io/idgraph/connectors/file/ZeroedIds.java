@@ -106,7 +106,8 @@ public final class ZeroedIds implements FileCheck {
     @Override
     public List<String> objections() {
         return byType.entrySet().stream()
-                .filter(entry -> isQuestioned(entry.getKey().type()) && entry.getValue().seemsRounded())
+                .filter(entry ->
+                        isQuestioned(entry.getKey().type()) && entry.getValue().seemsRounded())
                 .map(entry -> objection(entry.getKey().type(), entry.getValue()))
                 .toList();
     }

@@ -132,16 +132,26 @@ class MisleadingFilesTest {
     void staffAreFoundInASmallFileInAPartOfALargeOneAndAmongEmails() throws IOException {
         assertThat(objections(csv(rows("user_id,email", 6, i -> "clerk" + i % 2 + ",a" + i + "@x.org"))))
                 .hasSize(1);
-        assertThat(objections(csv(rows("user_id,email", 100, i -> (i % 4 == 0 ? "clerk" : "u" + i) + ",a" + i + "@x.org"))))
-                .singleElement().asString().contains("login:clerk has 25");
+        assertThat(objections(csv(
+                        rows("user_id,email", 100, i -> (i % 4 == 0 ? "clerk" : "u" + i) + ",a" + i + "@x.org"))))
+                .singleElement()
+                .asString()
+                .contains("login:clerk has 25");
         assertThat(objections(csv(rows("email,phone", 9, i -> "rep" + i % 2 + "@x.org,+1415555200" + i))))
-                .singleElement().asString().contains("--ignore 'email'");
+                .singleElement()
+                .asString()
+                .contains("--ignore 'email'");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "user_id,customer_code,email", "user_id,person_id,email", "user_id,register_id,email",
-        "User Email,Invitee Email,Phone", "user_email,contact_email,phone"})
+    @ValueSource(
+            strings = {
+                "user_id,customer_code,email",
+                "user_id,person_id,email",
+                "user_id,register_id,email",
+                "User Email,Invitee Email,Phone",
+                "user_email,contact_email,phone"
+            })
     void aUserBesideSomebodyElseIsAskedAbout(String header) {
         assertThatThrownBy(() -> csv(header + "\n")).hasMessageContaining("--ignore '" + header.split(",", 2)[0] + "'");
     }
@@ -151,26 +161,38 @@ class MisleadingFilesTest {
     void brandsThatNumberTheirCustomersSeparatelyStopTheImport(String column) throws IOException {
         String header = column + ",customer_id,email";
         String brands = rows(header, 4000, i -> "b" + i / 2000 + "," + (1 + i % 2000) + ",a" + i + "@x.org");
-        String branches = rows(header, 40, i -> "b" + i / 20 + "," + (1 + i % 20) + ",a" + (i == 0 ? 99 : i % 20) + "@x.org");
+        String branches =
+                rows(header, 40, i -> "b" + i / 20 + "," + (1 + i % 20) + ",a" + (i == 0 ? 99 : i % 20) + "@x.org");
 
-        assertThat(objections(csv(brands))).singleElement().asString().contains("line 2002", "--ignore '" + column + "'");
-        assertThat(objections(csv(brands, new ColumnChoice(Map.of(), Set.of(), Set.of(column), Set.of())))).isEmpty();
+        assertThat(objections(csv(brands)))
+                .singleElement()
+                .asString()
+                .contains("line 2002", "--ignore '" + column + "'");
+        assertThat(objections(csv(brands, new ColumnChoice(Map.of(), Set.of(), Set.of(column), Set.of()))))
+                .isEmpty();
         assertThat(objections(csv(branches))).isEmpty();
         assertThat(objections(csv(header + "\nShop,1,a@x.org\nbank,2,b@x.org"))).hasSize(1);
     }
 
     @Test
     void soDoTheyInJsonLines() throws IOException {
-        String lines = rows("", 2, i -> "{\"userId\":7,\"context\":{\"brand\":%1$d},\"traits\":{\"email\":\"a%1$d@x.org\"}}".formatted(i));
+        String lines = rows(
+                "",
+                2,
+                i -> "{\"userId\":7,\"context\":{\"brand\":%1$d},\"traits\":{\"email\":\"a%1$d@x.org\"}}".formatted(i));
 
         assertThat(FileCheck.run(List.of(new Brands("shop")), segment(lines)))
-                .singleElement().asString().contains("--ignore 'context.brand'");
-        assertThat(FileCheck.run(List.of(new Brands("shop")), segment(lines, "context.brand"))).isEmpty();
+                .singleElement()
+                .asString()
+                .contains("--ignore 'context.brand'");
+        assertThat(FileCheck.run(List.of(new Brands("shop")), segment(lines, "context.brand")))
+                .isEmpty();
     }
 
     @Test
     void aLineOfAnotherTenantIsRefusedUnderAnyName() throws IOException {
-        assertThat(((Row.Unusable) segment("{\"tenantId\":\"bank\"}").next()).reason()).contains("--ignore 'tenantId'");
+        assertThat(((Row.Unusable) segment("{\"tenantId\":\"bank\"}").next()).reason())
+                .contains("--ignore 'tenantId'");
         assertThat(segment("{\"context\":{\"tenant\":\"bank\"}}").next()).isInstanceOf(Row.Unusable.class);
         assertThat(List.of(
                         segment("{\"tenantId\":\"bank\"}", "tenantId").next(),
@@ -196,9 +218,12 @@ class MisleadingFilesTest {
 
     @Test
     void andInAPartOfAFileOrInTwoRows() throws IOException {
-        assertThat(objections(csv(rows("login", 30, i -> i < 6 ? id(15) + "000" : id(18))))).hasSize(1);
-        assertThat(objections(csv(rows("login,email", 2, i -> "123456789012345000,a" + i + "@x.org")))).hasSize(1);
-        assertThat(objections(csv(rows("login", 5000, i -> Long.toString(700_000_000_000L + i))))).isEmpty();
+        assertThat(objections(csv(rows("login", 30, i -> i < 6 ? id(15) + "000" : id(18)))))
+                .hasSize(1);
+        assertThat(objections(csv(rows("login,email", 2, i -> "123456789012345000,a" + i + "@x.org"))))
+                .hasSize(1);
+        assertThat(objections(csv(rows("login", 5000, i -> Long.toString(700_000_000_000L + i)))))
+                .isEmpty();
     }
 
     @ParameterizedTest
@@ -231,7 +256,8 @@ class MisleadingFilesTest {
     }
 
     private static List<String> objections(CsvRows rows) throws IOException {
-        return FileCheck.run(List.of(ZeroedIds.inCsv(rows.header()), new StaffLogins(rows.header()), new Brands("shop")), rows);
+        return FileCheck.run(
+                List.of(ZeroedIds.inCsv(rows.header()), new StaffLogins(rows.header()), new Brands("shop")), rows);
     }
 
     private static CsvRows csv(String file) throws IOException {

@@ -39,9 +39,10 @@ final class Fillers {
                             "deleted,removed,erased,anonymized,anonymised,redacted,deactivated,obfuscated,masked",
                             "user,member,customer,contact,account,email,pii,gdpr,by gdpr"),
                     pairs("former", "user,member,customer"),
-                    Stream.of(("obfuscated,anonyme,anonymisiert,gelöscht,geloescht,gelöschter benutzer,supprimé,supprime,"
-                                    + "utilisateur supprimé,eliminado,usuario eliminado,verwijderd")
-                            .split(",", -1)))
+                    Stream.of(
+                            ("obfuscated,anonyme,anonymisiert,gelöscht,geloescht,gelöschter benutzer,supprimé,supprime,"
+                                            + "utilisateur supprimé,eliminado,usuario eliminado,verwijderd")
+                                    .split(",", -1)))
             .flatMap(phrases -> phrases)
             .toList();
 
@@ -120,8 +121,8 @@ final class Fillers {
 
     private static final Set<String> FOLDED_WORDS = folded(WORDS);
     private static final Set<String> FOLDED_NO_MAILBOX = folded(NO_MAILBOX);
-    private static final Set<String> FOLDED_REMOVED_MAILBOX =
- folded(Stream.concat(REMOVED_MAILBOX.stream(), REMOVED_PHRASES.stream()).toList());
+    private static final Set<String> FOLDED_REMOVED_MAILBOX = folded(
+            Stream.concat(REMOVED_MAILBOX.stream(), REMOVED_PHRASES.stream()).toList());
 
     /** With no digits but an algorithm's or a last one, so that it is no ID. */
     private static final String MACRO_NAME = "(?i:md5|sha1|sha256|[a-z_.-]){2,40}\\d?";

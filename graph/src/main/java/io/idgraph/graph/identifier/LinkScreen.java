@@ -101,7 +101,10 @@ final class LinkScreen {
         long sum = sum(text, start, end);
         int length = end - start;
         int letters = (int) (sum & COUNT);
-        if ((sum & (COUNT * ODD)) != 0 || text[start] == '_' || Digests.mayBePrinted(text, start, end) || Fillers.mayEndInNoValue(text, start, end)) {
+        if ((sum & (COUNT * ODD)) != 0
+                || text[start] == '_'
+                || Digests.mayBePrinted(text, start, end)
+                || Fillers.mayEndInNoValue(text, start, end)) {
             return false;
         }
         if ((sum & (COUNT * AT)) != 0) {

@@ -7,18 +7,23 @@ import java.util.stream.Stream;
 /** Some names of JSON fields, which match in any letter case and with any underscores, dashes, spaces or dollar signs. */
 final class FieldNames {
     /** Where other systems' envelopes hold the event. */
-    static final FieldNames ENVELOPES = new FieldNames("payload", "after", "before", "data", "detail", "message", "body", "records", "fulldocument");
+    static final FieldNames ENVELOPES = new FieldNames(
+            "payload", "after", "before", "data", "detail", "message", "body", "records", "fulldocument");
 
     static final FieldNames EMAILS = new FieldNames("email", "emailaddress");
     static final FieldNames PHONES =
             new FieldNames("phone", "phonenumber", "telephone", "mobilephone", "mobilenumber", "cellphone", "mobile");
 
     /** These may be a second address or an office's number, so they are listed but not read. */
-    static final FieldNames OTHER_EMAILS = new FieldNames(("mail emails emailid emailaddr primaryemail useremail customeremail"
-            + " contactemail workemail personalemail").split(" ", -1));
+    static final FieldNames OTHER_EMAILS =
+            new FieldNames(("mail emails emailid emailaddr primaryemail useremail customeremail"
+                            + " contactemail workemail personalemail")
+                    .split(" ", -1));
 
-    static final FieldNames OTHER_PHONES = new FieldNames(("tel cell phones phoneno phonenum mobileno mobilephonenumber msisdn"
-            + " primaryphone userphone customerphone contactphone workphone homephone").split(" ", -1));
+    static final FieldNames OTHER_PHONES =
+            new FieldNames(("tel cell phones phoneno phonenum mobileno mobilephonenumber msisdn"
+                            + " primaryphone userphone customerphone contactphone workphone homephone")
+                    .split(" ", -1));
 
     private final byte[][] names;
 

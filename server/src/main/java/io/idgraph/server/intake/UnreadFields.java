@@ -31,16 +31,16 @@ final class UnreadFields {
                 SegmentField.TRAITS_EMAIL,
                 SegmentField.CONTEXT_EMAIL,
                 SegmentField.TRAITS_OTHER_EMAIL,
-SegmentField.CONTEXT_OTHER_EMAIL,
-SegmentField.PROPERTIES_EMAIL);
+                SegmentField.CONTEXT_OTHER_EMAIL,
+                SegmentField.PROPERTIES_EMAIL);
         ofType(
                 "phone",
                 SegmentField.LOOSE_PHONE,
                 SegmentField.TRAITS_PHONE,
                 SegmentField.CONTEXT_PHONE,
                 SegmentField.TRAITS_OTHER_PHONE,
-SegmentField.CONTEXT_OTHER_PHONE,
-SegmentField.PROPERTIES_PHONE);
+                SegmentField.CONTEXT_OTHER_PHONE,
+                SegmentField.PROPERTIES_PHONE);
         ofType("external_ids", SegmentField.EXTERNAL_IDS);
     }
 
