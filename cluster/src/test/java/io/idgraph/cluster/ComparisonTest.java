@@ -82,6 +82,23 @@ class ComparisonTest {
         assertThat(unequal()).containsExactly(new Comparison(tenant.home(), State.INCOMPLETE, List.of(follower)));
     }
 
+    /** After a backfill the cluster evens out its leaders. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeadershipThatMovesAwayAndBackHidesNothingAndFailsNothing(boolean isFlipped) {
+        TenantEntry tenant = filled();
+        String leader = cluster.lastingLeaderOfHome(tenant);
+        String other = followerOf(leader);
+        if (isFlipped) {
+            flipABit(leader, tenant, 1);
+        }
+        var _ = cluster.service(leader).compareReplicas(comparisons + 1);
+        handOver(tenant, leader, other);
+        handOver(tenant, other, leader);
+
+        assertThat(unequal()).map(Comparison::state).isEqualTo(isFlipped ? List.of(State.DIFFERENT) : List.of());
+    }
+
     /** A replica that has loaded a checkpoint holds large profiles in another form than one that grew them. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
@@ -108,6 +125,12 @@ class ComparisonTest {
             cluster.node("n" + round % 3).replicas().group(tenant.home()).fetchStateAgain();
             cluster.world.runFor(15_000);
         }
+    }
+
+    private void handOver(TenantEntry tenant, String from, String to) {
+        cluster.node(from).replicas().group(tenant.home()).transferLeadership(to);
+        cluster.world.runFor(500);
+        assertThat(cluster.node(to).replicas().group(tenant.home()).isLeader()).isTrue();
     }
 
     /** With records for several rounds. */

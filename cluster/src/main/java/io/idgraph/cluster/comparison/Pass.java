@@ -33,6 +33,7 @@ final class Pass {
     private static final long GENTLE_PAUSE_MILLIS = 2_000;
     private static final long ANSWER_MILLIS = 10_000;
     private static final long POLL_MILLIS_MAX = 200;
+    private static final long RETRY_PAUSE_MILLIS = 500;
 
     final CompletableFuture<Comparison> result = new CompletableFuture<>();
 
@@ -43,6 +44,7 @@ final class Pass {
     private final int[] tenants;
     private int nextTenant;
     private long nextKey;
+    private int failuresInARow;
 
     /** A gentle one takes about a thousandth of the loop. */
     Pass(Loop loop, Calls calls, Shard shard, boolean isGentle) {
@@ -62,8 +64,16 @@ final class Pass {
             result.complete(outcome(State.EQUAL, List.of()));
             return;
         }
+        int firstTenant = nextTenant;
+        long firstKey = nextKey;
         Futures.whenDone(Futures.attempt(this::compareSome), (found, thrown) -> {
-            if (thrown != null) {
+            failuresInARow = thrown == null ? 0 : failuresInARow + 1;
+            if (thrown != null && failuresInARow <= ANSWER_MILLIS / RETRY_PAUSE_MILLIS) {
+                // A handover that is called off or a tenant that moves away fails a round, and says nothing of the records.
+                nextTenant = firstTenant;
+                nextKey = firstKey;
+                loop.schedule(RETRY_PAUSE_MILLIS, this::nextRound);
+            } else if (thrown != null) {
                 LOG.info("Gave up comparing the replicas of shard {}: {}", shard.id(), thrown.toString());
                 result.complete(outcome(State.INCOMPLETE, List.of()));
             } else if (found.state() != State.EQUAL) {
