@@ -82,3 +82,5 @@ With `auto_repair` on, the option is accepted and does nothing, so that scripts 
 Its first form took an unblock's retries to be the pairs that were held at the unblock. The first run on real nodes failed at once, since repair takes those that are held
 when it searches, as the prototype does when repair is late. The verdict now allows a pair that was held at the search, with no blocked end, if one of its ends was ever unblocked.
 The same record, of 161,706 log entries with 35,748 automatic retries, 3,914 blocks and 427 parts, then had no finding. Judging it took a minute on 3 cores.
+
+That was too loose, and [has been replaced](review-promises.md#the-repair-verdict).

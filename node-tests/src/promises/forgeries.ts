@@ -18,6 +18,23 @@ function loseWhatNeverWas(history: History): History {
   return { ...history, exchanges: [...history.exchanges, { ...page, question, reply }] };
 }
 
+/** Makes the run a thousand times as long, so that repair comes late. */
+function slowDown(history: History): History {
+  const exchanges = history.exchanges.map(({ reply, ...rest }) => ({
+    ...rest,
+    reply: { ...reply, began: 1000 * reply.began, ended: 1000 * reply.ended },
+  }));
+  return { ...history, exchanges };
+}
+
+/** Has each automatic retry name a search that came before its cause. */
+function searchTooEarly(history: History): History {
+  const log = history.log.map((entry) =>
+    entry.op === "retry" && entry.id.startsWith("auto-") ? { ...entry, id: "auto-retry-1" } : entry,
+  );
+  return { ...history, log };
+}
+
 /** Ways to falsify a real history. The checker must notice each, under the promise that it breaks. */
 export const FORGERIES: [Topic, (history: History) => History][] = [
   ["saved", (history) => ({ ...history, log: history.log.filter((_, index) => index % 500 !== 499) })],
@@ -47,4 +64,6 @@ export const FORGERIES: [Topic, (history: History) => History][] = [
       log: history.log.filter((entry) => entry.op !== "block" || entry.id !== "auto-block"),
     }),
   ],
+  ["repair", slowDown],
+  ["repair", searchTooEarly],
 ];

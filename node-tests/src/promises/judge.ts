@@ -8,7 +8,7 @@ import { PLACEHOLDER } from "./record/traffic.js";
 
 const JUDGING_TIMEOUT_MS = 1_200_000;
 
-/** Only `serving` and `timing` can be blamed on a busy machine. */
+/** Only `serving`, `timing` and a late `repair` can be blamed on a busy machine. */
 export const TOPICS = [
   "saved",
   "once",

@@ -2,6 +2,7 @@ package io.idgraph.testkit.history;
 
 import io.idgraph.testkit.model.Event;
 import io.idgraph.testkit.model.Model;
+import io.idgraph.testkit.model.Op;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -49,18 +50,19 @@ public final class Checker {
 
         var feed = new ChangeFeedCheck(history.changePages(), history.isSettled(), names, violations);
         var replay = new Replay(violations, names);
-        var repair = new RepairCheck(replay.model(), log, violations);
+        var repair = new RepairCheck(replay.model(), history, violations);
         var unnamedYet = new ArrayList<Read>();
         walk(
                 reads,
                 entry -> {
+                    int heldBefore = replay.model().heldCount();
                     Runnable apply = () -> replay.apply(entry, audit.account(entry));
                     if (history.isSettled()) {
                         repair.around(entry, apply);
                     } else {
                         apply.run();
                     }
-                    verifyRedelivery(entry, replay.model());
+                    verifyRedelivery(entry, replay.model(), heldBefore);
                     feed.verify(entry.position(), replay.model());
                 },
                 read -> {
@@ -89,11 +91,11 @@ public final class Checker {
     }
 
     /** The system could agree with the model, and both break this promise. */
-    private void verifyRedelivery(LogEntry logged, Model model) {
+    private void verifyRedelivery(LogEntry logged, Model model, int heldBefore) {
         if (logged.entry() instanceof Event event
-                && !delivered.add(event)
-                && !model.lastChanges().isEmpty()) {
-            violations.add(Promise.ONCE, logged + " was a redelivery, and made " + model.lastChanges());
+                && !delivered.add(event.op() == Op.LINK ? event : event.withoutTs())
+                && (!model.lastChanges().isEmpty() || model.heldCount() != heldBefore)) {
+            violations.add(Promise.ONCE, logged + " was a redelivery, and changed holds or " + model.lastChanges());
         }
     }
 

@@ -6,47 +6,55 @@ import io.idgraph.testkit.model.Model;
 import io.idgraph.testkit.model.Op;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Automatic repair runs some time after its cause. So each of its entries must have been due at some time, and whatever
- * has been due ever since its cause must be done by the end. The rate of a person's many partners is not judged.
+ * Automatic repair runs within 10 seconds of its cause. A retry or part must have been due at the position that its ID
+ * names, where its search read the tenant. Whatever stays due must be logged in time. The rate of a person's many
+ * partners is not judged.
  */
 final class RepairCheck {
-    private static final String RETRY_ID = "auto-retry-";
+    private static final long DELAY_NANOS_MAX = TimeUnit.SECONDS.toNanos(10);
+
+    /** @param forSize whether it is a block for more partners than a profile may have */
+    private record Debt(long cause, boolean forSize) {}
 
     private final Model model;
+    private final ServingClock clock;
     private final Violations violations;
-    private final Set<Event> everDue = new HashSet<>();
-    private final Set<Event> owed = new HashSet<>();
-    private final Set<Event> owedForSize = new HashSet<>();
+    private final Set<Event> everHubs = new HashSet<>();
+    private final Set<Long> foundDue = new HashSet<>();
+    private final Map<Event, Debt> owed = new HashMap<>();
 
-    /** By the position at which their search read the tenant. */
-    private final Queue<Event> comingRetries = new ArrayDeque<>();
+    /** Retries and parts, by the position of their search. */
+    private final Queue<LogEntry> coming = new ArrayDeque<>();
 
-    RepairCheck(Model model, List<LogEntry> log, Violations violations) {
+    private long position;
+
+    RepairCheck(Model model, History history, Violations violations) {
         this.model = model;
         this.violations = violations;
-        log.stream()
-                .map(LogEntry::entry)
-                .filter(entry -> entry instanceof Event event && event.op() == Op.RETRY && event.isAutomatic())
-                .map(Event.class::cast)
+        clock = new ServingClock(history.writes());
+        history.log().stream()
+                .filter(logged ->
+                        logged.entry() instanceof Event event && event.isAutomatic() && event.op() != Op.BLOCK)
                 .sorted(Comparator.comparingLong(RepairCheck::searchedAt))
-                .forEach(comingRetries::add);
+                .forEach(coming::add);
     }
 
     /** @param apply gives the entry to the model */
     void around(LogEntry logged, Runnable apply) {
-        // A pair may have been held or freed only between the unblock or split and the search.
-        while (!comingRetries.isEmpty() && searchedAt(comingRetries.element()) < logged.position()) {
-            Event retry = comingRetries.remove();
-            if (model.isDue(retry) || isHeldAfterAnUnblock(retry)) {
-                everDue.add(task(retry));
-            }
+        while (!coming.isEmpty() && searchedAt(coming.element()) < logged.position()) {
+            judgeSearch(coming.remove());
         }
+        position = logged.position();
+        collectOverdue();
         List<String> named = List.of();
         if (logged.entry() instanceof Event event) {
             named = event.identifiers();
@@ -62,40 +70,74 @@ final class RepairCheck {
             }
         }
         for (List<Event> step = model.nextRepairs(); !step.isEmpty(); step = model.nextRepairs()) {
-            step.stream().map(this::task).forEach(task -> {
-                everDue.add(task);
-                owed.add(task);
-            });
+            step.forEach(entry -> owe(task(entry), false));
         }
-        owed.removeIf(task -> !model.isDue(task));
-        owedForSize.removeIf(task -> !isTooLarge(task.identifiers().getFirst()));
+        owed.entrySet().removeIf(debt -> !isStillDue(debt.getKey(), debt.getValue()));
     }
 
     void finish() {
-        owed.addAll(owedForSize);
-        owed.forEach(task -> violations.add(Promise.REPAIR, "repair never sent " + task));
+        owed.forEach((task, debt) ->
+                violations.add(Promise.REPAIR, "repair never sent " + task + ", due since " + debt.cause));
+    }
+
+    private void judgeSearch(LogEntry logged) {
+        Event entry = (Event) logged.entry();
+        boolean isDue = entry.op() == Op.PART
+                ? model.isDue(entry)
+                : model.causeOf(entry).stream().anyMatch(this::isRecent);
+        if (isDue) {
+            foundDue.add(logged.position());
+        }
     }
 
     private void verify(LogEntry logged, Event entry) {
-        if (!everDue.contains(task(entry))) {
-            violations.add(Promise.REPAIR, logged + " was never due");
+        owed.remove(task(entry));
+        boolean wasDue = entry.op() == Op.BLOCK ? everHubs.contains(task(entry)) : foundDue.remove(position);
+        if (!wasDue || !model.policy().autoRepair()) {
+            violations.add(Promise.REPAIR, logged + " was not due");
         }
         if (entry.op() == Op.BLOCK && entry.identifiers().stream().anyMatch(model::wasEverUnblocked)) {
             violations.add(Promise.REPAIR, logged + " follows an unblock");
         }
     }
 
-    private boolean isHeldAfterAnUnblock(Event retry) {
-        return model.isHeldWithoutABlock(retry.pairs().getFirst())
-                && retry.identifiers().stream().anyMatch(model::wasEverUnblocked);
+    private void collectOverdue() {
+        owed.entrySet().removeIf(each -> {
+            long cause = each.getValue().cause;
+            boolean isLate = !isRecent(cause);
+            if (isLate) {
+                violations.add(
+                        Promise.REPAIR,
+                        each.getKey() + " was due from " + cause + ", and 10 seconds had passed by " + position);
+            }
+            return isLate;
+        });
+    }
+
+    private boolean isRecent(long cause) {
+        return clock.nanosBetween(cause, position) <= DELAY_NANOS_MAX;
+    }
+
+    private boolean isStillDue(Event task, Debt debt) {
+        if (task.op() == Op.RETRY) {
+            return model.causeOf(task).stream().anyMatch(cause -> cause >= debt.cause);
+        }
+        return debt.forSize ? isTooLarge(task.identifiers().getFirst()) : model.isDue(task);
+    }
+
+    private void owe(Event task, boolean forSize) {
+        owed.putIfAbsent(task, new Debt(position, forSize));
+        if (task.op() == Op.BLOCK) {
+            everHubs.add(task);
+        }
     }
 
     private void noteNewPartner(String identifier) {
         if (isTooLarge(identifier)) {
             Event block = task(Event.of(Op.BLOCK, "", identifier));
-            everDue.add(block);
+            everHubs.add(block);
             if (!model.isPersonal(identifier)) {
-                owedForSize.add(block);
+                owe(block, true);
             }
         }
     }
@@ -115,8 +157,9 @@ final class RepairCheck {
         return new Event(entry.op(), null, Event.NO_TS, hashed);
     }
 
-    private static long searchedAt(Event retry) {
-        String id = String.valueOf(retry.id());
-        return id.startsWith(RETRY_ID) ? Long.parseLong(id.substring(RETRY_ID.length())) : 0;
+    /** An ID that names no position counts as naming the tenant's start, when nothing is due. */
+    private static long searchedAt(LogEntry logged) {
+        String id = String.valueOf(((Event) logged.entry()).id());
+        return id.matches("auto-(retry|part)-\\d+") ? Long.parseLong(id.substring(id.lastIndexOf('-') + 1)) : 0;
     }
 }

@@ -1,6 +1,8 @@
 package io.idgraph.testkit.http;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
@@ -20,7 +22,12 @@ import java.util.function.Function;
 
 /** Writes request bodies, and parses JSON text. */
 public final class Json {
-    private static final ObjectMapper MAPPER = new ObjectMapper();
+    /** A record of calls has a whole export in one string. */
+    private static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .build())
+            .build());
 
     private Json() {}
 

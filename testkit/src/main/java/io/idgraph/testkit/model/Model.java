@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -58,20 +59,23 @@ public final class Model {
         return member != null && !blocks.has(member) && !blocks.wasEverLifted(member);
     }
 
-    /** Whether this entry of repair would still be right, and for a retry, whether its pair would link. */
+    /** Whether repair would be right to send this block or part now. */
     public boolean isDue(Event entry) {
-        Member first = find(entry.identifiers().getFirst());
-        if (first == null || !policy.autoRepair()) {
+        Member member = find(entry.identifiers().getFirst());
+        if (member == null || !policy.autoRepair()) {
             return false;
         }
-        return switch (entry.op()) {
-            case BLOCK -> mayBeBlocked(first.name) && Repair.isHub(first, policy);
-            case PART -> Repair.needsParting(first);
-            default -> {
-                Claim claim = first.claims.get(find(entry.identifiers().getLast()));
-                yield claim != null && repair.couldLink(claim, policy);
-            }
-        };
+        return entry.op() == Op.PART
+                ? Repair.needsParting(member)
+                : mayBeBlocked(member.name) && Repair.isHub(member, policy);
+    }
+
+    /** The position of the latest unblock or split that calls for this retry now, however long ago that was. */
+    public OptionalLong causeOf(Event retry) {
+        Claim claim = retry.identifiers().size() == 2
+                ? claims.find(spellings.key(retry.pairs().getFirst()))
+                : null;
+        return claim == null ? OptionalLong.empty() : repair.causeOf(claim, policy);
     }
 
     /** How many identifiers it was ever paired with. */
@@ -137,11 +141,6 @@ public final class Model {
         return claim != null && claim.linked;
     }
 
-    public boolean isHeldWithoutABlock(Pair pair) {
-        Claim claim = claims.find(spellings.key(pair));
-        return claim != null && claim.isHeld() && !blocks.hasAnEndOf(claim);
-    }
-
     /** The number of pairs in a shortest chain between two identifiers, if there is a chain. */
     public OptionalInt distance(String from, String to) {
         Member start = find(from);
@@ -201,7 +200,7 @@ public final class Model {
     private Outcome unlink(List<Pair> pairs, long ts) {
         List<Claim> links =
                 pairs.stream().flatMap(pair -> claims.retract(pair, ts)).toList();
-        repair.noteSplit(profiles.disconnect(links));
+        repair.noteSplit(profiles.disconnect(links), position);
         return new Outcome(Status.APPLIED, Map.of(), pairs.stream().anyMatch(this::inOneProfile));
     }
 
@@ -209,7 +208,7 @@ public final class Model {
         event.identifiers().forEach(each -> blocks.add(spellings.key(each), listedAs(each), event.ts()));
         List<Claim> links = linksOf(event).toList();
         claims.cut(links);
-        repair.noteSplit(profiles.disconnect(links));
+        repair.noteSplit(profiles.disconnect(links), position);
         return Outcome.of(Status.APPLIED);
     }
 
@@ -220,7 +219,7 @@ public final class Model {
             if (!blocks.lift(spellings.key(identifier), listedAs(identifier), event.ts())) {
                 liftedAll = false;
             } else if (member != null) {
-                repair.noteUnblock(member);
+                repair.noteUnblock(member, position);
             }
         }
         return Outcome.of(liftedAll ? Status.APPLIED : Status.STALE);

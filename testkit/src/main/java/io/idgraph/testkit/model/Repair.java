@@ -3,9 +3,13 @@ package io.idgraph.testkit.model;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -20,6 +24,8 @@ final class Repair {
     private final Set<Member> suspects = new HashSet<>();
     private final Set<Member> unblocked = new HashSet<>();
     private final Set<Member> split = new HashSet<>();
+    private final Map<Member, Long> lastUnblock = new HashMap<>();
+    private final Map<Member, Long> lastSplit = new HashMap<>();
 
     Repair(Blocks blocks) {
         this.blocks = blocks;
@@ -29,16 +35,36 @@ final class Repair {
         suspects.addAll(claim.ends());
     }
 
-    void noteUnblock(Member member) {
+    void noteUnblock(Member member, long position) {
         unblocked.add(member);
+        lastUnblock.put(member, position);
     }
 
-    void noteSplit(Collection<Member> members) {
+    void noteSplit(Collection<Member> members, long position) {
         split.addAll(members);
+        members.forEach(member -> lastSplit.put(member, position));
     }
 
     void forget() {
         Stream.of(suspects, unblocked, split).forEach(Set::clear);
+        Stream.of(lastUnblock, lastSplit).forEach(Map::clear);
+    }
+
+    /** A piece may have merged since its split, and then the whole profile's pairs are looked at. */
+    OptionalLong causeOf(Claim claim, Policy policy) {
+        if (!claim.isHeld() || blocks.hasAnEndOf(claim)) {
+            return OptionalLong.empty();
+        }
+        Stream<Long> unblocks = claim.ends().stream().map(lastUnblock::get);
+        Stream<Long> splits = couldLink(claim, policy)
+                ? claim.ends().stream()
+                        .flatMap(end -> end.profile.all.stream())
+                        .map(lastSplit::get)
+                : Stream.empty();
+        return Stream.concat(unblocks, splits)
+                .filter(Objects::nonNull)
+                .mapToLong(Long::longValue)
+                .max();
     }
 
     /** Blocks and parts if any are due, and else retries. */
@@ -103,7 +129,7 @@ final class Repair {
                 .toList();
     }
 
-    boolean couldLink(Claim claim, Policy policy) {
+    private boolean couldLink(Claim claim, Policy policy) {
         var holds = new Holds(policy);
         return claim.isHeld()
                 && !blocks.hasAnEndOf(claim)

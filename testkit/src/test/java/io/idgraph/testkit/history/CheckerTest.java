@@ -17,8 +17,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test plants one fault in a sound history, and expects it to break exactly the right promise. */
 class CheckerTest {
@@ -32,6 +35,8 @@ class CheckerTest {
             new Change<>(4, Kind.MERGED, Set.of("pa", "pc"), Set.of("pa"), Map.of(C, "pa"));
     private static final Change<String> C_CREATED =
             new Change<>(3, Kind.CREATED, Set.of(), Set.of("pc"), Map.of(C, "pc"));
+
+    private static final Policy WITH_PROFILES_OF_TWO = new Policy(2, Map.of(), Set.of(), true);
 
     private final History history = new History();
     private long nanos;
@@ -337,9 +342,7 @@ class CheckerTest {
 
     @Test
     void aPartThatAContestCallsForMustComeAndNoRetryAfterIt() {
-        history.markSettled();
-        logUnanswered(5, link(3, "email:e@example.com", C));
-        logUnanswered(6, link(4, B, C));
+        aPartIsDue();
         assertThat(broken()).contains(Promise.REPAIR);
         log(7, Event.of(Op.PART, "auto-part-6", C));
         assertThat(broken()).doesNotContain(Promise.REPAIR);
@@ -356,6 +359,79 @@ class CheckerTest {
         assertThat(broken()).doesNotContain(Promise.REPAIR);
         log(8, new Event(Op.RETRY, "auto-retry-7", 2, List.of(A, C)));
         assertThat(broken()).contains(Promise.REPAIR);
+    }
+
+    @Test
+    void anUnblockOfLongAgoCallsForNoRetry() {
+        history.markSettled();
+        save(5, Event.of(Op.UNBLOCK, "u", C), Status.APPLIED);
+        long position = writeEachSecond(12);
+        logUnanswered(++position, link(3, B, C));
+        assertThat(broken()).doesNotContain(Promise.REPAIR);
+        log(position + 1, new Event(Op.RETRY, "auto-retry-" + position, 3, List.of(B, C)));
+        assertThat(broken()).contains(Promise.REPAIR);
+    }
+
+    @Test
+    void anUnblockCallsForARetryThatCannotLink() {
+        history.markSettled();
+        logUnanswered(5, link(3, B, C));
+        logUnanswered(6, Event.of(Op.UNBLOCK, "u", B));
+        assertThat(broken()).contains(Promise.REPAIR);
+        log(7, new Event(Op.RETRY, "auto-retry-6", 3, List.of(B, C)));
+        assertThat(broken()).doesNotContain(Promise.REPAIR);
+    }
+
+    @Test
+    void aPairThatOnlyThePolicyHasFreedIsNotRetried() {
+        history.markSettled();
+        history.addLog(List.of(new LogEntry(5, WITH_PROFILES_OF_TWO)));
+        logUnanswered(6, link(3, A, "cookie:d"));
+        history.addLog(List.of(new LogEntry(7, Policy.DEFAULT)));
+        assertThat(broken()).doesNotContain(Promise.REPAIR);
+        log(8, new Event(Op.RETRY, "auto-retry-7", 3, List.of(A, "cookie:d")));
+        assertThat(broken()).contains(Promise.REPAIR);
+    }
+
+    @Test
+    void aPartThatWasDueOnlyBeforeItsSearch() {
+        aPartIsDue();
+        log(7, Event.of(Op.PART, "auto-part-6", C));
+        assertThat(broken()).doesNotContain(Promise.REPAIR);
+        log(8, Event.of(Op.PART, "auto-part-7", C));
+        assertThat(broken()).contains(Promise.REPAIR);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9,false", "12,true"})
+    void aRepairHasTenSeconds(int seconds, boolean isLate) {
+        aPartIsDue();
+        log(writeEachSecond(seconds) + 1, Event.of(Op.PART, "auto-part-6", C));
+        assertThat(broken().contains(Promise.REPAIR)).isEqualTo(isLate);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,false", "6,true"})
+    void anOutageCountsAsAChangeOfLeaderAndStartsNoTimeAnew(int secondsOnEachSide, boolean isLate) {
+        aPartIsDue();
+        writeEachSecond(secondsOnEachSide);
+        nanos += TimeUnit.MINUTES.toNanos(1);
+        log(writeEachSecond(secondsOnEachSide) + 1, Event.of(Op.PART, "auto-part-6", C));
+        assertThat(broken().contains(Promise.REPAIR)).isEqualTo(isLate);
+    }
+
+    private void aPartIsDue() {
+        history.markSettled();
+        logUnanswered(5, link(3, "email:e@example.com", C));
+        logUnanswered(6, link(4, B, C));
+    }
+
+    private long writeEachSecond(int seconds) {
+        for (int i = 0; i < seconds; i++) {
+            nanos += TimeUnit.SECONDS.toNanos(1);
+            save(history.logEnd() + 1, link(1, A), Status.APPLIED);
+        }
+        return history.logEnd();
     }
 
     @Test
