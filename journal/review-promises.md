@@ -38,3 +38,12 @@ The checker could not read a record with an export of over 20 million characters
 | `MemoryBudgetTest`, of uploads | Weaker, with reason. The old case demanded that like bytes be told apart, and the fault model now has it |
 | `MemoryBudgetTest`, of slices | 93 bytes for a measured 92.08. Stays |
 | Each seed's first fault | As strict. It adds a fault to each run, and every fault must still be met. All seeds are now other runs, so those in older journal files do not replay |
+
+## On real nodes
+
+| Trial | Result |
+|---|---|
+| Two of five nodes paused for 9 seconds, so that a slice had no majority | None of 29 writes that got 503 or `retry` entered the log |
+| The same for under 7 seconds | 15 writes that had got `retry` after a `timeout` of 1.5 seconds were saved. That is allowed, and the guarantees now say so |
+| An admin key's unlink, sent as the answer to its batch arrived, on a full tenant | None of 30 passed a 429 |
+| Batches of 450 KB with the key in the path, beside 120 keyless uploads | All 15 were saved, and no log had the key. But so were 15 with the key in the body, so this shows little |

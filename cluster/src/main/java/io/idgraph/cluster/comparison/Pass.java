@@ -69,7 +69,8 @@ final class Pass {
         Futures.whenDone(Futures.attempt(this::compareSome), (found, thrown) -> {
             failuresInARow = thrown == null ? 0 : failuresInARow + 1;
             if (thrown != null && failuresInARow <= ANSWER_MILLIS / RETRY_PAUSE_MILLIS) {
-                // A handover that is called off or a tenant that moves away fails a round, and says nothing of the records.
+                // A handover that is called off or a tenant that moves away fails a round, and says nothing of the
+                // records.
                 nextTenant = firstTenant;
                 nextKey = firstKey;
                 loop.schedule(RETRY_PAUSE_MILLIS, this::nextRound);

@@ -57,9 +57,7 @@ final class Repair {
         }
         Stream<Long> unblocks = claim.ends().stream().map(lastUnblock::get);
         Stream<Long> splits = couldLink(claim, policy)
-                ? claim.ends().stream()
-                        .flatMap(end -> end.profile.all.stream())
-                        .map(lastSplit::get)
+                ? claim.ends().stream().flatMap(end -> end.profile.all.stream()).map(lastSplit::get)
                 : Stream.empty();
         return Stream.concat(unblocks, splits)
                 .filter(Objects::nonNull)
