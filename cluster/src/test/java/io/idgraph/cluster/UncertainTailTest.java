@@ -2,9 +2,12 @@ package io.idgraph.cluster;
 
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Futures;
@@ -97,6 +100,63 @@ class UncertainTailTest extends LossFixture {
 
         assertThat(List.of("cookie:uncertain", "cookie:after", "cookie:since"))
                 .allMatch(identifier -> idOf(tenant, identifier) != null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void anUncertainWriteDoesNotLetAHomeOutrankALongerArchive(int partitions) {
+        TenantEntry tenant = tenantWithHistory(partitions);
+        var archive = new RestoreFixture(cluster);
+        archive.archive();
+        long end = keepOnlyADeposedLeader(tenant, 50);
+
+        assertThatThrownBy(() -> cluster.recover(tenant, RecoveryRequest.EXACT))
+                .hasMessageContaining("up to position " + end + ", but its home may have entries");
+        cluster.recover(tenant, RecoveryRequest.WITH_LOSS);
+
+        assertThat(idOf(archive.find("t"), "cookie:after-49")).isNotNull();
+        assertThat(idOf(archive.find("t"), "cookie:uncertain")).isNull();
+    }
+
+    @Test
+    void norDoesItHideALossThatTheSlicesKnowOf() {
+        TenantEntry tenant = tenantWithHistory(4);
+        long end = keepOnlyADeposedLeader(tenant, 50);
+
+        assertThatThrownBy(() -> cluster.recover(tenant, RecoveryRequest.EXACT))
+                .hasMessageContaining("but had reached " + end);
+    }
+
+    @Test
+    void norDoesItPassForTheWriteThatTookItsPlace() {
+        TenantEntry tenant = tenantWithHistory(1);
+        var archive = new RestoreFixture(cluster);
+        archive.archive();
+        keepOnlyADeposedLeader(tenant, 1);
+
+        assertThatThrownBy(() -> cluster.recover(tenant, RecoveryRequest.EXACT)).hasMessageContaining("--yes");
+        cluster.recover(tenant, RecoveryRequest.WITH_LOSS);
+
+        assertThat(idOf(archive.find("t"), "cookie:after-0")).isNotNull();
+    }
+
+    /** Gives the last position that was acknowledged. */
+    private long keepOnlyADeposedLeader(TenantEntry tenant, int laterEvents) {
+        String leader = cluster.leaderOfHome(tenant);
+        cluster.starve(node -> !node.equals(leader), shard -> shard == tenant.home());
+        Futures.detach(cluster.service(leader).write(tenant, "", EventBatch.of(List.of(link(1, "cookie:uncertain")))));
+        cluster.world.runFor(200);
+        cluster.starve(leader, shard -> shard == tenant.home());
+        cluster.world.machine(leader).kill();
+        cluster.world.runFor(1_000);
+        cluster.start(leader);
+        cluster.world.runFor(10_000);
+        Event[] later = IntStream.range(0, laterEvents).mapToObj(i -> link(1, "cookie:after-" + i)).toArray(Event[]::new);
+        long end = cluster.write(others(leader).getFirst(), tenant, later).position(laterEvents - 1);
+        cluster.world.runFor(12_000);
+        keepOnly(leader);
+        cluster.awaitSetAside(true);
+        return end;
     }
 
     private void keepOnly(String survivor) {

@@ -15,6 +15,7 @@ import java.util.TreeMap;
  * A tenant's home as a recovery finds it, in office or stopped on its way to another shard.
  *
  * @param unearned what a leap has added to its position, while its only entries since are from before the loss
+ * @param certainPosition the one before those entries, or else its position
  * @param repairedBefore see {@code LogSource#repairedBefore}
  * @param logParts the shards that have its log, oldest first, each with the position at which its part ends
  * @param epochs for each shard whose records it needs, where that may stand
@@ -24,6 +25,7 @@ record HomeRemains(
         long position,
         long digest,
         long unearned,
+        long certainPosition,
         int moves,
         long repairedBefore,
         List<FormerHome> logParts,
@@ -46,6 +48,7 @@ record HomeRemains(
                 position,
                 home.chain().digest(),
                 position - home.rank(),
+                home.certainPosition(),
                 home.moves(),
                 home.rules().repairs().earliestSplit(),
                 logParts,
@@ -57,6 +60,7 @@ record HomeRemains(
                 in.smallVarint(),
                 in.varint(),
                 in.i64(),
+                in.varint(),
                 in.varint(),
                 in.smallVarint(),
                 in.varint(),
@@ -71,10 +75,16 @@ record HomeRemains(
                 .varint(position)
                 .i64(digest)
                 .varint(unearned)
+                .varint(certainPosition)
                 .varint(moves)
                 .varint(repairedBefore);
         out.list(logParts, FormerHome::writeTo);
         out.list(epochs.entrySet(), (slice, item) -> slice.getValue().writeTo(item.varint(slice.getKey())));
+    }
+
+    /** The position as it was given out, if it is the home's own. */
+    long asGivenOut(long seen) {
+        return seen == position ? position - unearned : seen;
     }
 
     /** It lies before the position only if an entry failed halfway. */

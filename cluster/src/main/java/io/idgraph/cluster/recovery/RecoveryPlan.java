@@ -35,7 +35,9 @@ record RecoveryPlan(
             @Nullable ArchivedTenant archived) {
         HomeRemains home = remains.home();
         long furthest = Math.max(
-                Math.max(remains.furthest(), furthestOnRecord),
+                home == null
+                        ? Math.max(remains.furthest(), furthestOnRecord)
+                        : Math.max(home.asGivenOut(remains.furthest()), home.asGivenOut(furthestOnRecord)),
                 archived == null ? 0 : archived.run().highest());
         if (home == null) {
             Prefix prefix = archived == null ? null : new Prefix.OfArchive(archived, null);
@@ -59,24 +61,27 @@ record RecoveryPlan(
                     if (remains.recordsAgree()) {
                         prefixes.add(new Prefix.OfRecords(home));
                     }
-                    ofArchive.ifPresent(prefixes::add);
+                    // The archive's entries were committed, so they win a tie with uncertain ones.
+                    ofArchive.ifPresent(prefix -> prefixes.add(home.unearned() > 0 && prefix.end() != home.logEnd() ? 0 : prefixes.size(), prefix));
                     return prefixes.stream()
                             .reduce((best, next) -> next.rank() > best.rank() ? next : best)
                             .orElse(null);
                 })
-                .thenCompose(longest -> keepsAllOf(home, longest)
-                        .thenApply(keepsAll -> new RecoveryPlan(
-                                remains,
-                                longest,
-                                furthest,
-                                keepsAll ? null : "its home may have entries that the archived history lacks")));
+                .thenCompose(longest -> doubtOf(longest, home, furthestOnRecord)
+                        .thenApply(doubt -> new RecoveryPlan(remains, longest, furthest, doubt.orElse(null))));
     }
 
-    /** A higher position alone does not show that, since another cluster may have archived its own history of the tenant. */
-    private static CompletableFuture<Boolean> keepsAllOf(HomeRemains home, @Nullable Prefix prefix) {
-        return prefix instanceof Prefix.OfArchive of && of.tail() == null
-                ? of.archived().continues(home)
-                : CompletableFuture.completedFuture(true);
+    /**
+     * A higher position does not show that nothing is lost. Another cluster may have archived its own history of the
+     * tenant, and a lost leader may have committed other entries in place of the home's uncertain ones.
+     */
+    private static CompletableFuture<Optional<String>> doubtOf(@Nullable Prefix prefix, HomeRemains home, long furthestOnRecord) {
+        if (prefix instanceof Prefix.OfArchive of && of.tail() == null) {
+            return of.archived().continues(home).thenApply(keepsAll -> Optional.of("its home may have entries that the archived history lacks").filter(_ -> !keepsAll));
+        }
+        boolean mayDiffer = home.unearned() > 0 && furthestOnRecord > home.certainPosition() && furthestOnRecord != home.position();
+        return CompletableFuture.completedFuture(
+                Optional.of("its entries after position " + home.certainPosition() + " may not be those that were acknowledged").filter(_ -> mayDiffer));
     }
 
     private static CompletableFuture<Optional<Prefix>> fromArchive(@Nullable ArchivedTenant archived, HomeLog log) {
@@ -89,7 +94,7 @@ record RecoveryPlan(
 
     /** Whether no position is lost. */
     boolean isWhole() {
-        return prefix != null && prefix.end() >= furthest && doubt == null;
+        return prefix != null && prefix.rank() >= furthest && doubt == null;
     }
 
     /** Throws, with what the operator can do, unless the request allows the plan. */
@@ -106,8 +111,8 @@ record RecoveryPlan(
                     prefix instanceof Prefix.OfArchive of ? of.archived().run().flaw() : null;
             throw new ServiceException(
                     Failure.CONFLICT,
-                    "the tenant can come back up to position " + prefix.end()
-                            + (prefix.end() < furthest ? ", but had reached " + furthest : ", but " + doubt)
+                    "the tenant can come back up to position " + prefix.rank()
+                            + (prefix.rank() < furthest ? ", but had reached " + furthest : ", but " + doubt)
                             + (flaw == null ? "" : "; " + flaw)
                             + ". Accept that loss with --yes, or over HTTP with accept_loss. The old records are then kept");
         }
