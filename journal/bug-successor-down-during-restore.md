@@ -8,7 +8,7 @@
 - **Fix** for nodes that the backup lists: a restored control group waits until each has shown its directory, as after a power loss, and the shards wait for the control group. The wait is listed as `stalled_shard`, and `accept-loss --gone` ends it.
 - **Cost:** one dead machine, even one without replicas, holds up the whole restore until that command. That is why the wait was first rejected.
 - What is lost was written after the backup, which is what a restore gives up.
-- **Tests:** `GrownClusterLossTest.aRestoreWaitsForTheNodesThatItListsAndSoKeepsWhatHasMovedToThem` and the next. `AcceptedLossTest.aSuccessorThatIsDownDuringARestoreKeepsItsWrites` is expected to fail. Those of `ControlLossTest` that restore with listed nodes down now name them as gone.
+- **Tests:** `GrownClusterLossTest.aRestoreWaitsForTheNodesThatItListsAndSoKeepsWhatHasMovedToThem` and the next. `AcceptedLossTest.aSuccessorThatIsDownDuringARestoreKeepsItsWrites` was expected to fail, and passes since 0.5.0. Those of `ControlLossTest` that restore with listed nodes down now name them as gone.
 - **A test that the wait changed:** `LateSuccessorTest.oneWhoseShardIsListedIsWaitedForAndSaysSo` restores with two listed nodes down, so its control group no longer reopened. It now demands that wait first, names the two as gone, and then makes its old assertions.
 
 **Settled in 0.5.0** by [one identity, one history](one-identity.md). Nothing reopens unasked. A restore waits for every listed node, and one that it does not list keeps its writes in the old cluster. `RestoreTest.nodesThatWereLeftOutAreRefusedAndKeepTheirData`.

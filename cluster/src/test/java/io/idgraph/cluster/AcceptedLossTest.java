@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What tenants see once their shards have gone back to an earlier state. */
 class AcceptedLossTest extends LossFixture {
@@ -307,7 +306,6 @@ class AcceptedLossTest extends LossFixture {
     }
 
     @Test
-    @ExpectedToFail("no running node knows of the move, so the restored home serves, and then outranks its successor")
     void aSuccessorThatIsDownDuringARestoreKeepsItsWrites() {
         TenantEntry tenant = tenantWithHistory(1);
         List<Drive.Image> backups = backUp();
@@ -330,10 +328,16 @@ class AcceptedLossTest extends LossFixture {
         }
         cluster.startStoppedWithoutWaiting();
         cluster.world.runFor(20_000);
-        write(tenant, "cookie:since");
+        assertThat(cluster.failureOf("n1", service -> service.describe(tenant))).isEqualTo(Failure.UNAVAILABLE);
 
+        cluster.nodeMachines().forEach(machine -> mark(machine.name(), true));
+        newcomers.forEach(node -> mark(node, true));
+        List.of("n1", "n2").forEach(cluster::start);
+        cluster.world.runFor(20_000);
         newcomers.forEach(cluster::start);
-        cluster.world.runFor(30_000);
+        cluster.world.runFor(20_000);
+        cluster.startStopped();
+        write(tenant, "cookie:since");
 
         assertThat(idOf(tenant, "cookie:after")).isNotNull();
     }

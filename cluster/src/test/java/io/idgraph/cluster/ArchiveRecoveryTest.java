@@ -20,6 +20,7 @@ import io.idgraph.graph.result.Status;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Machine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -114,6 +115,9 @@ class ArchiveRecoveryTest extends LossFixture {
         cluster.world.runFor(2_000);
         var sibling = backUp();
         cluster.world.runFor(60_000);
+        // The other history must leap past the era that the restore has claimed.
+        cluster.nodeMachines()
+                .forEach(machine -> machine.jumpWallClock(Duration.ofDays(2).toMillis()));
         rebootOn(backups);
         write(tenant, "cookie:only-there");
         archive.snapshotAll();

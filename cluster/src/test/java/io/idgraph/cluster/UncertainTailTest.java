@@ -151,7 +151,9 @@ class UncertainTailTest extends LossFixture {
         cluster.world.runFor(1_000);
         cluster.start(leader);
         cluster.world.runFor(10_000);
-        Event[] later = IntStream.range(0, laterEvents).mapToObj(i -> link(1, "cookie:after-" + i)).toArray(Event[]::new);
+        Event[] later = IntStream.range(0, laterEvents)
+                .mapToObj(i -> link(1, "cookie:after-" + i))
+                .toArray(Event[]::new);
         long end = cluster.write(others(leader).getFirst(), tenant, later).position(laterEvents - 1);
         cluster.world.runFor(12_000);
         keepOnly(leader);

@@ -160,7 +160,10 @@ public final class Control {
         link.start(groupCalls);
         replicas.consult(new CatalogGuide(loop, identity, copy, link, news, heartbeats, clock));
         gathering.start(replicas, news::start);
-        reportProblems(() -> StallSurvey.problems(replicas, copy.catalog(), heartbeats::isKnownToBeLed));
+        // No peer answers a sealed node, so its advice would be to empty their disks.
+        reportProblems(() -> identity.isSealed()
+                ? List.of()
+                : StallSurvey.problems(replicas, copy.catalog(), heartbeats::isKnownToBeLed));
         var lostShards = new LostShardWatch(link, copy, replicas, heartbeats);
         lostShards.start(loop);
         reportProblems(lostShards::problems);

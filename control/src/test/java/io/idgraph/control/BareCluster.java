@@ -242,8 +242,8 @@ final class BareCluster {
     private static void endCensus(Censuses censuses, Loop loop) {
         OpenCensus open = censuses.open();
         if (open != null && censuses.isTakenHere()) {
-            Futures.detach(
-                    censuses.end(new CensusResult(open.number(), List.of(), List.of(), false), loop.millis() + 1_000));
+            Futures.detach(censuses.end(
+                    new CensusResult(open.number(), List.of(), List.of(), false, 0), loop.millis() + 1_000));
         }
     }
 

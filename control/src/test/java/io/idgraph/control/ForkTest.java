@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.identity.RestoreMark;
+import io.idgraph.simulated.Message;
 import io.idgraph.simulated.World;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +82,35 @@ class ForkTest {
     }
 
     @Test
+    void aNodeThatConnectedBeforeTheForkShowedIsKeptOutToo() {
+        Set<List<String>> connected = new HashSet<>();
+        Runnable restore = cluster.backUp(FOUNDERS, true);
+        growAndThen(() -> {
+            restore.run();
+            world.network()
+                    .setFilter(sent -> !concernsNewerNode(sent) || connected.add(List.of(sent.from(), sent.to())));
+            FOUNDERS.forEach(cluster::start);
+            world.runFor(100);
+            cluster.start("n3");
+        });
+        List<Message> delivered = new ArrayList<>();
+        world.network().watchDeliveries(delivered::add);
+        world.network().setFilter(_ -> true);
+        world.runFor(10_000);
+        assertThat(delivered).anyMatch(ForkTest::concernsNewerNode);
+
+        delivered.clear();
+        world.runFor(30_000);
+
+        assertThat(delivered).noneMatch(ForkTest::concernsNewerNode);
+        assertThat(ALL).anyMatch(node -> cluster.problemsOf(node).contains("forked_history"));
+    }
+
+    private static boolean concernsNewerNode(Message message) {
+        return message.from().equals("n3") || message.to().equals("n3");
+    }
+
+    @Test
     void snapshotsFromBeforeARestoreKeepOutItsNodes() {
         Runnable older = cluster.backUp(FOUNDERS, true);
         cluster.markAndStart(FOUNDERS, "word");
@@ -113,7 +146,7 @@ class ForkTest {
         world.machine("n3").kill();
         world.runFor(90_000);
         mishap.run();
-        FOUNDERS.forEach(cluster::start);
+        FOUNDERS.stream().filter(node -> !world.machine(node).isRunning()).forEach(cluster::start);
         world.runFor(20_000);
     }
 

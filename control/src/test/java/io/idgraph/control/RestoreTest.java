@@ -210,6 +210,29 @@ class RestoreTest {
     }
 
     @Test
+    void aSeedThatStartsLastMakesTheRestoreWaitForNodesThatOnlyANewerDirectoryLists() {
+        found(1, FOUNDERS);
+        Runnable restore = cluster.backUp(FOUNDERS, true);
+        cluster.up(NODES.size());
+        world.runFor(30_000);
+        TenantEntry later = cluster.ensureTenant("n0", "later", 1);
+        world.runFor(5_000);
+        restore.run();
+        NODES.forEach(node -> cluster.mark(node, new RestoreMark("word", true, 0)));
+
+        for (String node : NODES.subList(1, NODES.size())) {
+            cluster.start(node);
+            world.runFor(60_000);
+        }
+        assertThat(cluster.problemsOf("n1")).contains("restore_waits").doesNotContain("stalled_shard");
+        cluster.start("n0");
+
+        assertRestored(NODES);
+        assertThat(cluster.<List<TenantEntry>>ask("n0", Administration::tenants))
+                .contains(later);
+    }
+
+    @Test
     void theEraPassesThePositionGivenWhateverTheClocksSay() {
         found(1, FOUNDERS);
         Runnable restore = cluster.backUp(FOUNDERS, false);

@@ -4,8 +4,10 @@ import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivedKeys;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.logarchive.ArchivedLog;
 import io.idgraph.cluster.logarchive.LogObjectName;
+import io.idgraph.cluster.snapshot.NewEras;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
@@ -23,16 +25,25 @@ final class CensusArchive {
     private final Loop loop;
     private final Archives archives;
     private final BackupCatalog backups;
+    private final NewEras eras;
 
     /** By lineage. Closed shards add nothing to the archive, so one reading does for all the rounds of a census. */
     private Map<Long, Long> lastPositions = Map.of();
 
     private int readFor;
 
-    CensusArchive(Loop loop, Archives archives, BackupCatalog backups) {
-        this.loop = loop;
+    CensusArchive(LeaderContext context, Archives archives) {
         this.archives = archives;
-        this.backups = backups;
+        loop = context.loop();
+        backups = context.directory().backups();
+        eras = new NewEras(context);
+    }
+
+    /** One that no other restore has got, whatever the clocks say. It is 0 without an archive. */
+    CompletableFuture<Long> claimEra(long onRecord) {
+        return backups.setting().hasArchive()
+                ? eras.claimAtOnce(archives.open(backups.setting().url()), onRecord)
+                : CompletableFuture.completedFuture(0L);
     }
 
     /** Has the directory take the archive's revocations. Gives false if there is no archive, or it may lack some. */

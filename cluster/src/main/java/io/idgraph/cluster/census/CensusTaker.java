@@ -2,10 +2,12 @@ package io.idgraph.cluster.census;
 
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.OpenCensus;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -47,8 +49,7 @@ public final class CensusTaker {
 
     public CensusTaker(LeaderContext context, Archives archives) {
         this.context = context;
-        archive =
-                new CensusArchive(context.loop(), archives, context.directory().backups());
+        archive = new CensusArchive(context, archives);
         directory = context.directory();
         censuses = directory.censuses();
     }
@@ -129,8 +130,12 @@ public final class CensusTaker {
         return order(rulings)
                 .thenCompose(
                         _ -> census.coversAll() ? archive.applyRevocations() : CompletableFuture.completedFuture(false))
-                .thenCompose(revoked ->
-                        censuses.end(new CensusResult(census.number(), findings, givenUp, revoked), context.deadline()))
+                .thenCompose(revoked -> (census.coversAll()
+                                ? archive.claimEra(eraOnRecord(reports, findings))
+                                : CompletableFuture.completedFuture(0L))
+                        .thenApply(era ->
+                                new CensusResult(census.number(), findings, givenUp, revoked, Math.toIntExact(era))))
+                .thenCompose(result -> censuses.end(result, context.deadline()))
                 .thenRun(() -> LOG.warn(
                         "The census has ended. Of {} tenants that it concerned, {} are set aside. See idgraph census",
                         findings.size(),
@@ -142,8 +147,26 @@ public final class CensusTaker {
                         .map(closed -> call(
                                 closed.shard(),
                                 Method.OPEN_SHARD,
-                                new ByteWriter().varint(closed.shard()).varint(closed.closure())))
+                                new ByteWriter()
+                                        .varint(closed.shard())
+                                        .varint(closed.closure())
+                                        .varint(eraOf(closed, census))))
                         .toList()));
+    }
+
+    private long eraOnRecord(List<ShardReport> reports, List<CensusResult.Finding> findings) {
+        return Stream.concat(
+                        reports.stream().map(ShardReport::closure),
+                        findings.stream()
+                                .map(finding -> Leap.eraOf(finding.verdict().furthest())))
+                .reduce((long) directory.lossSeconds(), Math::max);
+    }
+
+    /** A shard that a restore has closed may open only with a later census, if the taker of the first one stopped. */
+    private int eraOf(ShardReport closed, OpenCensus census) {
+        boolean isRestored =
+                census.coversAll() || closed.generation() <= directory.generationOf(ShardEntry.CONTROL_GROUP);
+        return isRestored ? directory.lossSeconds() : 0;
     }
 
     private CompletableFuture<Void> order(List<Ruling> rulings) {

@@ -45,7 +45,7 @@ public final class ShardCensus {
         calls.serve(
                 Method.OPEN_SHARD,
                 (_, in) -> shards.leaderEvenIfClosed(in.smallVarint())
-                        .open(in.varint())
+                        .open(in.varint(), in.smallVarint())
                         .thenApply(_ -> new ByteWriter()));
         context.loop().every(PERIOD_MILLIS, this::askIfForgotten);
     }

@@ -127,7 +127,11 @@ final class Recovery {
                     end = prefix.end();
                     return freeIfAsked(plan.remains())
                             .thenCompose(_ -> build(prefix, plan.remains()))
-                            .thenCompose(made -> open(made, plan.furthest(), Objects::requireNonNull, !plan.isWhole()));
+                            .thenCompose(made -> open(
+                                    made,
+                                    Math.max(plan.furthest(), plan.remains().furthest()),
+                                    Objects::requireNonNull,
+                                    !plan.isWhole()));
                 });
     }
 
@@ -263,7 +267,9 @@ final class Recovery {
         return CompletableFuture.completedFuture(
                 mayHaveBeenRestored
                         ? Leap.eraPast(onRecord, nowMillis)
-                        : Leap.eraOf(Leap.firstPositionAfter(furthest, nowMillis)));
+                        : Math.max(
+                                Leap.eraOf(Leap.firstPositionAfter(furthest, nowMillis)),
+                                context.directory().lossSeconds()));
     }
 
     private CompletableFuture<Remains> survey(boolean stops) {

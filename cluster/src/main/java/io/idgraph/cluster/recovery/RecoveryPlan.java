@@ -62,7 +62,8 @@ record RecoveryPlan(
                         prefixes.add(new Prefix.OfRecords(home));
                     }
                     // The archive's entries were committed, so they win a tie with uncertain ones.
-                    ofArchive.ifPresent(prefix -> prefixes.add(home.unearned() > 0 && prefix.end() != home.logEnd() ? 0 : prefixes.size(), prefix));
+                    ofArchive.ifPresent(prefix -> prefixes.add(
+                            home.unearned() > 0 && prefix.end() != home.logEnd() ? 0 : prefixes.size(), prefix));
                     return prefixes.stream()
                             .reduce((best, next) -> next.rank() > best.rank() ? next : best)
                             .orElse(null);
@@ -75,13 +76,19 @@ record RecoveryPlan(
      * A higher position does not show that nothing is lost. Another cluster may have archived its own history of the
      * tenant, and a lost leader may have committed other entries in place of the home's uncertain ones.
      */
-    private static CompletableFuture<Optional<String>> doubtOf(@Nullable Prefix prefix, HomeRemains home, long furthestOnRecord) {
+    private static CompletableFuture<Optional<String>> doubtOf(
+            @Nullable Prefix prefix, HomeRemains home, long furthestOnRecord) {
         if (prefix instanceof Prefix.OfArchive of && of.tail() == null) {
-            return of.archived().continues(home).thenApply(keepsAll -> Optional.of("its home may have entries that the archived history lacks").filter(_ -> !keepsAll));
+            return of.archived()
+                    .continues(home)
+                    .thenApply(keepsAll -> Optional.of("its home may have entries that the archived history lacks")
+                            .filter(_ -> !keepsAll));
         }
-        boolean mayDiffer = home.unearned() > 0 && furthestOnRecord > home.certainPosition() && furthestOnRecord != home.position();
-        return CompletableFuture.completedFuture(
-                Optional.of("its entries after position " + home.certainPosition() + " may not be those that were acknowledged").filter(_ -> mayDiffer));
+        boolean mayDiffer =
+                home.unearned() > 0 && furthestOnRecord > home.certainPosition() && furthestOnRecord != home.position();
+        return CompletableFuture.completedFuture(Optional.of("its entries after position " + home.certainPosition()
+                        + " may not be those that were acknowledged")
+                .filter(_ -> mayDiffer));
     }
 
     private static CompletableFuture<Optional<Prefix>> fromArchive(@Nullable ArchivedTenant archived, HomeLog log) {

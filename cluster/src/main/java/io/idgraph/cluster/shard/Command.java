@@ -23,7 +23,7 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
 
     /** In place of a command, says that an {@code ArchiveMarks.Update} follows. Since version 5. */
     static final int ARCHIVED = 0xFC;
-    /** In place of a command, says that the {@link Shard#closure} which follows has ended. Since version 5. */
+    /** In place of a command, says that the {@link Shard#closure} which follows has ended, and in which era. Since version 5. */
     static final int OPEN_SHARD = 0xFD;
 
     /** In place of a kind, says that requests come first. Version 1 has none. */

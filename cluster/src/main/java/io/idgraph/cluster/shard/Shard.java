@@ -35,7 +35,7 @@ public final class Shard implements StateMachine {
     /** The {@link #closure} of a shard that serves. */
     public static final long OPEN = 0;
 
-    private static final int FORMAT_VERSION = 5;
+    static final int FORMAT_VERSION = 5;
     private static final Section[] SECTIONS = Section.values();
 
     /** As in live traffic. A backfill's log takes about three times as long to replay, and a split's far longer. */
@@ -116,11 +116,13 @@ public final class Shard implements StateMachine {
         return closure;
     }
 
-    /** Does nothing if the shard has gone back again since. */
-    public CompletableFuture<Void> open(long closureJudged) {
+    /** Its tenants go on in this era at least. Does nothing if the shard has gone back again since. */
+    public CompletableFuture<Void> open(long closureJudged, int era) {
         GroupCalls.requireLeader(group);
         return Objects.requireNonNull(proposer)
-                .propose(1 + Long.BYTES, out -> out.u8(Command.OPEN_SHARD).i64(closureJudged));
+                .propose(
+                        1 + 2 * Long.BYTES,
+                        out -> out.u8(Command.OPEN_SHARD).i64(closureJudged).i64(era));
     }
 
     public Histories histories() {
@@ -276,7 +278,7 @@ public final class Shard implements StateMachine {
                 context.beat().countWrites(batch.parts().size());
                 results.add(mixedBatches.accept(batch, freshAt));
             } else if (in.skipIf(Command.OPEN_SHARD)) {
-                closure = in.i64() == closure ? OPEN : closure;
+                applyOpening(in.i64(), in.i64());
                 results.add(CompletableFuture.completedFuture(null));
             } else if (in.skipIf(Command.ARCHIVED)) {
                 histories.archived().apply(ArchiveMarks.Update.read(in));
@@ -359,6 +361,15 @@ public final class Shard implements StateMachine {
     public void resumeUnderNewLeader() {
         long freshAt = logFreshAt();
         tenants.values().forEach(tenant -> tenant.leaderChanged(freshAt));
+    }
+
+    private void applyOpening(long closureJudged, long era) {
+        if (isClosed() && closureJudged == closure) {
+            if (era > closure) {
+                leapPast(Math.toIntExact(era));
+            }
+            closure = OPEN;
+        }
     }
 
     private void leapPast(int seconds) {
@@ -478,22 +489,5 @@ public final class Shard implements StateMachine {
         void leadershipChanged(Shard shard, boolean leading);
 
         void closed(Shard shard);
-    }
-
-    /** The ordinal is stored. */
-    private enum Section {
-        TENANT,
-        LOG,
-        CHANGES,
-        /** Part of another chunk, such as a giant profile, that would not fit in a message. */
-        FRAGMENT,
-        LEAP,
-        MIXED_RECEIPTS,
-        ARCHIVED,
-        CLOSURE;
-
-        ByteWriter label() {
-            return new ByteWriter().u8(FORMAT_VERSION).constant(this);
-        }
     }
 }

@@ -12,11 +12,12 @@ public record NewEras(LeaderContext context) {
 
     /** One that passes the clock, the era on record and every claim in the archive, and that is claimed there. */
     public CompletableFuture<Long> claim(Archive archive, long onRecord) {
-        return new Patience(context.loop(), PATIENCE_MILLIS)
-                .with(() -> {
-                    long least = Leap.eraPast(onRecord, context.directory().roughMillis());
-                    return Eras.claim(archive, least, onRecord, context.loop().random());
-                })
-                .thenApply(Leap::requireUsable);
+        return new Patience(context.loop(), PATIENCE_MILLIS).with(() -> claimAtOnce(archive, onRecord));
+    }
+
+    /** The same, for a caller that tries again by itself. */
+    public CompletableFuture<Long> claimAtOnce(Archive archive, long onRecord) {
+        long least = Leap.eraPast(onRecord, context.directory().roughMillis());
+        return Eras.claim(archive, least, onRecord, context.loop().random()).thenApply(Leap::requireUsable);
     }
 }

@@ -48,6 +48,9 @@ public interface Administration {
     /** Never fails: see {@link ClusterView#controlLeader}. */
     CompletableFuture<ClusterView> cluster();
 
+    /** That of the cluster which this node is in. A restore changes it. Call it on the loop. */
+    String clusterId();
+
     /**
      * Starts moving everything off a node. Fails with {@code NOT_FOUND}, or with {@code CONFLICT} if fewer than three
      * nodes would be left.

@@ -9,8 +9,10 @@ import java.util.List;
  *
  * @param givenUp the stand-ins that must be built again
  * @param hasAppliedRevocations whether the directory now has those of the archive
+ * @param era the one that a restored cluster has claimed in its archive, or 0
  */
-public record CensusResult(int number, List<Finding> findings, List<Integer> givenUp, boolean hasAppliedRevocations) {
+public record CensusResult(
+        int number, List<Finding> findings, List<Integer> givenUp, boolean hasAppliedRevocations, int era) {
     /**
      * A tenant's verdict, and where it lies. One that has no name of its own in the directory is listed as lost.
      *
@@ -36,11 +38,18 @@ public record CensusResult(int number, List<Finding> findings, List<Integer> giv
     }
 
     public static CensusResult read(ByteReader in) {
-        return new CensusResult(in.smallVarint(), in.list(Finding::read), in.list(ByteReader::smallVarint), in.bool());
+        return new CensusResult(
+                in.smallVarint(),
+                in.list(Finding::read),
+                in.list(ByteReader::smallVarint),
+                in.bool(),
+                in.smallVarint());
     }
 
     public void writeTo(ByteWriter out) {
         out.varint(number).list(findings, Finding::writeTo);
-        out.list(givenUp, (standIn, item) -> item.varint(standIn)).bool(hasAppliedRevocations);
+        out.list(givenUp, (standIn, item) -> item.varint(standIn))
+                .bool(hasAppliedRevocations)
+                .varint(era);
     }
 }

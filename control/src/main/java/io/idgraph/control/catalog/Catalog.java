@@ -169,9 +169,13 @@ public final class Catalog {
         return first == null ? 0 : KeyHash.of("cluster " + first.entry().seed()).first();
     }
 
-    /** When the control group last lost changes, in seconds since 2025, or 0. */
+    /** When the control group last lost changes, in seconds since 2025, or the later era claimed for that. It is 0 before any loss. */
     public int lossSeconds() {
         return lossSeconds;
+    }
+
+    void goOnIn(int era) {
+        lossSeconds = Math.max(lossSeconds, era);
     }
 
     /** The changes after a version, or null if they are no longer all kept, or it is from another history. */

@@ -28,6 +28,7 @@ record LossChanges(Catalog catalog) {
             result.givenUp().forEach(new StandInChanges(catalog)::giveUp);
             result.findings().forEach(this::list);
             catalog.losses().release();
+            catalog.goOnIn(result.era());
         }
     }
 

@@ -56,7 +56,9 @@ public record IdentityScreen(Identity identity, Supplier<Catalog> directory) imp
         return plan == null || plan.admits(peer, Objects.requireNonNull(theirs.seal()))
                 ? null
                 : new Objection(
-                        Identity.OTHER_CLUSTER, "is marked for a restore that has gone on without it. " + START_EMPTY);
+                        Identity.OTHER_CLUSTER,
+                        "is marked for a restore that has gone on without it, and may hold data that the restore lacks. To include it, put all the directories back and restore again. "
+                                + "Otherwise stop it, or start it on an empty directory, without init");
     }
 
     private @Nullable Objection objectionToMember(Greeting own, Greeting theirs) {

@@ -109,6 +109,10 @@ public final class CatalogCopy {
     /** Updates may come late, twice, or from a node that is behind. */
     void take(Update update) {
         if (update instanceof Update.Whole(Catalog whole) && whole.hasSkipped(catalog.version())) {
+            if (forkedVersion != catalog.version()) {
+                // The fork screen acts at handshakes, and these were made before the fork showed.
+                network.disconnectAll();
+            }
             forkedVersion = catalog.version();
         } else {
             takeFromAnyHistory(update);

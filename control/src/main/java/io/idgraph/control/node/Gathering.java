@@ -5,6 +5,7 @@ import io.idgraph.control.api.StallReport;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
+import io.idgraph.control.identity.ClusterId;
 import io.idgraph.control.identity.Identity;
 import io.idgraph.control.identity.RestorePlan;
 import io.idgraph.control.identity.RestorePlanner;
@@ -95,6 +96,10 @@ public final class Gathering {
         return identity.cluster().isKnown()
                 && !identity.isSealed()
                 && (plan == null || !plan.isAwaitedBy(copy.catalog()));
+    }
+
+    ClusterId cluster() {
+        return identity.cluster();
     }
 
     /** A node that answers is not given up. */

@@ -199,6 +199,11 @@ public final class LocalAdministration implements Administration {
         return view;
     }
 
+    @Override
+    public String clusterId() {
+        return gathering.cluster().toString();
+    }
+
     private CompletableFuture<ClusterView> fetchView() {
         return link.askLeader(Ask.VIEW, _ -> {}, loop.millis() + VIEW_MILLIS)
                 .thenApply(ClusterViews::read)

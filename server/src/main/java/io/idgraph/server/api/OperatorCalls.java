@@ -13,7 +13,6 @@ import io.idgraph.server.http.Response;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls about the cluster and this node. */
@@ -38,14 +37,18 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                 Route.get("/readyz", Access.OPEN, this::readiness).as(Route.Kind.PROBE));
     }
 
+    private record Overview(String id, ClusterView view, List<String> unconfirmed) {}
+
     private CompletableFuture<Response> cluster(Call call) {
         Administration administration = backend.administration();
         return call.onLoop(() -> administration
                         .cluster()
-                        .thenApply(view -> Map.entry(view, administration.cachedUnconfirmedLeavers())))
-                .thenApply(both -> Response.json(json -> {
-                    ClusterView view = both.getKey();
-                    JsonParts.texts(json, "unconfirmed_nodes", both.getValue());
+                        .thenApply(view -> new Overview(
+                                administration.clusterId(), view, administration.cachedUnconfirmedLeavers())))
+                .thenApply(overview -> Response.json(json -> {
+                    ClusterView view = overview.view();
+                    json.writeStringField("id", overview.id());
+                    JsonParts.texts(json, "unconfirmed_nodes", overview.unconfirmed());
                     JsonParts.objects(json, "nodes", view.nodes(), node -> {
                         json.writeStringField("id", node.id());
                         json.writeStringField("url", node.url());
