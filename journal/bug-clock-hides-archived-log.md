@@ -9,3 +9,5 @@ dated in the future gets a new one as soon as it changes. `ArchiveRestoreTest` c
 
 Reading every kept object needs no clock, but costs a week of log for a day's. A clock in the catalog that never goes back would stop all pruning after one wrong year.
 Pruning still goes by dates: a snapshot dated in the future keeps itself, and those around it, until that date has passed.
+
+The rule for a shard's objects still missed some, and was [replaced](bug-misdated-archive.md) by numbers in the manifest.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.history.ScratchFile;
@@ -242,7 +243,7 @@ class ArchivedLogTest extends LossFixture {
 
     private ArchivedLog load(long id, List<TenantEntry> tenants) {
         var starts = tenants.stream()
-                .map(tenant -> new ArchivedLog.Start(tenant.lineage().id(), 0, 0, 0))
+                .map(tenant -> new ArchivedLog.Start(tenant.lineage().id(), 0, 0, 0, LogExtent.UNKNOWN))
                 .toList();
         return await(ArchivedLog.load(reader.loop(), scratch, archive, id, starts));
     }

@@ -10,6 +10,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.SimulatedStore;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -99,6 +100,20 @@ class RestoredKeysTest extends LossFixture {
         revoke();
         restore(backups, NODES, false);
 
+        assertThat(census().areKeysSuspended()).isTrue();
+        assertAnswer(REVOKED, Failure.UNAVAILABLE);
+    }
+
+    @Test
+    void norDoesOneThatNeverGotItsFirstRegisterThoughTheTenantsServe() {
+        setArchive();
+        SimulatedStore store = cluster.world.store(ARCHIVE);
+        store.setFull(true);
+        cluster.world.runFor(1_000);
+        store.names().stream().filter(name -> !name.endsWith("/claim")).forEach(store::lose);
+        restore(backUpAndRevoke(), NODES, false);
+
+        assertThat(census().isOpen()).isFalse();
         assertThat(census().areKeysSuspended()).isTrue();
         assertAnswer(REVOKED, Failure.UNAVAILABLE);
     }

@@ -6,6 +6,8 @@ import io.idgraph.control.api.KeyHash;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Keeps revoked keys revoked when a cluster or a tenant goes back. */
@@ -17,16 +19,28 @@ public record ArchivedKeys(Loop loop, Archives archives, BackupCatalog catalog) 
 
     /**
      * For a cluster that has gone back: all that its archive knows of. It fails while the archive is out of reach, or has
-     * no register, as when a directory is not mounted.
+     * neither a register nor this cluster's folder, as when a directory is not mounted.
      */
     public CompletableFuture<Revocations> revocations() {
         return Futures.attempt(() -> {
             Archive archive = archives.open(catalog.setting().url());
-            return Registers.read(archive).thenApply(registers -> {
-                long latest =
-                        registers.latestWithKeys().orElseThrow(() -> archive.damaged("it has no register of keys"));
-                return new Revocations(registers.revoked(), !registers.isClosed(latest));
+            return Registers.read(archive).thenCompose(registers -> {
+                if (registers.latestWithKeys().isEmpty()) {
+                    return noneYet(archive);
+                }
+                long latest = registers.latestWithKeys().getAsLong();
+                return CompletableFuture.completedFuture(new Revocations(registers.revoked(), !registers.isClosed(latest)));
             });
+        });
+    }
+
+    /** The cluster stopped before its first register was saved, so no revocation was ever confirmed as archived. */
+    private CompletableFuture<Revocations> noneYet(Archive archive) {
+        return archive.clusters().thenApply(folders -> {
+            if (Collections.disjoint(folders, catalog.ownClusters())) {
+                throw archive.damaged("it has no register of keys");
+            }
+            return new Revocations(List.of(), false);
         });
     }
 

@@ -17,10 +17,13 @@ import java.util.concurrent.CompletableFuture;
 /** Answers a {@link LogSurvey} for the shards that this node leads. */
 record HomeLogs(Shards shards) {
     void serve(Calls calls) {
-        calls.serve(
-                Method.SURVEY_LOGS,
-                (_, in) -> CompletableFuture.completedFuture(new ByteWriter()
-                        .list(partsOn(shards.leader(in.smallVarint()), in.i64()), LogSurvey.Part::writeTo)));
+        calls.serve(Method.SURVEY_LOGS, (_, in) -> {
+            Shard shard = shards.leader(in.smallVarint());
+            long cluster = in.i64();
+            return CompletableFuture.completedFuture(new ByteWriter()
+                    .varint(shard.histories().archived().objectsUnder(cluster))
+                    .list(partsOn(shard, cluster), LogSurvey.Part::writeTo));
+        });
     }
 
     private List<LogSurvey.Part> partsOn(Shard shard, long cluster) {

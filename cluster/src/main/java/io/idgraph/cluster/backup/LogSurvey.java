@@ -1,5 +1,6 @@
 package io.idgraph.cluster.backup;
 
+import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.rpc.Futures;
@@ -10,6 +11,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,7 @@ final class LogSurvey {
     private final BackupContext context;
     private final long cluster;
     private final Map<Integer, Home> homes = new HashMap<>();
+    private LogExtent extent = LogExtent.UNKNOWN;
 
     /**
      * One tenant's log, which lies on its home and on the homes that it had before.
@@ -61,18 +65,25 @@ final class LogSurvey {
         return homes.get(tenant);
     }
 
+    /** A shard that did not answer has its last count. */
+    LogExtent extent() {
+        return extent;
+    }
+
     /** Never fails. */
     CompletableFuture<Void> refresh() {
         List<Integer> shards = context.directory().shards();
         Map<Integer, List<Part>> byTenant = new HashMap<>();
+        SortedMap<Integer, Long> objects = new TreeMap<>(extent.objects());
         return Sweep.over(
                         shards,
                         shards.size(),
-                        shard -> ask(shard)
+                        shard -> ask(shard, objects)
                                 .thenAccept(parts -> parts.forEach(part -> byTenant.computeIfAbsent(
                                                 part.span().tenant(), _ -> new ArrayList<>())
                                         .add(part))))
                 .thenRun(() -> {
+                    extent = new LogExtent(objects);
                     homes.clear();
                     byTenant.forEach(this::join);
                 });
@@ -98,11 +109,14 @@ final class LogSurvey {
         }
     }
 
-    private CompletableFuture<List<Part>> ask(int shard) {
+    private CompletableFuture<List<Part>> ask(int shard, Map<Integer, Long> objects) {
         ByteWriter request = new ByteWriter().varint(shard).i64(cluster);
         return context.groups()
                 .toLeader(shard, Method.SURVEY_LOGS, request, context.deadline())
-                .thenApply(reply -> reply.list(Part::read))
+                .thenApply(reply -> {
+                    objects.put(shard, reply.varint());
+                    return reply.list(Part::read);
+                })
                 .exceptionally(Futures.fallingBackTo(List::of));
     }
 }

@@ -22,7 +22,7 @@ record Retention(long nowMillis, long keepMillis, boolean isAgreed) {
 
     /**
      * Even an idle tenant gets one a day: that replaces one which has rotted, and lets the shards' old logs go. One that is
-     * dated in the future does not say which objects of the log follow it, so it is replaced as soon as any do.
+     * dated in the future would not age, so it is replaced as soon as the tenant changes.
      */
     boolean isStale(SavedSnapshot newest, long position) {
         long age = ageOf(newest.id());

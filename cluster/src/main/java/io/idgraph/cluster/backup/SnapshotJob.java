@@ -3,6 +3,8 @@ package io.idgraph.cluster.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.SavedSnapshot;
@@ -62,7 +64,9 @@ record SnapshotJob(BackupContext context, List<TenantEntry> tenants, Job job) {
                 tenant.lineage().id(),
                 context.directory().roughMillis(),
                 context.loop().random());
-        return context.taker().take(tenant, archive.url(), id).thenApply(SnapshotManifest::saved);
+        return context.taker()
+                .take(tenant, archive.url(), id, LogExtent.UNKNOWN)
+                .thenApply(SnapshotManifest::saved);
     }
 
     private CompletableFuture<Void> takeAll(Function<TenantEntry, CompletableFuture<SavedSnapshot>> take) {

@@ -55,7 +55,7 @@ final class SnapshotSchedule {
         for (TenantEntry tenant : context.catalog().tenants()) {
             TenantBackup known = find(tenant.lineage().id());
             TenantBackup backup = known != null ? known : new TenantBackup(context, destination, findings, tenant);
-            backup.update(tenant, survey.homeOf(tenant.id()));
+            backup.update(tenant, survey.homeOf(tenant.id()), survey.extent());
             present.put(tenant.lineage().id(), backup);
         }
         byLineage = present;

@@ -3,6 +3,7 @@ package io.idgraph.cluster.backup;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Archives.Destination;
+import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.archive.SnapshotListing;
@@ -43,6 +44,7 @@ final class TenantBackup {
     private TenantEntry tenant;
     private LogSurvey.@Nullable Home home;
     private @Nullable SnapshotListing listing;
+    private LogExtent logExtent = LogExtent.UNKNOWN;
     private long relistAt;
     private boolean isBusy;
     private boolean needsNewStart;
@@ -69,10 +71,11 @@ final class TenantBackup {
     }
 
     /** A recovery gives the tenant another internal ID, and perhaps a log that does not continue the archive's. */
-    void update(TenantEntry entry, LogSurvey.@Nullable Home surveyed) {
+    void update(TenantEntry entry, LogSurvey.@Nullable Home surveyed, LogExtent extent) {
         needsNewStart |= entry.id() != tenant.id();
         tenant = entry;
         home = surveyed;
+        logExtent = extent;
         if (isUnborn && surveyed != null) {
             isUnborn = false;
             snapshots.ended(context.loop().millis(), null);
@@ -148,7 +151,7 @@ final class TenantBackup {
                 context.loop().random());
         boolean wasNeeded = needsNewStart;
         needsNewStart = false;
-        return Futures.attempt(() -> context.taker().take(tenant, archive.url(), id))
+        return Futures.attempt(() -> context.taker().take(tenant, archive.url(), id, logExtent))
                 .handle((manifest, thrown) -> {
                     isUnborn = thrown != null
                             && home == null

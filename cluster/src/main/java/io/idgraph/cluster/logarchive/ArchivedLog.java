@@ -1,6 +1,7 @@
 package io.idgraph.cluster.logarchive;
 
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
@@ -38,13 +39,14 @@ public final class ArchivedLog {
     private static final int FETCHES_AT_ONCE = 8;
 
     /** Where a snapshot ends, and when it was begun. */
-    public record Start(long lineage, long position, long digest, long millis) {
+    public record Start(long lineage, long position, long digest, long millis, LogExtent logBefore) {
         public static Start of(SnapshotManifest snapshot) {
             return new Start(
                     snapshot.lineage().id(),
                     snapshot.position(),
                     snapshot.head().digest(),
-                    snapshot.id().begunMillis());
+                    snapshot.id().begunMillis(),
+                    snapshot.logBefore());
         }
     }
 
@@ -71,8 +73,7 @@ public final class ArchivedLog {
             Loop loop, ScratchFile scratch, Archive archive, long cluster, Collection<Start> starts) {
         var log = new ArchivedLog(loop, scratch, archive);
         starts.forEach(start -> log.tenants.put(start.lineage(), log.new Gatherer(start)));
-        long oldest = starts.stream().mapToLong(Start::millis).min().orElse(Long.MAX_VALUE);
-        return log.namesSince(cluster, oldest)
+        return log.namesSince(cluster, starts)
                 .thenCompose(log::sortAll)
                 .thenApply(_ -> log)
                 .whenComplete((_, thrown) -> Optional.ofNullable(thrown).ifPresent(_ -> log.close()));
@@ -115,7 +116,7 @@ public final class ArchivedLog {
         spool.close();
     }
 
-    private CompletableFuture<List<LogObjectName>> namesSince(long cluster, long millis) {
+    private CompletableFuture<List<LogObjectName>> namesSince(long cluster, Collection<Start> starts) {
         List<LogObjectName> wanted = new ArrayList<>();
         return patience.with(() -> LogObjectName.shards(archive, cluster))
                 .thenCompose(shards -> Sweep.over(
@@ -123,11 +124,23 @@ public final class ArchivedLog {
                         shard -> patience.with(() -> LogObjectName.list(archive, cluster, shard))
                                 .thenAccept(names -> {
                                     noteMissing(names);
-                                    wanted.addAll(LogObjectName.since(names, millis));
+                                    wanted.addAll(after(starts, shard, names));
                                 })))
                 .thenApply(_ -> wanted.stream()
                         .sorted(Comparator.comparingLong(LogObjectName::millis).thenComparing(LogObjectName::text))
                         .toList());
+    }
+
+    /** The numbers say which may follow a snapshot. The dates add those that a shard has numbered again after a loss. */
+    private static List<LogObjectName> after(Collection<Start> starts, int shard, List<LogObjectName> names) {
+        long first = starts.stream()
+                .mapToLong(start -> start.logBefore().objectsOf(shard))
+                .min()
+                .orElse(Long.MAX_VALUE);
+        long oldest = starts.stream().mapToLong(Start::millis).min().orElse(Long.MAX_VALUE);
+        return names.stream()
+                .filter(name -> name.sequence() >= first || name.millis() >= oldest - LogObjectName.CLOCK_MARGIN_MILLIS)
+                .toList();
     }
 
     private void noteMissing(List<LogObjectName> ofShard) {

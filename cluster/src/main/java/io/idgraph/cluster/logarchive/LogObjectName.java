@@ -47,20 +47,6 @@ public record LogObjectName(long cluster, int shard, long millis, long sequence,
                         .toList());
     }
 
-    /**
-     * Those of a shard's objects that a snapshot of that time may need. The clocks may have been set back since, so all
-     * that follow a wanted one are wanted, and so are the shard's last.
-     */
-    public static List<LogObjectName> since(List<LogObjectName> ofShard, long millis) {
-        List<LogObjectName> inOrder = ofShard.stream()
-                .sorted(Comparator.comparingLong(LogObjectName::sequence))
-                .toList();
-        return inOrder.stream()
-                .dropWhile(name ->
-                        name.millis() < Math.min(millis, inOrder.getLast().millis()) - CLOCK_MARGIN_MILLIS)
-                .toList();
-    }
-
     /** Those of a shard's objects that follow a missing one. The oldest are pruned, so only one between two others can be missed. */
     public static List<LogObjectName> afterMissing(List<LogObjectName> ofShard) {
         Set<Long> sequences = ofShard.stream().map(LogObjectName::sequence).collect(Collectors.toSet());

@@ -2,6 +2,7 @@ package io.idgraph.cluster.snapshot;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.control.api.TenantLineage;
@@ -23,7 +24,8 @@ public record SnapshotManifest(
         long seed,
         SnapshotHead head,
         SnapshotPart home,
-        List<SnapshotPart> slices) {
+        List<SnapshotPart> slices,
+        LogExtent logBefore) {
 
     /** Also stands for the formats of the records and the home, which are those of a shard's checkpoint. */
     private static final int FORMAT = 5;
@@ -41,12 +43,16 @@ public record SnapshotManifest(
                 in.i64(),
                 SnapshotHead.read(in),
                 SnapshotPart.read(in),
-                in.list(SnapshotPart::read));
+                in.list(SnapshotPart::read),
+                LogExtent.read(in));
     }
 
     public ByteWriter writeTo(ByteWriter out) {
         out.u8(FORMAT).add(id::writeTo).string(name).add(lineage::writeTo).i64(seed);
-        return out.add(head::writeTo).add(home::writeTo).list(slices, SnapshotPart::writeTo);
+        return out.add(head::writeTo)
+                .add(home::writeTo)
+                .list(slices, SnapshotPart::writeTo)
+                .add(logBefore::writeTo);
     }
 
     public long position() {

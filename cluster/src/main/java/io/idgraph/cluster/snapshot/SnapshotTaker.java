@@ -2,6 +2,7 @@ package io.idgraph.cluster.snapshot;
 
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
@@ -28,10 +29,11 @@ public record SnapshotTaker(LeaderContext context, Archives archives) {
     private static final long UPLOADS_END_MILLIS = 20_000;
 
     /** One attempt. It fails once a part's node is lost or the archive stops taking objects, and leaves no manifest. */
-    public CompletableFuture<SnapshotManifest> take(TenantEntry tenant, String url, SnapshotId id) {
+    public CompletableFuture<SnapshotManifest> take(
+            TenantEntry tenant, String url, SnapshotId id, LogExtent logBefore) {
         var patience = new Patience(context.loop(), PATIENCE_MILLIS);
         return patience.with(() -> open(tenant))
-                .thenCompose(opened -> upload(tenant, url, id, opened))
+                .thenCompose(opened -> upload(tenant, url, id, logBefore, opened))
                 .thenCompose(manifest -> patience.with(() -> archives.open(url)
                                 .put(Layout.manifest(manifest.saved()), manifest.writeTo(new ByteWriter())))
                         .thenApply(_ -> manifest));
@@ -48,7 +50,7 @@ public record SnapshotTaker(LeaderContext context, Archives archives) {
     }
 
     private CompletableFuture<SnapshotManifest> upload(
-            TenantEntry tenant, String url, SnapshotId id, ByteReader opened) {
+            TenantEntry tenant, String url, SnapshotId id, LogExtent logBefore, ByteReader opened) {
         var head = SnapshotHead.read(opened);
         List<SnapshotUploads.Pin> pins = new ArrayList<>(List.of(SnapshotUploads.Pin.read(opened)));
         pins.addAll(opened.list(SnapshotUploads.Pin::read));
@@ -77,7 +79,8 @@ public record SnapshotTaker(LeaderContext context, Archives archives) {
                         tenant.seed(),
                         head,
                         parts[0],
-                        List.of(parts).subList(1, parts.length)));
+                        List.of(parts).subList(1, parts.length),
+                        logBefore));
     }
 
     /** Once another part has failed it stops asking, which ends the upload. */
