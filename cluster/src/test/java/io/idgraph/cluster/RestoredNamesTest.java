@@ -13,6 +13,7 @@ import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.TenantRecord;
@@ -112,6 +113,26 @@ class RestoredNamesTest extends GrownClusterFixture {
 
         assertThat(listed("t").id()).isEqualTo(HEIR);
         assertHasBothEvents("t");
+    }
+
+    @Test
+    void aTenantWithASliceOnAShardThatIsGoneIsSetAside() {
+        var stranded = new TenantEntry(900, "stranded", 0, 1, 1, List.of(9));
+        var ref = new TenantRef(stranded.id(), stranded.seed());
+        List<byte[]> home = FaultyPeer.homeFrom(9);
+        var peer = new FaultyPeer(cluster.world);
+        peer.send(
+                Method.ADOPT_HOME, FaultyPeer.transfer(1, ref, new Chunk(1, 1, 0, Chunk.Ends.ARRAY, home.getFirst())));
+        peer.send(
+                Method.ADOPT_HOME,
+                FaultyPeer.transfer(1, ref, new Chunk(1, 1, 1, Chunk.Ends.TRANSFER, home.getLast())));
+        cluster.world.runFor(5_000);
+
+        assertThat(restoreUnder(service -> service.describe(stranded)))
+                .doesNotContainNull()
+                .contains(Failure.SET_ASIDE);
+
+        assertThat(census().verdicts().get("lost-900").cause()).contains("shard 9 no longer exists");
     }
 
     /** The heir has the link, and lacks the retraction. The backup must follow at once, before this release upgrades it. */

@@ -2,7 +2,7 @@ package io.idgraph.cluster;
 
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.RecoveryProgress;
@@ -67,27 +67,55 @@ class RestoredRecoveryTest extends GrownClusterFixture {
     void halfAReplayIsNeverServedAndWhatTheDisksHoldIsKept(Stage stage, List<String> nodes, int partitions) {
         recoverWithBackups(partitions);
         TenantEntry recovered = listed();
-        boolean recoveredOutlivesRestore = view().shards().stream()
+        boolean recoveredGoesBack = view().shards().stream()
                 .filter(shard -> shard.id() == recovered.home()
                         || recovered.wantedShards().contains(shard.id()))
-                .allMatch(shard -> !nodes.containsAll(shard.replicas()));
+                .anyMatch(shard -> nodes.containsAll(shard.replicas()));
+        // The original's shard has freed it, and the successor's has gone back to before it was finished.
+        boolean isStranded = recoveredGoesBack && !nodes.containsAll(NEWCOMERS) && stage != Stage.NAMED;
 
         List<Failure> failures = restoreUnderWrites(stage, nodes);
 
         assertThat(failures).doesNotContain(Failure.UNKNOWN_TENANT);
-        assertThat(serving()).allMatch(this::hasAllItHad);
-        assertThat(acknowledgedSince).allMatch(identifier -> idOf(listed(), identifier) != null);
-        if (nodes.equals(ALL)) {
-            recoverIfSetAside(listed(), RecoveryRequest.EXACT);
-            assertThat(hasAllItHad(listed())).isTrue();
+        assertThat(all()).extracting(TenantEntry::name).containsExactly("t");
+        if (isStranded) {
+            assertNeedsConsent(stage);
+            return;
         }
-        all().forEach(tenant -> recoverIfSetAside(tenant, RecoveryRequest.WITH_LOSS));
-        if (nodes.containsAll(NEWCOMERS) || recoveredOutlivesRestore) {
-            assertThat(serving()).anyMatch(this::hasAllItHad);
+        boolean wasSetAside = recoveredGoesBack && stage != Stage.SERVING && stage != Stage.NAMED;
+        assertThat(acknowledgedSince.isEmpty()).isEqualTo(wasSetAside);
+        if (wasSetAside) {
+            cluster.recover(listed(), RecoveryRequest.EXACT);
         }
-        if (recoveredOutlivesRestore) {
-            assertThat(serving()).anyMatch(tenant -> idOf(tenant, "cookie:recovered") != null);
-        }
+        assertHasAllItHad();
+        assertThat(idOf(listed(), "cookie:recovered") == null).isEqualTo(recoveredGoesBack);
+        cluster.world.runFor(15_000);
+        assertThat(parts()).extracting(TenantLoad::tenant).containsOnly(listed().id());
+    }
+
+    @Test
+    void oneBackupMayBeRestoredTwice() {
+        recoverWithBackups(1);
+
+        restoreUnderWrites(Stage.SET_ASIDE, ALL);
+        cluster.recover(listed(), RecoveryRequest.EXACT);
+        restoreUnderWrites(Stage.SET_ASIDE, ALL);
+        cluster.recover(listed(), RecoveryRequest.EXACT);
+
+        assertHasAllItHad();
+    }
+
+    @Test
+    void aLaterBackupBringsTheRecoveredTenantBack() {
+        recoverWithBackups(1);
+        backUp(Stage.NAMED);
+
+        restoreUnderWrites(Stage.SERVING, ALL);
+        assertThat(listed().id()).isEqualTo(original.id());
+        assertThat(restoreUnderWrites(Stage.NAMED, ALL)).doesNotContain(Failure.UNKNOWN_TENANT);
+
+        assertHasAllItHad();
+        assertThat(idOf(listed(), "cookie:recovered")).isNotNull();
     }
 
     @Test
@@ -130,7 +158,7 @@ class RestoredRecoveryTest extends GrownClusterFixture {
 
     private void recoverAndWrite() {
         CompletableFuture<RecoveryProgress> recovery = recoverInBackground();
-        backUpOnce(Stage.HALF_REPLAYED, () -> standInPosition() > 0);
+        backUpOnce(Stage.HALF_REPLAYED, () -> standInPosition() > 100);
         assertThat(standInPosition()).isLessThan(EVENTS);
         backUpOnce(Stage.REPLAYED, () -> standInPosition() > 2 * EVENTS);
         backUpOnce(Stage.NAMED, recovery::isDone);
@@ -196,24 +224,31 @@ class RestoredRecoveryTest extends GrownClusterFixture {
         return failures;
     }
 
-    /** A tenant whose records the restore has taken has no prefix left. */
-    private void recoverIfSetAside(TenantEntry tenant, RecoveryRequest request) {
-        if (cluster.failureOf("n1", service -> service.describe(tenant)) != null) {
-            Throwable refusal = catchThrowable(() -> cluster.recover(tenant, request));
-            assertThat(refusal == null || refusal.getMessage().contains("no exact prefix"))
-                    .as("%s", refusal)
-                    .isTrue();
+    /** What the successor had replayed is a prefix, which the operator may settle for. */
+    private void assertNeedsConsent(Stage stage) {
+        boolean hasPrefix = stage == Stage.HALF_REPLAYED || stage == Stage.REPLAYED;
+        assertThat(acknowledgedSince).isEmpty();
+        assertThatThrownBy(() -> cluster.recover(listed(), RecoveryRequest.EXACT))
+                .hasMessageContaining(hasPrefix ? "--yes" : "no exact prefix");
+        if (stage == Stage.REPLAYED) {
+            cluster.recover(listed(), RecoveryRequest.WITH_LOSS);
+            assertHasAllItHad();
         }
     }
 
-    private boolean hasAllItHad(TenantEntry tenant) {
-        return Stream.of("cookie:kept", "cookie:c0", "cookie:c" + (EVENTS - 1))
+    private void assertHasAllItHad() {
+        TenantEntry tenant = listed();
+        assertThat(List.of("cookie:kept", "cookie:c0", "cookie:c" + (EVENTS - 1)))
                 .allMatch(identifier -> idOf(tenant, identifier) != null);
+        assertThat(acknowledgedSince).allMatch(identifier -> idOf(tenant, identifier) != null);
+        write(tenant, "cookie:last");
     }
 
-    private List<TenantEntry> serving() {
-        return all().stream()
-                .filter(tenant -> cluster.failureOf("n1", service -> service.describe(tenant)) == null)
+    private List<TenantLoad> parts() {
+        return ALL.stream()
+                .flatMap(node -> cluster.node(node).loads().stream())
+                .flatMap(shard -> shard.tenants().stream())
+                .filter(part -> part.size().bytes() > 0)
                 .toList();
     }
 

@@ -4,7 +4,7 @@ import io.idgraph.cluster.NodeSettings;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.CensusView;
 import io.idgraph.control.api.ControlSettings;
-import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.catalog.Change;
 import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.platform.Beat;
 import io.idgraph.replication.Group;
@@ -36,9 +36,7 @@ final class Drill {
     private static final int STEPS = 4;
     private static final int NODES_MAX = 7;
     private static final long REBUILD_MILLIS = 4_000;
-    private static final long CALLS_END_MILLIS = 500;
     private static final long RESTORE_MILLIS = 25_000;
-    private static final long RESTART_GAP_MILLIS = 8_000;
     private static final long NEWS_MILLIS = 4_000;
 
     /** The most that a cluster with an archive may lose. */
@@ -50,6 +48,7 @@ final class Drill {
         LONG_ABSENCE,
         POWER_LOSS_WITH_A_NODE_MISSING,
         LOST_SHARD,
+        RETURN_OF_A_BARRED_MAJORITY,
         LOST_CONTROL_GROUP,
         MOVE_TO_NEW_DISKS,
         SNAPSHOTS_OF_SEVERAL_MOMENTS,
@@ -76,18 +75,19 @@ final class Drill {
 
     private final Step first;
     private final Cluster cluster;
+    private final Fleet fleet;
     private final Patience patience;
     private final Operator operator;
     private final Estate estate;
     private final List<Backup> backups = new ArrayList<>();
     private int losses;
-    private boolean restartsNodes;
 
     Drill(World world, Observer observer, long seed) {
         this.world = world;
         this.observer = observer;
         this.plan = new SplittableRandom(world.random().nextLong());
         this.cluster = new Cluster(world, observer, drawSettings(world), Cluster.FOUNDERS);
+        this.fleet = new Fleet(world, cluster);
         this.patience = new Patience(world, cluster);
         this.operator = new Operator(world, observer, cluster);
         first = Step.values()[Math.floorMod(seed, Step.values().length)];
@@ -101,8 +101,9 @@ final class Drill {
         if (world.chance(0.5)) {
             world.network().setConditions(Scenario.SLIGHTLY_FLAKY);
         }
-        restartsNodes = world.chance(0.5);
-        restartNowAndThen();
+        if (world.chance(0.5)) {
+            fleet.restartNowAndThen();
+        }
         estate.demandHealth();
         backUp();
         List<Step> steps = Stream.of(Step.values())
@@ -135,6 +136,7 @@ final class Drill {
             case LONG_ABSENCE -> beAwayForLong();
             case POWER_LOSS_WITH_A_NODE_MISSING -> losePowerAndANode();
             case LOST_SHARD -> loseShard();
+            case RETURN_OF_A_BARRED_MAJORITY -> bringBackBarredMajority();
             case LOST_CONTROL_GROUP -> loseControlGroup();
             case MOVE_TO_NEW_DISKS -> moveToNewDisks();
             case SNAPSHOTS_OF_SEVERAL_MOMENTS -> restoreSeveralMoments();
@@ -143,17 +145,6 @@ final class Drill {
             case UNMARKED_SNAPSHOTS -> restoreUnmarked();
             case EVERYTHING_LOST -> loseEverything();
         }
-    }
-
-    private void restartNowAndThen() {
-        world.schedule((long) (world.random().nextExponential() * RESTART_GAP_MILLIS), () -> {
-            SimulatedNode node = world.pick(cluster.nodes());
-            if (restartsNodes && node.machine().isRunning()) {
-                node.kill();
-                node.start();
-            }
-            restartNowAndThen();
-        });
     }
 
     private void grow() {
@@ -167,7 +158,7 @@ final class Drill {
     /** Meanwhile its peers forget that it was removed, and one may go back to a snapshot. Then somebody accepts a loss. */
     private void beAwayForLong() {
         SimulatedNode away = world.pick(cluster.nodes());
-        List<SimulatedNode> peers = allBut(List.of(away));
+        List<SimulatedNode> peers = fleet.allBut(List.of(away));
         SimulatedNode restored = world.pick(peers);
         Drive.Image snapshot = restored.machine().drive().copy();
         away.kill();
@@ -198,15 +189,15 @@ final class Drill {
     private void losePowerAndANode() {
         grow();
         SimulatedNode missing = world.pick(cluster.nodes());
-        Set<Integer> elsewhere = leaders()
+        Set<Integer> elsewhere = fleet.leaders()
                 .filter(group -> !group.members().contains(missing.name()))
                 .map(Group::id)
                 .collect(Collectors.toSet());
         cluster.nodes().forEach(SimulatedNode::losePower);
-        startSoon(allBut(List.of(missing)));
+        fleet.startSoon(fleet.allBut(List.of(missing)));
         Set<Integer> led = new HashSet<>();
         patience.eventually(() -> {
-            leaders().forEach(group -> led.add(group.id()));
+            fleet.leaders().forEach(group -> led.add(group.id()));
             return led.containsAll(elsewhere)
                     ? null
                     : "a promise was broken: of the groups " + elsewhere + " only " + led + " serve without "
@@ -220,35 +211,27 @@ final class Drill {
         grow();
         Map<String, Memory> before = rememberForLoss();
         patience.eventually(cluster::ailment);
-        List<String> control = votersOfControlGroup();
-        List<List<String>> shards = leaders()
-                .map(group -> group.voters().stream()
-                        .sorted(Comparator.comparing(control::contains))
-                        .toList())
-                .filter(voters -> !control.containsAll(voters))
-                .toList();
-        List<SimulatedNode> voters = choose(shards).stream().map(cluster::node).toList();
+        List<SimulatedNode> voters = controlVotersLast(anyShardApart());
         List<SimulatedNode> lost = voters.subList(0, 2);
         int censusBefore = operator.census().lastEnded();
-        boolean restarted = restartsNodes;
-        restartsNodes = false;
-        if (plan.nextDouble() < 0.7) {
-            world.network().isolate(List.of(voters.getLast().name()));
-            estate.stir();
-            world.runFor(world.random().nextLong(REBUILD_MILLIS * 3 / 4));
-        }
-        lost.forEach(SimulatedNode::losePower);
-        world.runFor(CALLS_END_MILLIS);
-        world.network().heal();
+        fleet.withoutRestarts(() -> {
+            if (plan.nextDouble() < 0.7) {
+                world.network().isolate(List.of(voters.getLast().name()));
+                estate.stir();
+                world.runFor(world.random().nextLong(REBUILD_MILLIS * 3 / 4));
+            }
+            lost.forEach(SimulatedNode::losePower);
+            world.runFor(Fleet.CALLS_END_MILLIS);
+            world.network().heal();
+        });
         Map<String, Memory> untouched = new HashMap<>(estate.remember());
         expectLoss(before);
         List<SimulatedNode> emptied = plan.nextBoolean() ? lost : lost.subList(1, 2);
         emptied.forEach(node -> node.changeDisk(Drive::wipe));
-        startSoon(emptied);
-        restartsNodes = restarted;
+        fleet.startSoon(emptied);
         CensusView census = operator.acceptLosses(
                 emptied.size() == 1 ? List.of(lost.getFirst().name()) : List.of(), censusBefore);
-        startSoon(lost);
+        fleet.startSoon(lost);
         untouched
                 .keySet()
                 .removeIf(name -> census.verdicts().containsKey(name)
@@ -257,24 +240,86 @@ final class Drill {
         estate.takeStock(true);
     }
 
+    /**
+     * Two voters stop while a learner is being added, so the shard can be reopened without them. They come back with
+     * their disks and their proof, and hear of the loss only from bystanders.
+     */
+    private void bringBackBarredMajority() {
+        grow();
+        Map<String, Memory> before = rememberForLoss();
+        int censusBefore = operator.census().lastEnded();
+        fleet.withoutRestarts(() -> {
+            patience.eventually(cluster::ailment);
+            Group shard = anyShardApart();
+            int id = shard.id();
+            List<SimulatedNode> voters = controlVotersLast(shard);
+            List<SimulatedNode> barred = voters.subList(0, 2);
+            SimulatedNode survivor = voters.getLast();
+            SimulatedNode learner = choose(fleet.allBut(voters).stream()
+                    .filter(node -> !fleet.votersOfControlGroup().contains(node.name()))
+                    .toList());
+            List<String> gone = barred.stream().map(SimulatedNode::name).toList();
+            learner.pause();
+            operator.wish(new Change.ReplicasWanted(id, List.of(gone.getLast(), survivor.name(), learner.name())));
+            boolean isLearning = world.runUntil(
+                    () -> survivor.groups().stream()
+                            .anyMatch(
+                                    group -> group.id() == id && group.members().contains(learner.name())),
+                    NEWS_MILLIS);
+            if (!isLearning) {
+                learner.resume();
+                return;
+            }
+            barred.forEach(SimulatedNode::kill);
+            learner.resume();
+            world.runFor(Fleet.CALLS_END_MILLIS);
+            expectLoss(before);
+            operator.reopen(id, gone);
+            note("a barred majority");
+            world.runFor(2 * REBUILD_MILLIS);
+            gone.forEach(node ->
+                    List.of(survivor, learner).forEach(heir -> world.network().cut(node, heir.name())));
+            fleet.startSoon(barred);
+            world.runFor(2 * NEWS_MILLIS);
+            world.network().heal();
+            operator.acceptLosses(List.of(), censusBefore);
+            estate.takeStock(true);
+        });
+    }
+
+    /** One whose first two voters can go without taking the control group with them. */
+    private Group anyShardApart() {
+        List<String> control = fleet.votersOfControlGroup();
+        return choose(fleet.leaders()
+                .filter(group -> !control.containsAll(group.voters()))
+                .toList());
+    }
+
+    private List<SimulatedNode> controlVotersLast(Group shard) {
+        return shard.voters().stream()
+                .sorted(Comparator.comparing(fleet.votersOfControlGroup()::contains))
+                .map(cluster::node)
+                .toList();
+    }
+
     private void loseControlGroup() {
         Map<String, Memory> before = rememberForLoss();
         patience.eventually(cluster::ailment);
-        List<String> gone = votersOfControlGroup().subList(0, 2);
+        List<String> gone = fleet.votersOfControlGroup().subList(0, 2);
         estate.stir();
         world.runFor(world.random().nextInt(500));
-        stopAll();
+        fleet.stopAll();
         expectLoss(before);
         List<SimulatedNode> lost = gone.stream().map(cluster::node).toList();
         lost.forEach(node -> node.changeDisk(Drive::wipe));
-        restore(allBut(lost), lost, gone, true);
+        restore(fleet.allBut(lost), lost, gone, true);
     }
 
     /** With every copy current, nothing may be lost or set aside. */
     private void moveToNewDisks() {
         estate.stir();
         world.runFor(world.random().nextInt(500));
-        stopAll();
+        fleet.stopAll();
         expectLoss(estate.remember());
         cluster.nodes().forEach(node -> node.changeDisk(drive -> drive.restore(drive.copy(), false)));
         restore(cluster.nodes(), List.of(), List.of(), false);
@@ -292,7 +337,7 @@ final class Drill {
             world.runFor(world.random().nextInt(1_000));
         }
         estate.addEvents();
-        stopAll();
+        fleet.stopAll();
         expectLoss(before);
         snapshots.forEach((node, snapshot) -> node.changeDisk(drive -> drive.restore(snapshot, true)));
         restore(cluster.nodes(), List.of(), List.of(), true);
@@ -306,16 +351,16 @@ final class Drill {
         }
         List<SimulatedNode> newer = goBackTo(backup, backup.people(), false);
         if (areNewerLeftOut) {
-            markAll(allBut(newer), false);
+            markAll(fleet.allBut(newer), false);
             newer.forEach(cluster::markLeaving);
-            startSoon(cluster.nodes());
+            fleet.startSoon(cluster.nodes());
             world.runFor(RESTORE_MILLIS);
             newer.forEach(SimulatedNode::kill);
             newer.forEach(cluster::takeBack);
         }
         newer.forEach(node -> node.changeDisk(Drive::wipe));
         cluster.forgetGroups();
-        restore(areNewerLeftOut ? List.of() : allBut(newer), cluster.nodes(), List.of(), estate.hasArchive());
+        restore(areNewerLeftOut ? List.of() : fleet.allBut(newer), cluster.nodes(), List.of(), estate.hasArchive());
     }
 
     /** Some shards then have the backup's moment, and others the present. */
@@ -337,7 +382,7 @@ final class Drill {
         estate.keys().excuseUntilRevokedAgain();
         goBackTo(backup, backup.people(), true).forEach(node -> node.changeDisk(Drive::wipe));
         cluster.forgetGroups();
-        startSoon(cluster.nodes());
+        fleet.startSoon(cluster.nodes());
         estate.takeStock(false);
         estate.keys().revokeAgain();
     }
@@ -345,12 +390,12 @@ final class Drill {
     /** The new machines' clocks may be an hour slow, or a day fast. */
     private void loseEverything() {
         Map<String, Memory> archived = rememberForLoss();
-        stopAll();
+        fleet.stopAll();
         expectLoss(archived);
         cluster.foundAgain();
         long wrongByMillis = choose(List.of(0L, -3_600_000L, 86_400_000L));
         cluster.nodes().forEach(node -> node.machine().jumpWallClock(wrongByMillis));
-        startSoon(cluster.nodes());
+        fleet.startSoon(cluster.nodes());
         operator.restoreAll(estate.names());
         estate.takeStock(false);
         estate.addEvents();
@@ -360,7 +405,7 @@ final class Drill {
 
     /** Gives the nodes that the backup lacks. */
     private List<SimulatedNode> goBackTo(Backup backup, Map<String, Memory> left, boolean asSnapshots) {
-        stopAll();
+        fleet.stopAll();
         expectLoss(left);
         backup.disks().forEach((name, disk) -> {
             SimulatedNode node = cluster.node(name);
@@ -380,12 +425,13 @@ final class Drill {
         boolean keepsKeys = !marked.isEmpty() && plan.nextDouble() < 0.3;
         markAll(marked, keepsKeys);
         cluster.forgetGroups();
-        startSoon(Stream.concat(marked.stream(), others.stream()).distinct().toList());
+        fleet.startSoon(
+                Stream.concat(marked.stream(), others.stream()).distinct().toList());
         if (plan.nextDouble() < 0.4) {
             note("a restart during a restore");
             world.runFor(world.random().nextInt(3_000));
-            stopAll();
-            startSoon(cluster.nodes());
+            fleet.stopAll();
+            fleet.startSoon(cluster.nodes());
         }
         boolean areSuspended = operator.acceptLosses(gone, 0).areKeysSuspended();
         if (areSuspended == (keepsKeys || estate.hasArchive())) {
@@ -409,7 +455,7 @@ final class Drill {
 
     private void backUp() {
         note("a backup");
-        stopAll();
+        fleet.stopAll();
         Map<String, Drive.Image> disks = new TreeMap<>();
         cluster.nodes()
                 .forEach(node -> disks.put(node.name(), node.machine().drive().copy()));
@@ -427,33 +473,6 @@ final class Drill {
     private void expectLoss(Map<String, Memory> left) {
         losses++;
         estate.expectLoss(left);
-    }
-
-    private void stopAll() {
-        cluster.nodes().forEach(SimulatedNode::kill);
-        world.runFor(CALLS_END_MILLIS);
-    }
-
-    private void startSoon(List<SimulatedNode> nodes) {
-        int spreadMillis = world.pick(List.of(1, 2_000));
-        nodes.forEach(node -> world.schedule(world.random().nextInt(spreadMillis), node::start));
-        world.runFor(spreadMillis);
-    }
-
-    private Stream<Group> leaders() {
-        return cluster.nodes().stream().flatMap(node -> node.groups().stream()).filter(Group::isLeader);
-    }
-
-    private List<String> votersOfControlGroup() {
-        return leaders()
-                .filter(group -> group.id() == ShardEntry.CONTROL_GROUP)
-                .findFirst()
-                .orElseThrow()
-                .voters();
-    }
-
-    private List<SimulatedNode> allBut(List<SimulatedNode> some) {
-        return cluster.nodes().stream().filter(node -> !some.contains(node)).toList();
     }
 
     private void note(String what) {

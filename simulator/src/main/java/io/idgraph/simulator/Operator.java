@@ -38,10 +38,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the steps of {@code docs/recovery.md}, through any node that runs, and repeats each until it has worked. */
 final class Operator {
-    static final String ARCHIVE = "/archive";
-
     private static final long ASKING_GAP_MILLIS = 3_000;
     private static final int ASKINGS_MAX = 30;
+    private static final long RESTORE_MILLIS_MAX = 120_000;
 
     /** Two rounds of freeing. */
     private static final long KEEPING_MILLIS = 11_000;
@@ -86,7 +85,7 @@ final class Operator {
     }
 
     void setArchive(Collection<String> wanted) {
-        insist("backup set", node -> node.backups().set(ARCHIVE, OptionalLong.empty(), TimeLimit.NONE));
+        insist("backup set", node -> node.backups().set(Cluster.ARCHIVE, OptionalLong.empty(), TimeLimit.NONE));
         insist(
                 "backup now",
                 node -> node.backups()
@@ -122,12 +121,29 @@ final class Operator {
                 "the loss was not got over: " + stalls.reversed().stream().findFirst() + ", " + problems());
     }
 
+    /** Accepts the loss of one shard, while others may go on waiting. */
+    void reopen(int shard, List<String> gone) {
+        patience.eventually(() -> {
+            List<StallReport> stalls = new ArrayList<>();
+            attempt("accept-loss", node -> node.administration().acceptLoss(gone), stalls::add);
+            world.runFor(ASKING_GAP_MILLIS);
+            boolean isLed = cluster.nodes().stream()
+                    .flatMap(node -> node.groups().stream())
+                    .anyMatch(group -> group.id() == shard && group.isLeader());
+            return isLed ? null : "shard " + shard + " was not reopened: " + stalls;
+        });
+    }
+
     CensusView census() {
         return insist("the census", node -> node.administration().census()).orElseThrow();
     }
 
-    /** Brings the tenant back if it is set aside, losing as little as possible. Its old records must outlast that. */
-    Fate recoverIfSetAside(String name, int partitions) {
+    /**
+     * Brings the tenant back if it is set aside, losing as little as possible. Its old records must outlast that.
+     *
+     * @param onConsent runs before a loss is agreed to
+     */
+    Fate recoverIfSetAside(String name, int partitions, Runnable onConsent) {
         if (!isSetAside(name)) {
             return Fate.SOUND;
         }
@@ -140,6 +156,7 @@ final class Operator {
             observer.count("drill: an exact recovery", 1);
             return Fate.RECOVERED;
         }
+        onConsent.run();
         if (recover(old, RecoveryRequest.WITH_LOSS)) {
             observer.count("drill: a recovery with a loss", 1);
             world.runFor(KEEPING_MILLIS);
@@ -153,36 +170,40 @@ final class Operator {
         return Fate.DISCARDED;
     }
 
-    /** Follows the job on one node, and begins it again if that node stops. */
     void restoreAll(Collection<String> wanted) {
         patience.eventually(() -> {
-            SimulatedNode via = anyRunningNode();
-            List<RestoreProgress.Result> results = new ArrayList<>();
-            String job = world.await(
-                    via.call(
-                                    "restore",
-                                    node -> CompletableFuture.completedFuture(
-                                            node.service().beginRestore(RestoreRequest.ofAll(ARCHIVE))))
-                            .exceptionally(_ -> ""),
-                    Patience.LIMIT_MILLIS);
-            for (boolean isDone = false; !isDone; ) {
-                RestoreProgress progress = world.await(
-                        via.call("restore", node -> node.service().restoreProgress(job, results.size()))
-                                .exceptionally(thrown -> new RestoreProgress(true, 0, thrown.toString(), List.of())),
-                        Patience.LIMIT_MILLIS);
-                if (progress.error() != null) {
-                    return "the restore stopped: " + progress.error();
-                }
-                results.addAll(progress.results());
-                isDone = progress.done();
-            }
-            boolean isWhole = results.stream()
+            RestoreProgress ended = restore(RestoreRequest.ofAll(Cluster.ARCHIVE));
+            boolean isWhole = ended.results().stream()
                     .filter(result -> result.status() != RestoreProgress.Status.FAILED)
                     .map(RestoreProgress.Result::tenant)
                     .toList()
                     .containsAll(wanted);
-            return isWhole ? null : "not all were restored: " + results;
+            return isWhole && ended.error() == null ? null : "not all were restored: " + ended;
         });
+    }
+
+    /** Follows the job on one node to its end, and gives all its results. It ends with an error if that node stops. */
+    RestoreProgress restore(RestoreRequest request) {
+        SimulatedNode via = anyRunningNode();
+        List<RestoreProgress.Result> results = new ArrayList<>();
+        String job = world.await(
+                via.call(
+                                "restore",
+                                node -> CompletableFuture.completedFuture(
+                                        node.service().beginRestore(request)))
+                        .exceptionally(_ -> ""),
+                Patience.LIMIT_MILLIS);
+        for (long deadline = world.millis() + RESTORE_MILLIS_MAX; world.millis() < deadline; ) {
+            RestoreProgress progress = world.await(
+                    via.call("restore", node -> node.service().restoreProgress(job, results.size()))
+                            .exceptionally(thrown -> new RestoreProgress(true, 0, thrown.toString(), List.of())),
+                    Patience.LIMIT_MILLIS);
+            results.addAll(progress.results());
+            if (progress.done() || progress.error() != null) {
+                return new RestoreProgress(true, progress.share(), progress.error(), results);
+            }
+        }
+        throw new AssertionError("a restore does not end: " + request + ", " + problems());
     }
 
     /** Commits a wish that the planner might have had, if the control group has a leader. */
@@ -199,10 +220,10 @@ final class Operator {
     }
 
     SimulatedNode anyRunningNode() {
-        List<SimulatedNode> running = cluster.nodes().stream()
+        List<SimulatedNode> running = cluster.members().stream()
                 .filter(node -> node.machine().isRunning())
                 .toList();
-        return world.pick(running.isEmpty() ? cluster.nodes() : running);
+        return world.pick(running.isEmpty() ? cluster.members() : running);
     }
 
     private boolean isSetAside(String name) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** What a healed cluster must do with no operator's help. It also collects what the checker still needs. */
 record Recovery(World world, Observer observer, Cluster cluster, Patience patience) {
     private static final long CLIENTS_RUN_ON_MILLIS = 1_000;
+    private static final long STILL_MILLIS = 2_000;
     private static final int IDENTIFIERS_COMPARED = 16;
     private static final int PAGE = 5_000;
 
@@ -45,7 +46,8 @@ record Recovery(World world, Observer observer, Cluster cluster, Patience patien
         }
         patience.eventually(cluster::ailment);
         patience.eventually(this::nodeNotUp);
-        tenants.forEach(this::finish);
+        awaitStillness(tenants);
+        tenants.forEach(tenant -> finish(tenant, 0));
         demandEqualRecords();
         world.runFor(1);
     }
@@ -65,18 +67,38 @@ record Recovery(World world, Observer observer, Cluster cluster, Patience patien
         });
     }
 
-    private void finish(Tenant tenant) {
+    /** Until the tenants have spread, and repair has nothing more to say. */
+    void awaitStillness(List<Tenant> tenants) {
+        patience.eventually(() -> {
+            List<Long> before = tenants.stream().map(this::positionOnceSpread).toList();
+            world.runFor(STILL_MILLIS);
+            return before.equals(tenants.stream().map(this::positionOnceSpread).toList())
+                    ? null
+                    : "repair does not end";
+        });
+    }
+
+    private long positionOnceSpread(Tenant tenant) {
         patience.eventually(() -> {
             TenantInfo info = patience.succeeds(tenant.describe(anyNode())) ? tenant.lastInfo() : null;
             return info != null && info.shards().size() >= info.policy().partitions()
                     ? null
                     : "a tenant did not spread: " + info;
         });
+        return tenant.position();
+    }
+
+    /** Reads all that a still tenant has after this position. */
+    void finish(Tenant tenant, long after) {
+        patience.answered("the held pairs", () -> tenant.held(anyNode(), Read.LATEST));
         patience.answered("an export", () -> tenant.export(anyNode()));
-        readAllChanges(tenant);
+        readAllChanges(tenant, after);
 
         History pieced = tenant.history();
         History reread = new History();
+        reread.addLog(pieced.log().stream()
+                .filter(logged -> logged.position() <= after)
+                .toList());
         readToEnd(tenant, reread);
         readToEnd(tenant, pieced);
         if (pieced.logEnd() < reread.logEnd()
@@ -84,6 +106,7 @@ record Recovery(World world, Observer observer, Cluster cluster, Patience patien
             throw new AssertionError("the log is not what it was when read during the faults: "
                     + tenant.plan().name());
         }
+        pieced.markSettled();
         compareReplicas(tenant);
     }
 
@@ -112,8 +135,8 @@ record Recovery(World world, Observer observer, Cluster cluster, Patience patien
         }
     }
 
-    private void readAllChanges(Tenant tenant) {
-        for (long after = 0; ; ) {
+    private void readAllChanges(Tenant tenant, long start) {
+        for (long after = start; ; ) {
             long from = after;
             patience.answered("the changes", () -> tenant.changes(anyNode(), from, PAGE));
             var page = tenant.history().changePages().getLast().changes();

@@ -9,7 +9,9 @@ import io.idgraph.simulator.traffic.Client;
 import io.idgraph.simulator.traffic.Tenant;
 import io.idgraph.simulator.traffic.TenantPlan;
 import io.idgraph.testkit.history.Checker;
+import io.idgraph.testkit.history.LogEntry;
 import io.idgraph.testkit.history.Verdict;
+import io.idgraph.testkit.model.Event;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -77,14 +79,28 @@ public final class Simulation {
             }
         }
 
+        var recovery = new Recovery(world, observer, cluster, new Patience(world, cluster));
+        var archive = new Archiving(world, observer, cluster, recovery);
+        if (scenario.hasArchive()) {
+            archive.start();
+        }
         clients.forEach(Client::start);
         world.runFor(world.chance(0.8) ? CALM_START_MILLIS : 0);
         nemesis.start(scenario.firstFault(), scenario.faults(), scenario.faultGapMillis());
         world.runFor(scenario.stormMillis());
         nemesis.heal();
 
-        new Recovery(world, observer, cluster, new Patience(world, cluster)).demand(tenants, clients);
-        tenants.forEach(this::judge);
+        archive.stopSnapshots();
+        recovery.demand(tenants, clients);
+        for (Tenant tenant : tenants) {
+            judge(tenant);
+            observer.count(
+                    "publications checked",
+                    publications.check(tenant.id(), tenant.history().log()));
+        }
+        if (scenario.hasArchive()) {
+            judge(archive.restoreCopyOf(world.pick(tenants)));
+        }
     }
 
     private void judge(Tenant tenant) {
@@ -93,11 +109,13 @@ public final class Simulation {
         observer.count("reads checked", verdict.reads());
         observer.count("changes checked", verdict.changes());
         observer.count("writes left in doubt", verdict.unansweredWrites());
+        for (LogEntry logged : tenant.history().log()) {
+            if (logged.entry() instanceof Event event) {
+                observer.count("in a log: " + (event.isAutomatic() ? "automatic " : "") + event.op(), 1);
+            }
+        }
         if (!verdict.passed()) {
             throw new AssertionError("a promise was broken: " + tenant.plan().name() + ", " + verdict.violations());
         }
-        observer.count(
-                "publications checked",
-                publications.check(tenant.id(), tenant.history().log()));
     }
 }

@@ -16,7 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     private static final int SEEDS = 60;
-    private static final int DRILLS = Drill.Step.values().length;
+
+    /** Each step comes first once with an archive and once without, if it can. */
+    private static final int DRILLS = 2 * Drill.Step.values().length;
 
     @Test
     void theFirstSeedsKeepEveryPromiseAndMeetEveryFault() {
@@ -34,7 +36,11 @@ class SimulationTest {
                         "ambushed: DELIVER_WRITE_SET",
                         "called: ADOPT_HOME",
                         "called: DRAFT_EPOCH",
-                        "called: PASS_ON_WRITE_SETS");
+                        "called: PASS_ON_WRITE_SETS",
+                        "copies restored")
+                .containsAll(Stream.of("BLOCK", "PART", "RETRY")
+                        .map(op -> "in a log: automatic " + op)
+                        .toList());
     }
 
     @Test
@@ -47,7 +53,8 @@ class SimulationTest {
         assertThat(happenedIn(reports, "./idgraph simulate --drills replay "))
                 .containsAll(Stream.of(Drill.Step.values())
                         .map(step -> "drill: " + step)
-                        .toList());
+                        .toList())
+                .contains("drill: a restart during a restore", "drill: a barred majority");
     }
 
     @ParameterizedTest

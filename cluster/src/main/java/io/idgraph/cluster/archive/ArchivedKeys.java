@@ -29,7 +29,8 @@ public record ArchivedKeys(Loop loop, Archives archives, BackupCatalog catalog) 
                     return noneYet(archive);
                 }
                 long latest = registers.latestWithKeys().getAsLong();
-                return CompletableFuture.completedFuture(new Revocations(registers.revoked(), !registers.isClosed(latest)));
+                return CompletableFuture.completedFuture(
+                        new Revocations(registers.revoked(), !registers.isClosed(latest)));
             });
         });
     }

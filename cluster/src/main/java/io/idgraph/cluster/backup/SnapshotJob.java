@@ -3,7 +3,6 @@ package io.idgraph.cluster.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.archive.Archive;
-import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Registers;

@@ -2,7 +2,6 @@ package io.idgraph.cluster.logarchive;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Layout;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;

@@ -33,6 +33,8 @@ public enum Fault {
     OLD_SNAPSHOT,
     /** Every machine is stopped, and goes on from a copy of its files that is marked with a token. */
     ALL_COPIED,
+    /** The archive is unreachable, full, slow or fails now and then. */
+    FAILING_ARCHIVE,
     JOIN,
     DECOMMISSION,
     /** A machine is gone for good. */

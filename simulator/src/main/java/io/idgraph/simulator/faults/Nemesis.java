@@ -102,6 +102,7 @@ public final class Nemesis {
             case SLOW_CPU -> strike(fault, outages::slowCpu);
             case SHORT_OF_MEMORY -> strike(fault, outages::shrinkMemory);
             case SLOW_DISK -> strike(fault, outages::slowDisk);
+            case FAILING_ARCHIVE -> strike(fault, _ -> outages.troubleArchive());
             case FULL_DISK -> strike(fault, outages::fillDisk);
             case FAILING_SYNC -> strikeVictim(fault, losses::failSyncs);
             case CORRUPTION -> strikeVictim(fault, losses::corrupt);

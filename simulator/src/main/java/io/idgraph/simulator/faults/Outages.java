@@ -2,6 +2,7 @@ package io.idgraph.simulator.faults;
 
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.NetworkConditions;
+import io.idgraph.simulated.SimulatedStore;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.Observer;
@@ -12,6 +13,7 @@ import java.util.random.RandomGenerator;
 /** Faults that pass by themselves and forget nothing that was synced. Any number may overlap. */
 record Outages(World world, Observer observer, Cluster cluster, NetworkConditions usualNetwork) {
     private static final int DAY_MILLIS = 86_400_000;
+    private static final int ARCHIVE_MILLIS_MAX = 20;
 
     /** Half the time a leader. */
     SimulatedNode anyNode() {
@@ -123,8 +125,29 @@ record Outages(World world, Observer observer, Cluster cluster, NetworkCondition
         world.schedule(duration(), node.machine().drive()::mend);
     }
 
+    void troubleArchive() {
+        SimulatedStore store = world.store(Cluster.ARCHIVE);
+        observer.trace(() -> "the archive is in trouble");
+        switch (random().nextInt(4)) {
+            case 0 -> store.setUnreachable(true);
+            case 1 -> store.setFull(true);
+            case 2 -> store.setFailureRate(0.5);
+            default -> store.setDelayMillisMax(5_000);
+        }
+        world.schedule(4 * duration(), this::mendArchive);
+    }
+
+    private void mendArchive() {
+        SimulatedStore store = world.store(Cluster.ARCHIVE);
+        store.setUnreachable(false);
+        store.setFull(false);
+        store.setFailureRate(0);
+        store.setDelayMillisMax(ARCHIVE_MILLIS_MAX);
+    }
+
     /** Ends every outage, and leaves the network at its best. */
     void endAll() {
+        mendArchive();
         mendLinks();
         world.network().setConditions(NetworkConditions.HEALTHY);
         for (SimulatedNode node : cluster.nodes()) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The nodes of one run, and a view of their health that none of them has. */
 public final class Cluster {
     public static final int FOUNDERS = 3;
+    public static final String ARCHIVE = "/archive";
 
     private static final double CLOCK_DRIFT_MAX = 0.01;
     private static final long WATCH_MILLIS = 50;

@@ -6,6 +6,7 @@ import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.SimulatedNode;
 import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Op;
 import io.idgraph.testkit.traffic.TinyWorld;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,16 +19,23 @@ public final class Client {
     private static final int PATIENCE_MILLIS = 400;
     private static final int PARTITIONS_MAX = 5;
     private static final int BALLAST_PER_LINK = 3;
+    private static final int GUESTS = 60;
+    private static final int LOANS_PER_BROWSER = 4;
+
+    /** The other events name it too, until they have drifted on. */
+    private static final String KIOSK = "cookie:v4";
 
     private final World world;
     private final RandomGenerator random;
     private final Cluster cluster;
     private final Tenant tenant;
     private final TinyWorld events;
+    private final int number;
     private final int pauseMillisMax;
     private List<Event> unanswered;
     private boolean stopped;
     private int callsOpen;
+    private int loans;
 
     public Client(World world, Cluster cluster, Tenant tenant, int number, int pauseMillisMax) {
         this.world = world;
@@ -35,6 +43,8 @@ public final class Client {
         this.cluster = cluster;
         this.tenant = tenant;
         this.events = new TinyWorld(random.nextLong(), number, tenant.plan().width());
+        events.catchUpTo(tenant.acknowledged());
+        this.number = number;
         this.pauseMillisMax = pauseMillisMax;
         this.unanswered = number == 0 ? ballastLinks(tenant.plan().ballast()) : List.of();
     }
@@ -77,7 +87,7 @@ public final class Client {
         turnOver.thenRun(this::start);
         world.schedule(PATIENCE_MILLIS, () -> turnOver.complete(null));
         callsOpen++;
-        events.catchUpTo(tenant.position());
+        events.catchUpTo(tenant.acknowledged());
         call(world.pick(cluster.members())).thenRun(() -> {
             callsOpen--;
             turnOver.complete(null);
@@ -94,6 +104,8 @@ public final class Client {
             return write(via);
         } else if (dice < 75) {
             return resolve(via, world.chance(0.5) ? 1 : 2 + random.nextInt(10), leastPosition());
+        } else if (dice < 77) {
+            return tenant.held(via, leastPosition());
         } else if (dice < 85 && !tenant.profileIds().isEmpty()) {
             return tenant.profile(via, world.pick(tenant.profileIds()), leastPosition());
         } else if (dice < 88) {
@@ -108,7 +120,7 @@ public final class Client {
             return tenant.export(via);
         }
         int partitions = info.policy().partitions() + (tenant.plan().spreads() ? 1 : 0);
-        return tenant.put(via, random.nextInt(4), Math.min(partitions, PARTITIONS_MAX));
+        return tenant.put(via, random.nextInt(tenant.plan().policies().size()), Math.min(partitions, PARTITIONS_MAX));
     }
 
     private long leastPosition() {
@@ -119,6 +131,9 @@ public final class Client {
     private List<Event> newEvents(int count) {
         return events.next(count).stream()
                 .map(event -> touchesBallast() ? withBallast(event) : event)
+                .map(event -> tenant.plan().hasStrangers() && event.op() == Op.LINK && world.chance(0.3)
+                        ? byStranger(event)
+                        : event)
                 .toList();
     }
 
@@ -126,6 +141,16 @@ public final class Client {
         List<String> identifiers = new ArrayList<>(event.identifiers());
         identifiers.add(anyBallast());
         return new Event(event.op(), event.id(), event.ts(), identifiers);
+    }
+
+    /** Strangers sign in at the kiosk, which becomes a hub. Others borrow a browser, which introduces two and is then parted. */
+    private Event byStranger(Event link) {
+        boolean isAtKiosk = random.nextBoolean();
+        String name = isAtKiosk ? "guest" + random.nextInt(GUESTS) : "borrower" + number + "-" + loans++;
+        String stranger = world.chance(isAtKiosk ? 0.25 : 0.5) ? "email:" + name + "@example.com" : "login:" + name;
+        String browser = isAtKiosk ? KIOSK : "cookie:lent" + number + "-" + loans / LOANS_PER_BROWSER;
+        List<String> pair = List.of(stranger, world.chance(0.8) ? browser : events.identifier());
+        return new Event(Op.LINK, link.id(), link.ts(), pair, link.confirmed());
     }
 
     private String identifier() {

@@ -10,12 +10,15 @@ import io.idgraph.testkit.history.History;
 import io.idgraph.testkit.history.LogEntry;
 import io.idgraph.testkit.history.ProfileView;
 import io.idgraph.testkit.history.Read;
+import io.idgraph.testkit.history.Result;
 import io.idgraph.testkit.history.Span;
 import io.idgraph.testkit.history.Verdict;
 import io.idgraph.testkit.history.Write;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Outcome;
 import io.idgraph.testkit.traffic.TinyWorld;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +26,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * The events of a {@link Register}'s tenant that merge, hold and split, and the check that it equals the model after
@@ -38,6 +42,7 @@ public final class Households {
     private final Register register;
     private final TinyWorld events;
     private final Map<String, Event> eventsByMarker = new LinkedHashMap<>();
+    private final Map<String, Outcome> told = new HashMap<>();
 
     public Households(World world, Observer observer, Register register) {
         this.observer = observer;
@@ -58,34 +63,51 @@ public final class Households {
                 : drawn;
         String marker = register.newPerson();
         eventsByMarker.put(marker, event);
-        return register.save(via, List.of(event), marker);
+        return register.save(
+                via,
+                List.of(event),
+                marker,
+                outcomes -> told.put(
+                        marker, Translation.results(outcomes).getFirst().outcome()));
     }
 
     /** No event may be added meanwhile. */
     public CompletableFuture<Boolean> compareWithModel(SimulatedNode via) {
-        SortedMap<Long, Event> left = new TreeMap<>();
+        SortedMap<Long, String> left = new TreeMap<>();
+        List<Read.Answer> answers = new ArrayList<>();
         var opened = new CompletableFuture<IdentityService.Export>();
         return register.find(
                         via,
                         List.copyOf(eventsByMarker.keySet()),
-                        found -> found.forEach((marker, profile) ->
-                                left.put(profile.version() - 1, Objects.requireNonNull(eventsByMarker.get(marker)))))
+                        found -> found.forEach((marker, profile) -> left.put(profile.version() - 1, marker)))
+                .thenCompose(isAnswered -> isAnswered
+                        ? register.call(
+                                via,
+                                (service, entry) -> service.read(entry, Translation.ALL_HELD, IdentityService.LATEST),
+                                page -> answers.add(Translation.held(page)))
+                        : CompletableFuture.completedFuture(false))
                 .thenCompose(isAnswered -> isAnswered
                         ? register.call(via, IdentityService::export, opened::complete)
                         : CompletableFuture.completedFuture(false))
                 .thenCompose(isAnswered -> isAnswered
-                        ? pull(via, opened.join(), new ArrayList<>(), left)
+                        ? pull(via, opened.join(), new ArrayList<>(), profiles -> {
+                            answers.add(new Read.Export(profiles));
+                            judge(answers, left);
+                        })
                         : CompletableFuture.completedFuture(false));
     }
 
     private CompletableFuture<Boolean> pull(
-            SimulatedNode via, IdentityService.Export export, List<ProfileView> profiles, SortedMap<Long, Event> left) {
+            SimulatedNode via,
+            IdentityService.Export export,
+            List<ProfileView> profiles,
+            Consumer<List<ProfileView>> onEnd) {
         int starts = via.starts();
         var ended = new CompletableFuture<Void>();
         return register.call(via, (_, _) -> export.next(), page -> {
                     if (page == null) {
                         ended.complete(null);
-                        judge(profiles, left);
+                        onEnd.accept(profiles);
                     } else {
                         page.stream()
                                 .map(Translation::profile)
@@ -96,16 +118,24 @@ public final class Households {
                     }
                 })
                 .thenCompose(isAnswered -> isAnswered && !ended.isDone() && via.starts() == starts
-                        ? pull(via, export, profiles, left)
+                        ? pull(via, export, profiles, onEnd)
                         : CompletableFuture.completedFuture(ended.isDone()));
     }
 
-    private void judge(List<ProfileView> profiles, SortedMap<Long, Event> left) {
+    /** Outcomes show what no export does: the marks, and the IDs of the events that have been seen. */
+    private void judge(List<Read.Answer> answers, SortedMap<Long, String> left) {
         var history = new History();
         history.addLog(List.of(new LogEntry(1, TinyWorld.POLICY)));
-        left.forEach((position, event) -> history.addLog(List.of(new LogEntry(position, event))));
-        history.add(Write.unknown(ALWAYS, List.copyOf(left.values())));
-        history.add(new Read(ALWAYS, 0, history.logEnd(), new Read.Export(profiles)));
+        left.forEach((position, marker) -> {
+            List<Event> sent = List.of(Objects.requireNonNull(eventsByMarker.get(marker)));
+            Outcome outcome = told.get(marker);
+            history.addLog(List.of(new LogEntry(position, sent.getFirst())));
+            history.add(
+                    outcome == null
+                            ? Write.unknown(ALWAYS, sent)
+                            : Write.answered(ALWAYS, sent, List.of(new Result(position, outcome))));
+        });
+        answers.forEach(answer -> history.add(new Read(ALWAYS, 0, history.logEnd(), answer)));
         Verdict verdict = Checker.check(history, 0, 1);
         observer.count("events compared with the model", left.size());
         if (!verdict.passed()) {

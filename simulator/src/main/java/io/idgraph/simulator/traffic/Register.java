@@ -3,7 +3,9 @@ package io.idgraph.simulator.traffic;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.result.Outcomes;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Observer;
 import io.idgraph.simulator.run.SimulatedNode;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Register {
     private static final int PEOPLE_PER_CALL = 1_000;
+    private static final Spelling SPELLING = new Spelling(null, true);
 
     /** Until its commit is known everywhere, a loss may keep a write and give it another ID. */
     private static final long SETTLING_MILLIS = 2_000;
@@ -71,7 +74,7 @@ public final class Register {
     /** Saves somebody new through one node, and looks for them through another. The future says if both answered. */
     public CompletableFuture<Boolean> addPerson(SimulatedNode writer, SimulatedNode reader) {
         String person = newPerson();
-        return save(writer, List.of(), person)
+        return save(writer, List.of(), person, _ -> {})
                 .thenCompose(isSaved ->
                         isSaved ? find(reader, List.of(person), _ -> {}) : CompletableFuture.completedFuture(false));
     }
@@ -96,6 +99,14 @@ public final class Register {
         saved.clear();
         ids.clear();
         certain = left;
+    }
+
+    /** A home that outlived the loss of a slice took writes until the census, and a recovery with a loss may drop those too. */
+    public void extendLoss() {
+        pasts.add(
+                Stream.concat(pasts.getLast().stream(), saved.values().stream()).toList());
+        saved.clear();
+        ids.clear();
     }
 
     /** For a tenant that the loss should not have touched, or of which nothing need be left. */
@@ -144,12 +155,14 @@ public final class Register {
     }
 
     /** The person comes last in the batch. */
-    CompletableFuture<Boolean> save(SimulatedNode writer, List<Event> before, String person) {
+    CompletableFuture<Boolean> save(
+            SimulatedNode writer, List<Event> before, String person, Consumer<Outcomes> onAnswer) {
         var batch = Translation.batch(
                 Stream.concat(before.stream(), Stream.of(Event.link(world.millis(), person)))
                         .toList(),
-                writer.machine().wallMillis());
-        return call(writer, (service, entry) -> service.write(entry, "", batch), outcomes -> {
+                writer.machine().wallMillis(),
+                SPELLING);
+        return call(writer, (service, entry) -> service.write(entry, SPELLING.code(), batch), outcomes -> {
             long position = outcomes.position(before.size());
             observer.count("events acknowledged", batch.count());
             observer.trace(() -> name + " has " + person + " at " + position + " via " + writer.name());
@@ -157,6 +170,7 @@ public final class Register {
             saved.put(position, person);
             positions.put(person, position);
             acknowledgedAt.put(person, world.millis());
+            onAnswer.accept(outcomes);
         });
     }
 
@@ -169,8 +183,8 @@ public final class Register {
         List<String> page = sought.subList(0, Math.min(sought.size(), PEOPLE_PER_CALL));
         return call(
                         via,
-                        (service, entry) ->
-                                service.resolve(entry, Translation.identifiers(page), false, IdentityService.LATEST),
+                        (service, entry) -> service.resolve(
+                                entry, Translation.identifiers(page, SPELLING), false, IdentityService.LATEST),
                         found -> onFound.accept(check(via, page, found)))
                 .thenCompose(isAnswered -> isAnswered
                         ? find(via, sought.subList(page.size(), sought.size()), onFound)

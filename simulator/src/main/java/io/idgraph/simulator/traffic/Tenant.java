@@ -18,8 +18,10 @@ import io.idgraph.testkit.history.ProfileView;
 import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.history.Span;
 import io.idgraph.testkit.history.Write;
+import io.idgraph.testkit.model.Change;
 import io.idgraph.testkit.model.Event;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +32,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes each kind of call for one tenant and records it in the history. A future says whether it was answered. */
@@ -46,6 +49,7 @@ public final class Tenant {
     private final SequencedSet<String> profileIds = new LinkedHashSet<>();
     private @Nullable TenantInfo lastInfo;
     private long position;
+    private long acknowledged;
     private int id;
     private int calls;
 
@@ -73,6 +77,11 @@ public final class Tenant {
         return position;
     }
 
+    /** How many events. Unlike the position it never leaps, which would take clients away from all that is stored. */
+    long acknowledged() {
+        return acknowledged;
+    }
+
     /** Null until the tenant's creation has been acknowledged. */
     public @Nullable TenantInfo lastInfo() {
         return lastInfo;
@@ -83,8 +92,41 @@ public final class Tenant {
         return List.copyOf(profileIds);
     }
 
-    public CompletableFuture<Boolean> put(SimulatedNode via, int extraRoom, int partitions) {
-        var change = Translation.change(plan.policy(extraRoom), partitions);
+    /** A restored copy, whose history begins as this one's does. The log and the changes must have been read to their end. */
+    public Tenant copyAt(long last, String name) {
+        var copy = new Tenant(world, observer, plan.named(name));
+        List<LogEntry> kept = history.log().stream()
+                .filter(logged -> logged.position() <= last)
+                .toList();
+        copy.position = last;
+        copy.acknowledged = kept.size();
+        copy.history.addLog(kept);
+        copy.history.add(Write.unknown(new Span(0, 0, 0), eventsSent(kept)));
+        copy.history.add(new ChangePage(
+                0,
+                history.changePages().stream()
+                        .flatMap(page -> page.changes().stream())
+                        .filter(change -> change.position() <= last)
+                        .distinct()
+                        .sorted(Comparator.comparingLong(Change::position))
+                        .toList()));
+        return copy;
+    }
+
+    public List<Event> eventsSaved() {
+        return eventsSent(history.log());
+    }
+
+    private static List<Event> eventsSent(List<LogEntry> log) {
+        return log.stream()
+                .flatMap(logged -> logged.entry() instanceof Event event && !event.isAutomatic()
+                        ? Stream.of(event)
+                        : Stream.empty())
+                .toList();
+    }
+
+    public CompletableFuture<Boolean> put(SimulatedNode via, int policy, int partitions) {
+        var change = Translation.change(plan.policies().get(policy), partitions);
         return call(via, "put", service -> service.putTenant(plan.name(), change), this::recordInfo, (_, _) -> {});
     }
 
@@ -93,13 +135,15 @@ public final class Tenant {
     }
 
     public CompletableFuture<Boolean> write(SimulatedNode via, List<Event> events) {
-        var batch = Translation.batch(events, via.machine().wallMillis());
+        var batch = Translation.batch(events, via.machine().wallMillis(), plan.spelling());
         return call(
                 via,
                 "write of " + events.size(),
-                withEntry((service, entry) -> service.write(entry, "", batch)),
+                withEntry(
+                        (service, entry) -> service.write(entry, plan.spelling().code(), batch)),
                 (span, outcomes) -> {
                     history.add(Write.answered(span, events, Translation.results(outcomes)));
+                    acknowledged += events.size();
                     reached(span, outcomes.position(outcomes.count() - 1));
                 },
                 (span, failure) -> history.add(
@@ -107,8 +151,8 @@ public final class Tenant {
     }
 
     public CompletableFuture<Boolean> resolve(SimulatedNode via, List<String> texts, boolean members, long atLeast) {
-        Request<Resolution> request =
-                (service, entry) -> service.resolve(entry, Translation.identifiers(texts), members, least(atLeast));
+        Request<Resolution> request = (service, entry) ->
+                service.resolve(entry, Translation.identifiers(texts, plan.spelling()), members, least(atLeast));
         return ask(via, described("resolve", atLeast), request, (span, found) -> {
             List<@Nullable ProfileView> profiles = new ArrayList<>();
             found.profiles().forEach(profile -> profiles.add(profile == null ? null : seen(profile)));
@@ -127,7 +171,8 @@ public final class Tenant {
         return read(
                 via,
                 "explain",
-                Query.explain(Translation.identifier(from), Translation.identifier(to)),
+                Query.explain(
+                        Translation.identifier(from, plan.spelling()), Translation.identifier(to, plan.spelling())),
                 atLeast,
                 (span, found) -> {
                     record(
@@ -138,12 +183,22 @@ public final class Tenant {
                 });
     }
 
+    /** Recorded only if one page has them all, since the next may be of another position. */
+    public CompletableFuture<Boolean> held(SimulatedNode via, long atLeast) {
+        return read(via, "held", Translation.ALL_HELD, atLeast, (span, page) -> {
+            if (page.cursor() == null) {
+                observer.count("lists of held pairs checked", 1);
+                record(span, atLeast, page.asOf(), Translation.held(page));
+            }
+        });
+    }
+
     /** Not recorded, since the model's answers have no marks. */
     public CompletableFuture<Boolean> links(SimulatedNode via, String identifier, Consumer<ProfileLinks> onAnswer) {
         return read(
                 via,
                 "links",
-                Query.links(Translation.identifier(identifier)),
+                Query.links(Translation.identifier(identifier, plan.spelling())),
                 position,
                 (_, found) -> onAnswer.accept(found));
     }

@@ -1,10 +1,14 @@
 package io.idgraph.simulator.traffic;
 
+import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.simulated.World;
 import io.idgraph.testkit.model.Policy;
 import io.idgraph.testkit.model.WeakJoins;
 import io.idgraph.testkit.traffic.TinyWorld;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What kind of tenant a run has.
@@ -12,26 +16,65 @@ import java.util.List;
  * @param spreads whether clients raise {@code partitions} as they go
  * @param width how many identifiers the clients fight over
  * @param ballast the size of one further profile, since large ones and giants are stored in other ways
+ * @param hasStrangers whether many people share browsers, so that repair has blocks and parts to make
+ * @param policies those that clients switch between, beginning with the first
  */
-public record TenantPlan(String name, int partitions, boolean spreads, int width, int ballast, boolean autoRepair) {
+public record TenantPlan(
+        String name,
+        int partitions,
+        boolean spreads,
+        int width,
+        int ballast,
+        boolean hasStrangers,
+        List<Policy> policies) {
+    /** By any of the policies, or by a new tenant's. */
+    static final List<String> LIMITED_TYPES = List.of("login", "email", "phone", "crm", "cookie");
+
     private static final int LARGE = 90;
     private static final int GIANT = 1_100;
+    private static final int POLICIES = 4;
     private static final List<WeakJoins> JOINS =
             List.of(WeakJoins.NONE, WeakJoins.FIRST, WeakJoins.FIRST, WeakJoins.ANY);
+    private static final List<Policy> SHAPES = List.of(
+            TinyWorld.POLICY,
+            TinyWorld.POLICY,
+            TinyWorld.POLICY,
+            Policy.DEFAULT,
+            Policy.cappedAt(10),
+            new Policy(12, Map.of("crm", 1, "cookie", 3, "login", 2, "phone", 1), Set.of("crm", "email"), true));
 
     public static TenantPlan draw(World world, String name) {
+        int ballast = world.chance(0.02) ? GIANT : world.chance(0.1) ? LARGE : 0;
+        boolean repairs = world.chance(0.6);
+        boolean hashesEmails = world.chance(0.75);
+        List<Policy> policies = Stream.generate(() -> {
+                    Policy shape = world.pick(SHAPES);
+                    return new Policy(
+                            shape.maxProfileSize() + ballast + world.random().nextInt(4),
+                            shape.limits(),
+                            shape.weakTypes(),
+                            repairs && world.chance(0.9),
+                            world.chance(0.75),
+                            hashesEmails,
+                            world.pick(JOINS));
+                })
+                .limit(POLICIES)
+                .toList();
         return new TenantPlan(
                 name,
                 world.pick(List.of(1, 1, 2, 3, 4)),
                 world.chance(0.5),
                 world.pick(List.of(8, 16, 24, 48)),
-                world.chance(0.02) ? GIANT : world.chance(0.1) ? LARGE : 0,
-                world.chance(0.5));
+                ballast,
+                world.chance(0.3),
+                policies);
     }
 
-    Policy policy(int extraRoom) {
-        Policy tiny = TinyWorld.POLICY;
-        return new Policy(tiny.maxProfileSize() + ballast + extraRoom, tiny.limits(), tiny.weakTypes(), autoRepair)
-                .withWeakJoins(JOINS.get((partitions + extraRoom) % JOINS.size()));
+    Spelling spelling() {
+        return new Spelling(null, policies.getFirst().hashedEmails());
+    }
+
+    TenantPlan named(String other) {
+        return new TenantPlan(other, partitions, spreads, width, ballast, hasStrangers, policies);
     }
 }

@@ -1,14 +1,19 @@
 package io.idgraph.simulator.traffic;
 
+import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.result.HeldPair;
+import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.testkit.history.ProfileView;
+import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.history.Result;
 import io.idgraph.testkit.model.Change;
 import io.idgraph.testkit.model.Entry;
@@ -30,36 +35,38 @@ import org.jspecify.annotations.Nullable;
 
 /** Between the system's types and the checker's, which share no code on purpose. This stands in for the HTTP layer. */
 final class Translation {
+    static final Query<HeldPage> ALL_HELD = Query.held(null, null, 10_000);
+
     private Translation() {}
 
-    static EventBatch batch(List<Event> events, long receivedMillis) {
+    static EventBatch batch(List<Event> events, long receivedMillis, Spelling spelling) {
         return EventBatch.of(events.stream()
                 .map(event -> new io.idgraph.graph.event.Event(
                         io.idgraph.graph.event.Op.valueOf(event.op().name()),
                         event.id(),
                         event.ts() == Event.NO_TS ? receivedMillis : event.ts(),
-                        identifiers(event.identifiers()),
+                        identifiers(event.identifiers(), spelling),
                         event.confirmed() ? Flags.CONFIRMED : Flags.NONE))
                 .toList());
     }
 
     static PolicyChange change(Policy policy, int partitions) {
         Map<String, @Nullable Integer> limits = new TreeMap<>();
-        Policy.DEFAULT.limits().keySet().forEach(type -> limits.put(type, null));
+        TenantPlan.LIMITED_TYPES.forEach(type -> limits.put(type, null));
         limits.putAll(policy.limits());
         List<String> weakTypes = policy.weakTypes().stream().sorted().toList();
         return new PolicyChange(policy.maxProfileSize(), limits, weakTypes, policy.autoRepair(), null, partitions)
-                .withEmails(policy.confirmEmails(), null)
+                .withEmails(policy.confirmEmails(), policy.hashedEmails())
                 .withWeakJoins(io.idgraph.graph.policy.WeakJoins.valueOf(
                         policy.weakJoins().name()));
     }
 
-    static List<Identifier> identifiers(List<String> texts) {
-        return texts.stream().map(Translation::identifier).toList();
+    static List<Identifier> identifiers(List<String> texts, Spelling spelling) {
+        return texts.stream().map(text -> identifier(text, spelling)).toList();
     }
 
-    static Identifier identifier(String text) {
-        return text.startsWith("email:") ? Normaliser.of(Spelling.of("")).parse(text) : Identifier.of(text);
+    static Identifier identifier(String text, Spelling spelling) {
+        return text.startsWith("email:") ? Normaliser.of(spelling).parse(text) : Identifier.of(text);
     }
 
     static @Nullable List<String> textsOrNull(@Nullable List<Identifier> identifiers) {
@@ -69,15 +76,23 @@ final class Translation {
     static List<Result> results(Outcomes outcomes) {
         List<Result> results = new ArrayList<>();
         for (int i = 0; i < outcomes.count(); i++) {
-            Map<Pair, HoldReason> held = new LinkedHashMap<>();
-            outcomes.held(i)
-                    .forEach(pair -> held.put(
-                            new Pair(pair.a().toString(), pair.b().toString()),
-                            HoldReason.valueOf(pair.reason().name())));
+            Map<Pair, HoldReason> held = reasons(outcomes.held(i));
             Status status = Status.valueOf(outcomes.status(i).name());
             results.add(new Result(outcomes.position(i), new Outcome(status, held, outcomes.stillConnected(i))));
         }
         return results;
+    }
+
+    static Read.Held held(HeldPage page) {
+        return new Read.Held(reasons(page.held().stream().map(Hold::pair).toList()));
+    }
+
+    private static Map<Pair, HoldReason> reasons(List<HeldPair> pairs) {
+        Map<Pair, HoldReason> held = new LinkedHashMap<>();
+        pairs.forEach(pair -> held.put(
+                new Pair(pair.a().toString(), pair.b().toString()),
+                HoldReason.valueOf(pair.reason().name())));
+        return held;
     }
 
     static ProfileView profile(io.idgraph.graph.profile.ProfileView profile) {
