@@ -1,10 +1,14 @@
 package io.idgraph.connectors.file;
 
+import java.math.BigInteger;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,7 +20,7 @@ import java.util.regex.Pattern;
 public final class ZeroedIds implements FileCheck {
     private static final int DIGITS_KEPT = 15;
     private static final int DIGITS_SHOWN = 6;
-    private static final Pattern LONG_NUMBER = Pattern.compile("-?0*+([1-9]\\d{11,})");
+    private static final Pattern LONG_NUMBER = Pattern.compile("-?0*+([1-9]\\d{11,511})");
 
     /** Chance gives so many, in most of a column's IDs, to about one small file in a thousand. */
     private static final int ZEROS_MIN = 5;
@@ -32,14 +36,22 @@ public final class ZeroedIds implements FileCheck {
 
     private static final class OfType {
         final Set<String> ids = new HashSet<>();
+        final Map<String, String> emails = new HashMap<>();
+        final SortedSet<String> shared = new TreeSet<>();
+        boolean hasWhole;
         int zeroed;
         int zeros;
         int rare;
         String example = "";
 
         /** The second test finds a file of which only a part has been rounded. */
-        boolean seemsRounded() {
+        boolean hasTooManyZeros() {
             return (zeros >= ZEROS_MIN && 2 * zeroed > ids.size()) || (rare >= 3 && 10 * rare > ids.size());
+        }
+
+        /** Snowflake IDs may all be exact doubles too, but few of them have two emails. */
+        boolean joinsPeople() {
+            return !hasWhole && 10 * shared.size() > emails.size();
         }
     }
 
@@ -85,7 +97,14 @@ public final class ZeroedIds implements FileCheck {
                 .findFirst()
                 .orElse("");
         int zeros = zerosForLostDigits(id);
-        if (seen.ids.size() == IDS_MAX || !seen.ids.add(id + ' ' + email) || zeros == 0) {
+        if (seen.ids.size() == IDS_MAX || !seen.ids.add(id + ' ' + email)) {
+            return;
+        }
+        if (!email.isEmpty() && seen.emails.putIfAbsent(id, email) != null) {
+            seen.shared.add(id);
+        }
+        if (zeros == 0) {
+            seen.hasWhole |= !isExactDouble(id);
             return;
         }
         if (seen.zeroed++ == 0) {
@@ -93,6 +112,12 @@ public final class ZeroedIds implements FileCheck {
         }
         seen.zeros += zeros;
         seen.rare += zeros >= ZEROS_OF_RARE_ID ? 1 : 0;
+    }
+
+    /** As Python prints a long ID that it has rounded. */
+    private static boolean isExactDouble(String id) {
+        var number = new BigInteger(id);
+        return number.bitLength() > 56 && number.bitLength() - number.getLowestSetBit() <= Double.PRECISION;
     }
 
     private static int zerosForLostDigits(String id) {
@@ -106,8 +131,9 @@ public final class ZeroedIds implements FileCheck {
     @Override
     public List<String> objections() {
         return byType.entrySet().stream()
+                .filter(entry -> isQuestioned(entry.getKey().type()))
                 .filter(entry ->
-                        isQuestioned(entry.getKey().type()) && entry.getValue().seemsRounded())
+                        entry.getValue().hasTooManyZeros() || entry.getValue().joinsPeople())
                 .map(entry -> objection(entry.getKey().type(), entry.getValue()))
                 .toList();
     }
@@ -122,12 +148,11 @@ public final class ZeroedIds implements FileCheck {
                 .filter(column -> type.equals(column.type()))
                 .map(Column::name)
                 .toList();
-        return ("A spreadsheet or a script seems to have rounded the IDs %s: %d of %d long ones end in zeros, such as %s."
-                        + " Export them again as text, or add --round-ids if they are whole.")
-                .formatted(
-                        names.isEmpty() ? "of type " + type : "in " + CsvHeader.quoted(names),
-                        seen.zeroed,
-                        seen.ids.size(),
-                        seen.example);
+        String sign = seen.hasTooManyZeros()
+                ? "%d of %d long ones end in zeros, such as %s".formatted(seen.zeroed, seen.ids.size(), seen.example)
+                : "none has more digits than a floating-point number, and %s has several emails"
+                        .formatted(seen.shared.getFirst());
+        return "A spreadsheet or a script seems to have rounded the IDs %s: %s. Export them again as text, or add --round-ids if they are whole."
+                .formatted(names.isEmpty() ? "of type " + type : "in " + CsvHeader.quoted(names), sign);
     }
 }

@@ -217,6 +217,19 @@ class MisleadingFilesTest {
     }
 
     @Test
+    void exactDoublesStopTheImportOnlyIfTheyJoinPeople() throws IOException {
+        long first = 1_234_567_890_123_456_768L;
+
+        assertThat(objections(csv(rows("login,email", 30, i -> (first + 4096L * (i / 2)) + ",a" + i + "@x.org"))))
+                .singleElement()
+                .asString()
+                .contains("several emails", "--round-ids");
+        assertThat(objections(csv(rows(
+                        "login,email", 30, i -> (first + 4096L * Math.max(i, 1)) + ",a" + i + "@x.org"))))
+                .isEmpty();
+    }
+
+    @Test
     void andInAPartOfAFileOrInTwoRows() throws IOException {
         assertThat(objections(csv(rows("login", 30, i -> i < 6 ? id(15) + "000" : id(18)))))
                 .hasSize(1);
