@@ -11,6 +11,9 @@ opens it. A recovery that needs no archive goes on in that era too. The census w
 | Falling back to the clock | That is the bug, with a warning |
 | Claiming after `accept-loss` too | A full archive would keep a shard closed. Its homes lose an archived leap only by being set aside, and `tenant recover` then claims |
 
-**Left.** Entries that were uncertain at the backup keep the clock's era, in which nothing else is given out.
+A claim first passed only earlier claims. The simulator then found a restore that went on below a leap which an earlier one had made after a power loss,
+so it now passes the snapshots in every folder too.
+
+**Left.** A leap that only another folder's log shows is not passed, and could be hit by chance. Entries that were uncertain at the backup keep the clock's era, in which nothing else is given out.
 
 **Test.** `RestoredEraTest`. Before the fix both restores gave position 66135863066626.

@@ -37,6 +37,24 @@ class RestoredEraTest extends LossFixture {
     }
 
     @Test
+    void andPastTheLeapsThatTheirSnapshotsShow() {
+        TenantEntry tenant = tenantWithHistory(1);
+        List<Drive.Image> backup = archiveAndBackUp();
+        long start = wallMillis();
+        restoreAt(backup, start);
+        setArchive();
+        cluster.nodeMachines().forEach(machine -> machine.jumpWallClock(100 * HOUR_MILLIS));
+        cluster.nodeMachines().forEach(Machine::losePower);
+        cluster.startStopped();
+        long first = write(tenant, "cookie:first");
+        archive.snapshotAll();
+
+        restoreAt(backup, start);
+
+        assertThat(write(tenant, "cookie:second")).isGreaterThan(first);
+    }
+
+    @Test
     void theCensusWaitsForAnArchiveThatTakesNoClaimUnlessItIsGivenUp() {
         TenantEntry tenant = tenantWithHistory(1);
         List<Drive.Image> backup = archiveAndBackUp();

@@ -8,6 +8,7 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.logarchive.ArchivedLog;
 import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.cluster.snapshot.NewEras;
+import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
@@ -39,11 +40,17 @@ final class CensusArchive {
         eras = new NewEras(context);
     }
 
-    /** One that no other restore has got, whatever the clocks say. It is 0 without an archive. */
-    CompletableFuture<Long> claimEra(long onRecord) {
-        return backups.setting().hasArchive()
-                ? eras.claimAtOnce(archives.open(backups.setting().url()), onRecord)
-                : CompletableFuture.completedFuture(0L);
+    /** One that no other restore has got or is seen to have leapt to, whatever the clocks say. It is 0 without an archive. */
+    CompletableFuture<Long> claimEra(long onRecord, List<TenantEntry> tenants) {
+        if (!backups.setting().hasArchive()) {
+            return CompletableFuture.completedFuture(0L);
+        }
+        Archive archive = archives.open(backups.setting().url());
+        Map<Long, Long> found = new HashMap<>();
+        return archive.clusters()
+                .thenCompose(all -> Sweep.over(all, 1, cluster -> readSnapshots(archive, cluster, tenants, found)))
+                .thenCompose(_ -> eras.claimAtOnce(
+                        archive, found.values().stream().map(Leap::eraOf).reduce(onRecord, Math::max)));
     }
 
     /** Has the directory take the archive's revocations. Gives false if there is no archive, or it may lack some. */

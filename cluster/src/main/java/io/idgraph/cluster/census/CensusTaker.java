@@ -131,7 +131,7 @@ public final class CensusTaker {
                 .thenCompose(
                         _ -> census.coversAll() ? archive.applyRevocations() : CompletableFuture.completedFuture(false))
                 .thenCompose(revoked -> (census.coversAll()
-                                ? archive.claimEra(eraOnRecord(reports, findings))
+                                ? archive.claimEra(eraOnRecord(reports, findings), censuses.listed())
                                 : CompletableFuture.completedFuture(0L))
                         .thenApply(era ->
                                 new CensusResult(census.number(), findings, givenUp, revoked, Math.toIntExact(era))))
