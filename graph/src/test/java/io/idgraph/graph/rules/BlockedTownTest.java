@@ -25,12 +25,21 @@ class BlockedTownTest {
     @CsvSource({"200, 10, 3", "50, 40, 8", "10, 400, 26"})
     void onlyAFewOfAPlaceholdersVisitorsStaySplitWhereBrowsersMayJoinThem(
             int placeholders, int visitors, int splitAtEach) {
-        Consumer<BlockedTown> story = town -> town.placeholder(visitors);
-        Score score = score(PolicyChange.NONE.withWeakJoins(WeakJoins.ANY), placeholders, story);
+        Score score =
+                score(PolicyChange.NONE.withWeakJoins(WeakJoins.ANY), placeholders, town -> town.placeholder(visitors));
 
         assertThat(score.merged()).isZero();
         assertThat(score.split()).isLessThanOrEqualTo(placeholders * splitAtEach);
-        assertThat(score(PolicyChange.NONE, placeholders, story).merged()).isZero();
+    }
+
+    /** Only a browser ties these visitors' phones and cards to them, so about 42% stay split. */
+    @ParameterizedTest
+    @CsvSource({"200, 10", "50, 40", "10, 400"})
+    void byDefaultMoreStaySplitAndNobodyIsMerged(int placeholders, int visitors) {
+        Score score = score(PolicyChange.NONE, placeholders, town -> town.placeholder(visitors));
+
+        assertThat(score.merged()).isZero();
+        assertThat(score.split()).isLessThanOrEqualTo(score.people() * 44 / 100);
     }
 
     @Test
