@@ -131,6 +131,23 @@ class ArchiveRecoveryTest extends LossFixture {
                 .hasMessageContaining("entries that the archived history lacks");
     }
 
+    /** Snapshots of a tenant that is set aside fail, and are tried less and less often. */
+    @ParameterizedTest
+    @CsvSource({"200", "230"})
+    void aRecoveredTenantIsArchivedAtOnce(int secondsSetAside) {
+        write(3);
+        stop(tenant);
+        setArchive();
+        cluster.world.runFor(secondsSetAside * 1_000L);
+        cluster.recover(tenant, RecoveryRequest.EXACT);
+        TenantEntry recovered = archive.find("t");
+        write(recovered, "cookie:since");
+        cluster.world.runFor(15_000);
+
+        assertThat(archive.export(archive.restore(RestoreFixture.one("t", "copy", 0))))
+                .isEqualTo(archive.export(recovered));
+    }
+
     @Test
     void aDamagedSnapshotFreesNothing() {
         outgrowTheLog();

@@ -72,11 +72,12 @@ final class TenantBackup {
 
     /** A recovery gives the tenant another internal ID, and perhaps a log that does not continue the archive's. */
     void update(TenantEntry entry, LogSurvey.@Nullable Home surveyed, LogExtent extent) {
-        needsNewStart |= entry.id() != tenant.id();
+        boolean isRecovered = entry.id() != tenant.id();
+        needsNewStart |= isRecovered;
         tenant = entry;
         home = surveyed;
         logExtent = extent;
-        if (isUnborn && surveyed != null) {
+        if (isRecovered || (isUnborn && surveyed != null)) {
             isUnborn = false;
             snapshots.ended(context.loop().millis(), null);
         }
