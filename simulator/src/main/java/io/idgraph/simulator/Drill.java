@@ -17,6 +17,7 @@ import io.idgraph.simulator.run.Observer;
 import io.idgraph.simulator.run.SimulatedNode;
 import io.idgraph.simulator.traffic.Register.Memory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -193,6 +194,7 @@ final class Drill {
                 .filter(group -> !group.members().contains(missing.name()))
                 .map(Group::id)
                 .collect(Collectors.toSet());
+        List<String> bystanders = estate.tenantsWithin(elsewhere);
         cluster.nodes().forEach(SimulatedNode::losePower);
         fleet.startSoon(fleet.allBut(List.of(missing)));
         Set<Integer> led = new HashSet<>();
@@ -203,6 +205,8 @@ final class Drill {
                     : "a promise was broken: of the groups " + elsewhere + " only " + led + " serve without "
                             + missing.name();
         });
+        estate.demandService(bystanders, fleet.allBut(List.of(missing)));
+        observer.count("tenants that served beside a missing node", bystanders.size());
         missing.start();
     }
 
@@ -211,7 +215,7 @@ final class Drill {
         grow();
         Map<String, Memory> before = rememberForLoss();
         patience.eventually(cluster::ailment);
-        List<SimulatedNode> voters = controlVotersLast(anyShardApart());
+        List<SimulatedNode> voters = votersOf(anyShardApart());
         List<SimulatedNode> lost = voters.subList(0, 2);
         int censusBefore = operator.census().lastEnded();
         fleet.withoutRestarts(() -> {
@@ -252,12 +256,10 @@ final class Drill {
             patience.eventually(cluster::ailment);
             Group shard = anyShardApart();
             int id = shard.id();
-            List<SimulatedNode> voters = controlVotersLast(shard);
+            List<SimulatedNode> voters = votersOf(shard);
             List<SimulatedNode> barred = voters.subList(0, 2);
             SimulatedNode survivor = voters.getLast();
-            SimulatedNode learner = choose(fleet.allBut(voters).stream()
-                    .filter(node -> !fleet.votersOfControlGroup().contains(node.name()))
-                    .toList());
+            SimulatedNode learner = Collections.min(fleet.allBut(voters), controlVotersLast());
             List<String> gone = barred.stream().map(SimulatedNode::name).toList();
             learner.pause();
             operator.wish(new Change.ReplicasWanted(id, List.of(gone.getLast(), survivor.name(), learner.name())));
@@ -295,11 +297,15 @@ final class Drill {
                 .toList());
     }
 
-    private List<SimulatedNode> controlVotersLast(Group shard) {
+    private List<SimulatedNode> votersOf(Group shard) {
         return shard.voters().stream()
-                .sorted(Comparator.comparing(fleet.votersOfControlGroup()::contains))
                 .map(cluster::node)
+                .sorted(controlVotersLast())
                 .toList();
+    }
+
+    private Comparator<SimulatedNode> controlVotersLast() {
+        return Comparator.comparing(node -> fleet.votersOfControlGroup().contains(node.name()));
     }
 
     private void loseControlGroup() {

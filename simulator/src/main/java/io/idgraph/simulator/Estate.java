@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** A drill's tenants and keys under light traffic, and what must hold of them before and after each loss. */
@@ -133,6 +134,32 @@ final class Estate {
                         shards.stream().limit(tenant.partitions()).sorted().toList()));
             }
         });
+    }
+
+    /** The names of those that have nothing on any other shard, and are not to move to one. */
+    List<String> tenantsWithin(Set<Integer> shards) {
+        return names().stream()
+                .filter(name -> operator.insist(
+                                "a description of " + name,
+                                node -> node.service()
+                                        .tenant(name)
+                                        .thenCompose(entry -> node.service()
+                                                .describe(entry)
+                                                .thenApply(info ->
+                                                        shards.containsAll(List.of(info.home(), entry.wantedHome()))
+                                                                && shards.containsAll(info.shards())
+                                                                && shards.containsAll(entry.wantedShards()))))
+                        .orElseThrow())
+                .toList();
+    }
+
+    /** For a cluster that is not whole. */
+    void demandService(List<String> names, List<SimulatedNode> via) {
+        tenants.stream()
+                .filter(tenant -> names.contains(tenant.name()))
+                .forEach(tenant -> patience.answered(
+                        "a write of " + tenant.name(),
+                        () -> tenant.register().addPerson(world.pick(via), world.pick(via))));
     }
 
     void demandHealth() {
