@@ -93,3 +93,15 @@ would let a drill under `--as` starve a running cluster, so the limit stays.
 
 `SnapshotRestoreTest`, `ArchiveRestoreTest` and `InterruptedRestoreTest` run in simulated time. `RestoreUnderFaultsTest` moves a tenant and harms nodes while it is archived and again while it is restored,
 and passed 160 seeds. No test was deleted or weakened.
+
+## At full size
+
+50 million identifiers in one tenant, eight shards on eight nodes of 4 GiB, on 32 cores that ran nothing else, at commit 45ddf0f7. Exports were equal in all three runs.
+
+| Run | Snapshot | Restore | Highest peak, source and target |
+|---|---|---|---|
+| 1 | 52.2 s | 42.8 s | 3,643 and 3,315 MiB |
+| 2 | 47.9 s | 45.6 s | 3,590 and 3,356 MiB |
+| 3 | 90.9 s | 50.1 s | 3,651 and 3,322 MiB |
+
+The third snapshot took twice as long. Its cause was not looked into; a replica's move starts a snapshot again, and the planner was still moving replicas after the fill.
