@@ -60,6 +60,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -161,12 +162,12 @@ public final class Control {
         replicas.consult(new CatalogGuide(loop, identity, copy, link, news, heartbeats, clock));
         gathering.start(replicas, news::start);
         // No peer answers a sealed node, so its advice would be to empty their disks.
-        reportProblems(() -> identity.isSealed()
-                ? List.of()
-                : StallSurvey.problems(replicas, copy.catalog(), heartbeats::isKnownToBeLed));
+        Consumer<Supplier<List<Problem>>> reportStalls =
+                stalls -> reportProblems(() -> identity.isSealed() ? List.of() : stalls.get());
+        reportStalls.accept(() -> StallSurvey.problems(replicas, copy.catalog(), heartbeats::isKnownToBeLed));
         var lostShards = new LostShardWatch(link, copy, replicas, heartbeats);
         lostShards.start(loop);
-        reportProblems(lostShards::problems);
+        reportStalls.accept(lostShards::problems);
         var local = new LocalReplicas(self, seeds, copy, replicas, loads);
         heartbeats.start(local, readiness::isSteady);
         groupCalls.giveUpWhile(peers::isCutOff);

@@ -224,7 +224,10 @@ class RestoreTest {
             cluster.start(node);
             world.runFor(60_000);
         }
-        assertThat(cluster.problemsOf("n1")).contains("restore_waits").doesNotContain("stalled_shard");
+        assertThat(NODES.subList(1, NODES.size()))
+                .allSatisfy(node -> assertThat(cluster.problemsOf(node))
+                        .contains("restore_waits")
+                        .doesNotContain("stalled_shard"));
         cluster.start("n0");
 
         assertRestored(NODES);
