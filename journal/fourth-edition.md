@@ -102,3 +102,14 @@ And with `hashed_emails` off, I had let an email's other spelling end every doub
 | `EntrySizeTest` | The heavy profile is the third edition's. A new test bounds the plan under the fourth |
 | `MemoryBudgetTest` | 93 bytes, from 92. It measures 92.08 |
 | `BoundedCostTest`, giants in `RulesAgainstModelTest` | They set a policy under which their giants still form |
+
+## Cost on whole nodes
+
+`idgraph bench --rate 100000 --warm-up 30 --seconds 30`, three nodes on 32 otherwise idle cores, in alternating runs with answers checked. The later commit also has the log's digest and the
+comparison of replicas, and no archive was set. So these are the changes together, and the difference is within the spread of the later runs.
+
+| | 0.4.0 | c7c49cef |
+|---|---|---|
+| Server CPU for an event, µs | 27.0, 27.6, 27.6 | 27.8, 30.0, 26.5 |
+| p99 to acknowledge, ms | 311, 720, 284 | 399, 329, 242 |
+| p99 to look up, ms | 22, 43, 27 | 39, 25, 28 |

@@ -27,7 +27,7 @@ Model-labelled. A model that had not written [the fixes](misleading-inputs.md) t
 
 ## Limits
 
-- Of a pipe the checks see 64 KiB, so a piped file that is sorted by brand can pass.
+- Of a pipe the checks see 64 KiB, so a piped file that is sorted by brand could pass. Settled since: every pipe is copied first, and checked whole.
 - Brands whose logins do not overlap, and staff beside nothing but cookies, look like ordinary data. JSON Lines are not checked for staff.
 - A filler's hash with a prefix such as `sha256=` is linked under a type that is not a hash's. So is a text of 43 letters under `email_sha256`, which is valid base64.
 - A spreadsheet's apostrophe before a letter stays, for the sake of names such as `'t Hooft`.

@@ -208,6 +208,26 @@ class ImportTest {
         assertThat(run.err()).contains("is not whole, valid gzip");
     }
 
+    @Test
+    void sendsNothingOfAPipeWhoseSecondBrandComesLate() throws Exception {
+        Tenant tenant = SharedCluster.newTenant("brands-pipe", Map.of());
+        Path pipe = directory.resolve("pipe.csv");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        var rows = new StringBuilder("brand,customer_id,email\n");
+        for (int i = 0; i < 20_000; i++) {
+            rows.append("b" + i / 10_000 + "," + (1 + i % 10_000) + ",a" + i + "@x.org\n");
+        }
+        var writing = new FutureTask<>(() -> Files.writeString(pipe, rows));
+        Thread.ofPlatform().daemon().start(writing);
+
+        Run run = Run.onSharedCluster("import", pipe.toString(), "--tenant", "brands-pipe");
+
+        writing.get();
+        assertThat(tenant.info().identifiers()).isZero();
+        assertThat(run.err()).contains("--ignore 'brand'");
+    }
+
     /** A second system's customer 17 is byte for byte the first one's change of address. */
     @Test
     void oneLoginInTwoFilesIsOnePersonUnlessTheSecondHasATypeOfItsOwn() throws IOException {

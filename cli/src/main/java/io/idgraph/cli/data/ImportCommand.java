@@ -119,20 +119,18 @@ public final class ImportCommand extends TenantScoped {
     @Override
     public Integer call() throws IOException {
         ColumnChoice columns = new ColumnChoice(renames, only, ignored, accepted);
-        try (ImportSource source = new ImportSource(file, columns.namesCustomType());
+        try (ImportSource source = new ImportSource(file);
                 InputStream bytes = source.open()) {
             TextFile text = new TextFile(bytes, encoding);
             boolean isJson = text.looksLikeJson();
-            // Of a pipe, the checks see only the beginning.
-            TextFile toCheck = source.canBeReadAgain() ? text : text.beginning();
             CsvOptions options = new CsvOptions(delimiter, columns, new Times(timeFormat, timeZone));
             Target target = new Target(tenantName, this::spelling);
             if (isJson) {
-                check(json(toCheck, target), List.of(), ZeroedIds.inJson());
+                check(json(text, target), List.of(), ZeroedIds.inJson());
             } else {
-                checkCsv(new CsvRows(toCheck, options, target));
+                checkCsv(new CsvRows(text, options, target));
             }
-            TextFile whole = source.canBeReadAgain() ? new TextFile(source.open(), encoding) : text;
+            TextFile whole = new TextFile(source.open(), encoding);
             return isJson
                     ? take(json(whole, target), format)
                     : take(new CsvRows(whole, options, target), EventFormat.NATIVE);

@@ -23,11 +23,6 @@ import org.jspecify.annotations.Nullable;
 public record ColumnChoice(Map<String, String> types, Set<String> only, Set<String> ignored, Set<String> verbatim) {
     public static final ColumnChoice KNOWN = new ColumnChoice(Map.of(), Set.of(), Set.of(), Set.of());
 
-    /** Whether a column may need the check of {@link SharedValues}. */
-    public boolean namesCustomType() {
-        return named().filter(name -> !has(verbatim, name)).map(this::typeOf).anyMatch(KnownColumns::isCustomType);
-    }
-
     /** A column that is given as the login takes the place of the well-known ones. */
     List<Column> apply(List<String> names) {
         boolean isLoginGiven = types.keySet().stream().anyMatch(name -> "login".equals(typeOf(name.strip())));

@@ -14,29 +14,19 @@ import java.nio.file.Path;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.CloseShieldInputStream;
-import org.jspecify.annotations.Nullable;
 
 /** The bytes to import. A name that ends in {@code .gz} is unpacked, and {@code -} is standard input. */
 public final class ImportSource implements Closeable {
     private final String name;
-
-    /** Null for a pipe that is read only once. */
-    private final @Nullable FileChannel whole;
-
+    private final FileChannel whole;
     private boolean isChecked;
 
-    /** A pipe that must be read twice is first copied to a temporary file. */
-    public ImportSource(String name, boolean isReadTwice) throws IOException {
+    /** A pipe is first copied to a temporary file, since nothing is sent before all of it has been checked. */
+    public ImportSource(String name) throws IOException {
         this.name = name;
-        if (!name.equals("-") && Files.isRegularFile(Path.of(name))) {
-            whole = FileChannel.open(Path.of(name));
-        } else {
-            whole = isReadTwice || isPacked() ? copyOfPipe() : null;
-        }
-    }
-
-    public boolean canBeReadAgain() {
-        return whole != null;
+        whole = !name.equals("-") && Files.isRegularFile(Path.of(name))
+                ? FileChannel.open(Path.of(name))
+                : copyOfPipe();
     }
 
     /** From the start. */
@@ -61,16 +51,12 @@ public final class ImportSource implements Closeable {
     }
 
     private InputStream raw() throws IOException {
-        return whole == null ? pipe() : CloseShieldInputStream.wrap(Channels.newInputStream(whole.position(0)));
-    }
-
-    private InputStream pipe() throws IOException {
-        return name.equals("-") ? System.in : Files.newInputStream(Path.of(name));
+        return CloseShieldInputStream.wrap(Channels.newInputStream(whole.position(0)));
     }
 
     /** The copy is its owner's alone, and on Unix has no name once it is open. */
     private FileChannel copyOfPipe() throws IOException {
-        try (InputStream pipe = pipe()) {
+        try (InputStream pipe = name.equals("-") ? System.in : Files.newInputStream(Path.of(name))) {
             var copy = FileChannel.open(Files.createTempFile("idgraph-import", null), READ, WRITE, DELETE_ON_CLOSE);
             pipe.transferTo(Channels.newOutputStream(copy));
             return copy;

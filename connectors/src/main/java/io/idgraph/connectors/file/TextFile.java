@@ -1,9 +1,6 @@
 package io.idgraph.connectors.file;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.BufferedReader;
-import java.io.ByteArrayInputStream;
 import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -64,15 +61,6 @@ public final class TextFile {
 
     static boolean isComment(String line) {
         return line.startsWith("#") || line.startsWith("//");
-    }
-
-    /** The whole lines among the first 64K characters, as a file of their own. Consumes nothing. */
-    public TextFile beginning() throws IOException {
-        String head = head();
-        int end = head.length() < HEAD_CHARS
-                ? head.length()
-                : Math.max(head.lastIndexOf('\n'), head.lastIndexOf('\r')) + 1;
-        return new TextFile(new ByteArrayInputStream(head.substring(0, end).getBytes(UTF_8)), UTF_8);
     }
 
     /** The first 64K characters. Consumes nothing. */

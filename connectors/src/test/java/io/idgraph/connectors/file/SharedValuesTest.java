@@ -151,7 +151,7 @@ class SharedValuesTest {
         byte[] bytes = rows(20_000, Integer::toString).getBytes(UTF_8);
         InputStream original = System.in;
         System.setIn(new ByteArrayInputStream(bytes));
-        try (var source = new ImportSource("-", true)) {
+        try (var source = new ImportSource("-")) {
             InputStream first = source.open();
             assertThat(first.read()).isEqualTo('0');
             assertThat(first.readAllBytes()).hasSize(bytes.length - 1);
