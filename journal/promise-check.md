@@ -287,3 +287,28 @@ about 70 on 32 cores. At `36ddbc7b`, with that judge changed, every verdict pass
 
 That step had always depended on luck. A flood has twelve requests of 500 events under way, which is under 2 MB, and 8 MiB may wait. So it gets a 429 only if a write waits 400 ms at a leader that is
 slow but in office. Beside other load a run got 14 among 57,000 answers. Admission was sound. The part now has one more step, which sends 40 MB at once and demands a 429. The floods and all assertions are as before.
+
+## Release 0.5.0
+
+All runs had 3 to 7 cores, and a share of 4 more, on a machine at a load of 60 to 190 on 32. The check asks for 12. [The review](review-promises.md) has the changes to the checker.
+
+| Part | At `d28fcc0b` | At `4d4adf35` |
+|---|---|---|
+| `statements`, `disks`, `losses` | Passed | Passed |
+| `outages` | Passed | `timing` failed, and so did a new forgery |
+| `load` | Passed | `timing` failed |
+| `field` | Not run | `timing` failed |
+| `rebalancing` | Five nodes were full before three were added | Seven nodes had no room for the rebuild, so the last three steps were skipped. Every verdict passed |
+
+The second run judged 635,468 calls and 6.5 million log entries, of which 6.1 million were only tallied. Among them were 115,047 automatic retries, 24,862 blocks and 1,423 parts.
+No verdict failed but `timing`. In the first run's records the slowest repair took at least 3.3 seconds.
+
+- **`timing`** failed in one burst in each part, of two seconds or less: as all nodes started in `field`, as 40 MB were sent in `load`, and during a pause in `outages`. Calls with the default timeout took up to 8.9 seconds, and others up to 2.6.
+  That fits [a node without CPU](bug-k11-late-after-start.md), but was not proved. These parts were not run again.
+- **`rebalancing`** adds data for as long as it runs, and its nodes are nearly full by design. Both times the cluster listed `no_room`. Its ballast takes 845 bytes a link, or 939 when spread, as in 0.4.0.
+  The other tenants' memory was not compared. A trial with the ballast capped at 65,000 links passed every step, but it was also quicker, and the failed run had only 66,451. So the cap proves nothing, and was not kept.
+- **The forgery** stretched all times a thousandfold, to make repair late. It made none late, since a gap between writes counts as 2 seconds at most, and few writes lie between a cause and its repair. It was dropped.
+  `CheckerTest` has late repairs, and the forgery without automatic blocks is reported as late.
+
+Between those commits, `check`, `bench` and all 18 `faults` passed, with equal replicas. Four storms with floods of 100,000, and `races` on one shard, had no violation.
+All four missed a target for the neighbours' waits, on cores that they shared with other clusters. The other storms were not run.

@@ -18,15 +18,6 @@ function loseWhatNeverWas(history: History): History {
   return { ...history, exchanges: [...history.exchanges, { ...page, question, reply }] };
 }
 
-/** Makes the run a thousand times as long, so that repair comes late. */
-function slowDown(history: History): History {
-  const exchanges = history.exchanges.map(({ reply, ...rest }) => ({
-    ...rest,
-    reply: { ...reply, began: 1000 * reply.began, ended: 1000 * reply.ended },
-  }));
-  return { ...history, exchanges };
-}
-
 /** Has each automatic retry name a search that came before its cause. */
 function searchTooEarly(history: History): History {
   const log = history.log.map((entry) =>
@@ -64,6 +55,5 @@ export const FORGERIES: [Topic, (history: History) => History][] = [
       log: history.log.filter((entry) => entry.op !== "block" || entry.id !== "auto-block"),
     }),
   ],
-  ["repair", slowDown],
   ["repair", searchTooEarly],
 ];
