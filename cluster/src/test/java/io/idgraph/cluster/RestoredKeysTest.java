@@ -112,7 +112,11 @@ class RestoredKeysTest extends LossFixture {
         cluster.world.runFor(1_000);
         store.names().stream().filter(name -> !name.endsWith("/claim")).forEach(store::lose);
         restore(backUpAndRevoke(), NODES, false);
+        assertThat(census().isOpen()).as("it waits to claim its era").isTrue();
+        store.setFull(false);
+        cluster.world.runFor(15_000);
 
+        assertThat(store.names()).noneMatch(name -> name.contains("/registers/"));
         assertThat(census().isOpen()).isFalse();
         assertThat(census().areKeysSuspended()).isTrue();
         assertAnswer(REVOKED, Failure.UNAVAILABLE);
