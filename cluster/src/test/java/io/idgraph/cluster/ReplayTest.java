@@ -23,10 +23,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -93,6 +95,25 @@ class ReplayTest extends LossFixture {
         assertThat(fixture.describe(recovered).shards()).hasSize(3);
         assertThat(profilesOf(recovered)).containsExactlyInAnyOrderElementsOf(profiles);
         assertThat(feedsOf(recovered, end)).isEqualTo(feeds);
+    }
+
+    @Test
+    void oneThatGetsOnOutlastsLostMessages() {
+        TenantEntry tenant = fixture.tenant("t", 1);
+        fixture.archive();
+        cluster.write("n1", tenant, RestoreFixture.history(0, 1_000));
+        cluster.world.runFor(15_000);
+        cluster.world.network().noticeLosses(0);
+        var writeSets = new AtomicInteger();
+        cluster.world
+                .network()
+                .setFilter(sent -> !new SentCall(sent).isRequestFor(Method.DELIVER_WRITE_SET)
+                        || writeSets.incrementAndGet() % 10 != 0);
+
+        TenantEntry copy = fixture.restore(RestoreFixture.one("t", "copy", 4));
+
+        cluster.world.network().setFilter(_ -> true);
+        assertThat(profilesOf(copy)).containsExactlyInAnyOrderElementsOf(profilesOf(tenant));
     }
 
     /** The order of a profile's members depends on where it was kept when it was split. */

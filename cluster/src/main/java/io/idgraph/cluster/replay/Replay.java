@@ -118,9 +118,24 @@ public record Replay(Loop loop, GroupCalls groups) {
                         if (wanted.isEmpty()) {
                             Futures.forward(end(page.isEmpty()).thenApply(_ -> position), result);
                         } else {
-                            goOnAfter(replay.send(standIn, standIn.wantedShards(), wanted));
+                            goOnAfter(replay.send(standIn, standIn.wantedShards(), wanted)
+                                    .exceptionallyCompose(thrown -> reachedPast(position, thrown)));
                         }
                     });
+        }
+
+        /** A few lost messages use up the patience for a page of many epochs, though it is getting on. */
+        private CompletableFuture<Reached> reachedPast(long position, Throwable thrown) {
+            ServiceException error = ServiceException.of(thrown);
+            if (error.failure() != Failure.UNAVAILABLE) {
+                throw error;
+            }
+            return replay.send(standIn, List.of(), List.of()).thenApply(reached -> {
+                if (reached.position() <= position) {
+                    throw error;
+                }
+                return reached;
+            });
         }
 
         /** A replay queues every split for repair again. Those that the source had repaired by the log's end are dropped. */
