@@ -8,7 +8,7 @@ As it stood, it passed 2,000 fresh seeds and 1,000 fresh drills. These gaps were
 
 | Gap | Now |
 |---|---|
-| Ordinary seeds had no archive | About 40% have one, with its own faults, and end with a restored copy that the checker judges. That found [two](bug-misdated-archive.md) [bugs](bug-census-waits-for-first-register.md) |
+| Ordinary seeds had no archive | About 40% have one, with its own faults, and end with a restored copy that the checker judges. That found [swapped IDs](bug-pieces-swap-ids.md), [a hidden log](bug-misdated-archive.md), [a census that never ended](bug-census-waits-for-first-register.md) and [a restore that gave up](bug-replay-gives-up-while-it-gets-on.md) |
 | The checker's verdicts on repair, on held pairs and on the end of the changes were never run | All three are |
 | Tenants had one set of limits and weak types, and never turned `confirm_emails` or `hashed_emails` off | Each switches between four random policies |
 | No identifier got the 20 partners of a hub, and a `part` was rare | Strangers share a kiosk, and lend browsers |
@@ -19,6 +19,9 @@ As it stood, it passed 2,000 fresh seeds and 1,000 fresh drills. These gaps were
 
 One expectation of the drills was wrong, and was replaced. They took every write that was acknowledged after the disks died for safe. But a home that outlives its slice's shard takes writes until the census,
 and if a former home's log is lost too, `tenant recover --yes` drops them, as it says it will. They now join the past just before the operator consents to a loss, and at no other time. The rest must still be a prefix, with all that was saved well before the loss.
+
+So was one of the seeds. They expected a cluster to heal alone when a founder's disk went back to before its first start. That disk is a second `init`, which the others refuse by design, saying to empty it.
+The fault stays, and the operator now empties the disk 10 seconds later. Neither replacement has had a second reviewer.
 
 Still not judged: automatic repair in drills, erasure, and more of invariant 8 than that such a shard has a leader. No drill copies disks in the middle of a recovery, which `RestoredRecoveryTest` does.
 

@@ -108,7 +108,8 @@ class ReplayTest extends LossFixture {
         cluster.world
                 .network()
                 .setFilter(sent -> !new SentCall(sent).isRequestFor(Method.DELIVER_WRITE_SET)
-                        || writeSets.incrementAndGet() % 10 != 0);
+                        || writeSets.incrementAndGet() % 40 != 0
+                        || writeSets.get() > 400);
 
         TenantEntry copy = fixture.restore(RestoreFixture.one("t", "copy", 4));
 

@@ -1,7 +1,6 @@
 package io.idgraph.cluster.recovery;
 
 import io.idgraph.cluster.shard.Shard;
-import io.idgraph.cluster.state.CopiedTenant;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.wire.ByteReader;
@@ -18,7 +17,7 @@ import java.util.TreeMap;
  * @param certainPosition the one before those entries, or else its position
  * @param repairedBefore see {@code LogSource#repairedBefore}
  * @param logParts the shards that have its log, oldest first, each with the position at which its part ends
- * @param epochs for each shard whose records it needs, where that may stand
+ * @param epochs for each shard whose records it needs, see {@link HomeReplica#epochsAccepted}
  */
 record HomeRemains(
         int shard,
@@ -29,19 +28,10 @@ record HomeRemains(
         int moves,
         long repairedBefore,
         List<FormerHome> logParts,
-        Map<Integer, Epochs> epochs) {
+        Map<Integer, List<Long>> epochs) {
     static HomeRemains of(Shard shard, int tenant, HomeReplica home) {
         List<FormerHome> logParts = new ArrayList<>(home.formerHomes());
         logParts.add(new FormerHome(shard.id(), shard.histories().log().lastPosition(tenant)));
-        Map<Integer, List<Long>> possible = home.epochsPossible();
-        Map<Integer, Epochs> epochs = new TreeMap<>();
-        new CopiedTenant(home)
-                .shards()
-                .forEach(slice -> epochs.put(
-                        slice,
-                        new Epochs(
-                                possible.getOrDefault(slice, List.of()),
-                                home.view().epochOf(slice))));
         long position = home.rules().position();
         return new HomeRemains(
                 shard.id(),
@@ -52,7 +42,7 @@ record HomeRemains(
                 home.moves(),
                 home.rules().repairs().earliestSplit(),
                 logParts,
-                epochs);
+                home.epochsAccepted());
     }
 
     static HomeRemains read(ByteReader in) {
@@ -66,7 +56,7 @@ record HomeRemains(
                 in.varint(),
                 in.list(FormerHome::read),
                 new TreeMap<>());
-        in.list(item -> home.epochs.put(item.smallVarint(), Epochs.read(item)) == null);
+        in.list(item -> home.epochs.put(item.smallVarint(), item.list(ByteReader::zigzag)) == null);
         return home;
     }
 
@@ -79,7 +69,9 @@ record HomeRemains(
                 .varint(moves)
                 .varint(repairedBefore);
         out.list(logParts, FormerHome::writeTo);
-        out.list(epochs.entrySet(), (slice, item) -> slice.getValue().writeTo(item.varint(slice.getKey())));
+        out.list(
+                epochs.entrySet(),
+                (slice, item) -> item.varint(slice.getKey()).list(slice.getValue(), (epoch, to) -> to.zigzag(epoch)));
     }
 
     /** The position as it was given out, if it is the home's own. */
@@ -90,24 +82,5 @@ record HomeRemains(
     /** It lies before the position only if an entry failed halfway. */
     long logEnd() {
         return logParts.stream().mapToLong(FormerHome::throughPosition).max().orElseThrow();
-    }
-
-    /**
-     * The epochs of one slice from which the home's write sets lead to its position.
-     *
-     * @param possible empty if one of them is the slice's first range, which replaces whatever it has
-     */
-    record Epochs(List<Long> possible, long newest) {
-        static Epochs read(ByteReader in) {
-            return new Epochs(in.list(ByteReader::varint), in.varint());
-        }
-
-        void writeTo(ByteWriter out) {
-            out.list(possible, (epoch, to) -> to.varint(epoch)).varint(newest);
-        }
-
-        boolean allow(long epoch) {
-            return possible.isEmpty() ? epoch <= newest : possible.contains(epoch);
-        }
     }
 }

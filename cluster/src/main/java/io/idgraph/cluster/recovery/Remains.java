@@ -2,6 +2,7 @@ package io.idgraph.cluster.recovery;
 
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.EpochHeader;
+import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.Policy;
@@ -106,7 +107,7 @@ record Remains(SortedMap<Integer, ShardRemains> shards) {
                     return found != null
                             && found.isSound()
                             && (slice.getKey() == home.shard() || !found.hasHomeInOffice())
-                            && slice.getValue().allow(found.epoch());
+                            && HomeReplica.accepts(slice.getValue(), found.epoch());
                 });
     }
 

@@ -267,13 +267,6 @@ public final class HomeReplica {
         chain.expect(links);
     }
 
-    /** Those of {@link #epochsAccepted} that leave no slice's epoch open. */
-    public SortedMap<Integer, List<Long>> epochsPossible() {
-        SortedMap<Integer, List<Long>> epochs = epochsAccepted();
-        epochs.values().removeIf(possible -> possible.getFirst() == WriteSet.UNSTATED);
-        return epochs;
-    }
-
     /** Whether the write sets still kept lead a slice from this epoch to the present. A first range replaces anything older. */
     public static boolean accepts(List<Long> accepted, long epoch) {
         return accepted.contains(epoch) || (accepted.getFirst() == WriteSet.UNSTATED && epoch < accepted.get(1));

@@ -137,10 +137,14 @@ public final class ProfileStore {
         home.counters().profiles--;
     }
 
+    void giveId(Lineage lineage, long id) {
+        lineage.id = id;
+        home.counters().profiles++;
+    }
+
     private void recordId(Lineage lineage, Profile profile) {
         if (lineage.id == ProfileIds.NONE) {
-            lineage.id = home.counters().newId();
-            home.counters().profiles++;
+            giveId(lineage, home.counters().newId());
         }
         profile.setId(lineage.id);
         recordOwner(lineage, profile);

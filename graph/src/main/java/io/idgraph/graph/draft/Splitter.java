@@ -1,7 +1,9 @@
 package io.idgraph.graph.draft;
 
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Pieces;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
@@ -11,6 +13,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -123,23 +126,42 @@ public final class Splitter {
         }
         long ownerRank = home.edition().ownerRank(draft.profile);
         changes.beginSplit(home.counters().position, draft.lineage.id);
-        steps.repeat(pieces.leavingCount(), i -> splitOff(draft, pieces, pieces.leaving(i), ownerRank));
+        IntToLongFunction ids = reserveIds(pieces);
+        steps.repeat(
+                pieces.leavingCount(), i -> splitOff(draft, pieces, pieces.leaving(i), ownerRank, ids.applyAsLong(i)));
         steps.once(() -> {
             draft.profile.replaceLostOwner();
-            savePiece(draft, draft, home.edition().ownerRank(draft.profile) == ownerRank);
+            savePiece(
+                    draft,
+                    draft,
+                    home.edition().ownerRank(draft.profile) == ownerRank,
+                    ids.applyAsLong(pieces.leavingCount()));
             changes.endSplit();
             endsTogether |= countEnds(draft) > 1;
         });
     }
 
-    private void splitOff(Draft draft, Pieces pieces, IntList members, long ownerRank) {
+    /**
+     * A replay of the log may store a profile in another way, and must give each piece the same ID. The owner's goes unused.
+     * Two pieces need only the next ID, and earlier editions gave them out as the pieces were saved.
+     */
+    private IntToLongFunction reserveIds(Pieces pieces) {
+        if (pieces.leavingCount() == 1 || home.edition().compareTo(Edition.FOURTH) < 0) {
+            return _ -> ProfileIds.NONE;
+        }
+        int[] ranks = pieces.ranks();
+        long first = home.counters().newIds(ranks.length);
+        return piece -> first + ranks[piece];
+    }
+
+    private void splitOff(Draft draft, Pieces pieces, IntList members, long ownerRank, long reservedId) {
         leaving.openEmpty();
         if (pieces.leavingCount() == 1 && mayBeTwins(draft, members.size())) {
             leaveAsTwin(draft, members);
         } else {
             moveOut(pieces, members);
         }
-        steps.once(() -> saveLeaving(draft, ownerRank));
+        steps.once(() -> saveLeaving(draft, ownerRank, reservedId));
     }
 
     private boolean mayBeTwins(Draft draft, int leavingSize) {
@@ -172,7 +194,7 @@ public final class Splitter {
         });
     }
 
-    private void saveLeaving(Draft draft, long ownerRank) {
+    private void saveLeaving(Draft draft, long ownerRank, long reservedId) {
         endsTogether |= releaseMovedEnds(draft) > 1;
         boolean keepsId = home.edition().ownerRank(leaving.profile) == ownerRank;
         if (keepsId) {
@@ -180,13 +202,16 @@ public final class Splitter {
             draft.lineage = leaving.lineage;
             leaving.lineage = owners;
         }
-        savePiece(leaving, draft, keepsId);
+        savePiece(leaving, draft, keepsId, reservedId);
         if (!leaving.isTwinOf(draft)) {
             profiles.relabel(leaving.profile, draft.handle, leaving.handle);
         }
     }
 
-    private void savePiece(Draft piece, Draft source, boolean keepsId) {
+    private void savePiece(Draft piece, Draft source, boolean keepsId, long reservedId) {
+        if (!keepsId && reservedId != ProfileIds.NONE) {
+            profiles.giveId(piece.lineage, reservedId);
+        }
         Profile profile = piece.profile;
         profile.setVersion(home.counters().position);
         watcher.pieceMade(profile, source.profile.splitAt());

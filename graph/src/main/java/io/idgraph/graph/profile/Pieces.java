@@ -3,6 +3,8 @@ package io.idgraph.graph.profile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ public final class Pieces {
     private static final int EDGES_PER_STEP = 4096;
 
     private final Profile profile;
+    private final IntList looseEnds;
     private final IntList loneMembers = new IntArrayList();
     private final List<IntList> searchedPieces = new ArrayList<>();
     private final IntList connectedEnds = new IntArrayList();
@@ -35,6 +38,7 @@ public final class Pieces {
     /** @param looseEnds the members that lost an edge, each once. Every piece has at least one of them */
     public Pieces(Profile profile, IntList looseEnds) {
         this.profile = profile;
+        this.looseEnds = looseEnds;
         for (int i = 0; i < looseEnds.size(); i++) {
             int end = looseEnds.getInt(i);
             boolean othersRemain = !connectedEnds.isEmpty() || i < looseEnds.size() - 1;
@@ -81,6 +85,32 @@ public final class Pieces {
 
     public IntList leaving(int i) {
         return i < loneMembers.size() ? IntList.of(loneMembers.getInt(i)) : searchedPieces.get(i - loneMembers.size());
+    }
+
+    /**
+     * The place of each leaving piece, and last of the one that stays, by the ages of their oldest loose ends. Unlike the
+     * order in which they were found, it does not depend on how the profile was stored. No member may have moved yet.
+     */
+    public int[] ranks() {
+        BitSet unplaced = new BitSet();
+        looseEnds.forEach((int end) -> unplaced.set(end));
+        long[] ages = new long[leavingCount() + 1];
+        Arrays.fill(ages, Long.MAX_VALUE);
+        for (int i = 0; i < leavingCount(); i++) {
+            IntList piece = leaving(i);
+            for (int n = 0; n < piece.size(); n++) {
+                int member = piece.getInt(n);
+                if (unplaced.get(member)) {
+                    unplaced.clear(member);
+                    ages[i] = Math.min(ages[i], profile.age(member));
+                }
+            }
+        }
+        ages[leavingCount()] = unplaced.stream().mapToLong(profile::age).min().orElseThrow();
+        long[] sorted = Arrays.stream(ages).sorted().toArray();
+        return Arrays.stream(ages)
+                .mapToInt(age -> Arrays.binarySearch(sorted, age))
+                .toArray();
     }
 
     /** Moves a piece's members into an empty profile. {@link #moveEdges} must follow for each. */

@@ -20,6 +20,12 @@ public final class Counters {
         return ++lastId;
     }
 
+    /** Gives the first of this many in a row. */
+    public long newIds(int count) {
+        lastId += count;
+        return lastId - count + 1;
+    }
+
     public long newHandle(boolean giant) {
         return ++lastHandle << 1 | (giant ? 1 : 0);
     }

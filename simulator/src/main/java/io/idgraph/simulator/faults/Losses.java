@@ -60,20 +60,31 @@ final class Losses {
 
     /** The copy is taken now, and comes back after the delay. */
     void rollBack(SimulatedNode node, boolean sameIdentities, long delayMillis) {
-        Drive.Image image = node.machine().drive().copy();
         observer.trace(() -> node.name() + " has its disk copied");
-        later(delayMillis, () -> restartWith(node, "the old copy", drive -> drive.restore(image, sameIdentities)));
+        later(delayMillis, copyToPutBack(node, sameIdentities));
     }
 
     /** A snapshot taken now comes back just after some group's members next change, if they do soon. */
     void rollBackInMove(SimulatedNode node) {
-        Drive.Image image = node.machine().drive().copy();
+        Runnable putBack = copyToPutBack(node, true);
         observer.trace(() -> node.name() + " has its disk copied, to come back during a move");
         later(MOVE_WAIT_MILLIS, () -> {});
         ambushes.onReplication(MOVE_WAIT_MILLIS, (_, envelope) -> changesMembers(envelope.message()), () -> {
             observer.count("a disk went back during a move", 1);
-            later(shortWhile(), () -> restartWith(node, "the old copy", drive -> drive.restore(image, true)));
+            later(shortWhile(), putBack);
         });
+    }
+
+    /** A founder's copy from before its first start is a second {@code init}. The others refuse it, and say to empty it. */
+    private Runnable copyToPutBack(SimulatedNode node, boolean sameIdentities) {
+        Drive.Image image = node.machine().drive().copy();
+        boolean foundsAgain = cluster.isYetToFound(node);
+        return () -> {
+            restartWith(node, "the old copy", drive -> drive.restore(image, sameIdentities));
+            if (foundsAgain) {
+                later(OPERATOR_MILLIS, () -> replaceDisk(node, "an empty disk", Drive::wipe));
+            }
+        };
     }
 
     void breakSector(SimulatedNode node) {

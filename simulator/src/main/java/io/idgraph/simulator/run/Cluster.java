@@ -113,6 +113,11 @@ public final class Cluster {
         return nodes().stream().filter(node -> !leaving.contains(node.name())).toList();
     }
 
+    /** Whether its disk may still be as {@code init} left it. */
+    public boolean isYetToFound(SimulatedNode node) {
+        return node.isFounder() && !identityWatch.hasSeen(node);
+    }
+
     public int nodesEverAdded() {
         return nodes.size();
     }

@@ -30,6 +30,10 @@ final class IdentityWatch {
         }
     }
 
+    boolean hasSeen(SimulatedNode node) {
+        return seen.containsKey(node.name());
+    }
+
     void delivered(SimulatedNode from, SimulatedNode to, Lane lane) {
         ClusterId sender = from.cluster();
         ClusterId receiver = to.cluster();
