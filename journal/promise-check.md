@@ -311,4 +311,6 @@ No verdict failed but `timing`. In the first run's records the slowest repair to
   `CheckerTest` has late repairs, and the forgery without automatic blocks is reported as late.
 
 Between those commits, `check`, `bench` and all 18 `faults` passed, with equal replicas. Four storms with floods of 100,000, and `races` on one shard, had no violation.
-All four missed a target for the neighbours' waits, on cores that they shared with other clusters. The other storms were not run.
+All four missed a target for the neighbours' waits, on cores that they shared with other clusters.
+At `4d4adf35`, with four clusters at once and spread tenants of 5,000 members, `ring`, `chain`, `stars`, `dense`, `shatter` and `overload` had no violation either. The first four showed a cut in 0.5 to 0.9 seconds
+at p99, against a target of 0.25, and `overload` accepted 37% of capacity, against 60%. `batches`, `greed` and the spread `races` were stopped for lack of time. The storms' targets still need a run on idle cores.
