@@ -90,6 +90,20 @@ class RestoreTest {
     }
 
     @Test
+    void aMarkedNodeThatNoSavedDirectoryListsYetTakesPart() {
+        found(1, FOUNDERS);
+        Runnable restore = cluster.backUp(FOUNDERS, false);
+        cluster.up(4);
+        world.machine("n3").kill();
+        world.machine("n3").drive().corrupt("directory", 0);
+        restore.run();
+
+        cluster.markAndStart(NODES.subList(0, 4), "word");
+
+        assertRestored(NODES.subList(0, 4));
+    }
+
+    @Test
     void nodesThatWereLeftOutAreRefusedAndKeepTheirData() {
         found(1, NODES);
         cluster.backUp(NODES, true);

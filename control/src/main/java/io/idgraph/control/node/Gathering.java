@@ -257,7 +257,8 @@ public final class Gathering {
         reports.entrySet()
                 .removeIf(report -> !report.getValue().concursWith(own)
                         || !(expected.contains(report.getKey())
-                                || report.getValue().seal().isStandIn()));
+                                || report.getValue().seal().isStandIn()
+                                || isNewcomer(report.getKey())));
         if (reports.keySet().containsAll(expected) && reports.size() >= ShardEntry.REPLICAS) {
             follow(new RestorePlanner(reports, copy.catalog())
                     .plan(platform.loop().random()));
@@ -288,6 +289,11 @@ public final class Gathering {
         Set<String> gone = Set.copyOf(gone());
         return (listed.isEmpty() ? seeds : listed)
                 .stream().filter(node -> !gone.contains(node)).toList();
+    }
+
+    /** It joined so shortly before the copies were made that no saved directory lists it. */
+    private boolean isNewcomer(String node) {
+        return copy.catalog().node(node) == null && !gone().contains(node);
     }
 
     /** The first of those that answers. It hears from all, and tells them who is missing. */
