@@ -6,6 +6,7 @@ import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Party;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.query.Finder;
+import io.idgraph.graph.query.OvertakenException;
 import io.idgraph.graph.query.Pair;
 import io.idgraph.graph.query.ProfileTally;
 import io.idgraph.graph.query.ReadOp;
@@ -65,8 +66,12 @@ final class RetryCandidates {
     }
 
     private void judge(Pair pair, Claim claim, Map<Identifier, ProfileTally> profiles) {
-        ProfileTally ofA = Objects.requireNonNull(profiles.get(pair.a()));
-        ProfileTally ofB = Objects.requireNonNull(profiles.get(pair.b()));
+        ProfileTally ofA = profiles.get(pair.a());
+        ProfileTally ofB = profiles.get(pair.b());
+        if (ofA == null || ofB == null) {
+            // A leader that has been deposed still searches, while its successor changes the slices.
+            throw new OvertakenException();
+        }
         Party a = ofA.party(pair.a());
         Party b = ofB.party(pair.b());
         Pair shown = Pair.of(ofA.shown(pair.a()), ofB.shown(pair.b()));
