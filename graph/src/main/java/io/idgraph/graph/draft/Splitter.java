@@ -1,22 +1,21 @@
 package io.idgraph.graph.draft;
 
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.profile.Seniors;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
-
 import io.idgraph.graph.profile.Pieces;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
