@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
@@ -89,6 +90,7 @@ class StrainedClusterTest {
             returns.put(method, CompletableFuture.completedFuture(new StallReport(List.of(), List.of())));
         }
         returns.put("revokeKey", CompletableFuture.completedFuture(List.of()));
+        returns.put("areKeysArchived", CompletableFuture.completedFuture(Optional.empty()));
         client.post("/v1/cluster/accept-loss", "{gone:[]}").ok();
         client.post("/v1/cluster/vouch", "{nodes:['n']}").ok();
         client.send("DELETE", "/v1/tenants/t/keys/k", "{}").ok();
