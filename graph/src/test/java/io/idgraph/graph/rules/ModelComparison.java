@@ -173,6 +173,10 @@ final class ModelComparison {
                 (identifier, ts) -> assertThat(tenant.seen(identifier)).isEqualTo(ts));
         idsByModelId.forEach((number, id) -> {
             ProfileAnswer answer = tenant.read(reads -> reads.profile(id, false));
+            if (model.profile(number) == null) {
+                assertThat(answer.profile()).as("%s is gone", id).isNull();
+                return;
+            }
             long leadsTo = model.profile(number).id();
             assertThat(answer.profile().id()).isEqualTo(idsByModelId.get(leadsTo));
             assertThat(answer.redirectedFrom()).isEqualTo(leadsTo == number ? null : id);
@@ -225,7 +229,9 @@ final class ModelComparison {
         boolean sees = event.op().name().matches("LINK|RELEASE") && outcomes.status(i) != Status.DUPLICATE;
         if (sees && model.policy().hashedEmails()) {
             long ts = Math.clamp(event.ts(), 1 - SEEN_TIMES_END, SEEN_TIMES_END - 1);
-            event.identifiers().forEach(text -> seenTimes.merge(identifier(text).canonical(), ts, Math::max));
+            event.identifiers().stream()
+                    .filter(text -> !expected.ignored().contains(text))
+                    .forEach(text -> seenTimes.merge(identifier(text).canonical(), ts, Math::max));
         }
         outcomes.held(i).forEach(pair -> note(pair.reason()));
 
@@ -234,6 +240,9 @@ final class ModelComparison {
                 .toList();
         changes.forEach(change -> note(change.kind()));
         changes.forEach(change -> change.removed().forEach(_ -> seen.merge("RESPELT", 1, Integer::sum)));
+        if (event.op() == io.idgraph.testkit.model.Op.EXPIRE) {
+            changes.forEach(change -> change.removed().forEach(seenTimes::remove));
+        }
         changes.forEach(change -> change.moved().forEach(this::learnId));
         assertThat(sorted(changes.stream().map(ModelComparison::describe).toList()))
                 .as("changes of %s at %d", event, position)

@@ -31,6 +31,7 @@ class RulesAgainstModelTest {
 
     private Memory memory;
     private Random random;
+    private boolean expiries;
 
     @Test
     void tinyWorlds() {
@@ -90,6 +91,47 @@ class RulesAgainstModelTest {
     }
 
     @Test
+    void householdsThatExpire() {
+        Set<String> seen = new TreeSet<>();
+        for (int seed = 0; seed < SEEDS * 20; seed++) {
+            ModelComparison comparison = start(seed, 4);
+            Households households = new Households(seed, false);
+            Policy policy = households.anyPolicy();
+            comparison.setPolicy(policy.maxProfileSize() < Policy.DEFAULT.maxProfileSize() ? Policy.DEFAULT : policy);
+            if (seed % 5 == 4) {
+                comparison.moveGiantLine(1 + seed % 3);
+            }
+            for (int step = 0; step < 80; step++) {
+                comparison.apply(
+                        List.of(step > 3 && random.nextInt(6) == 0 ? households.nextExpiry() : households.next()));
+                comparison.repair();
+                comparison.compareReads(households.identifier(), households.identifier());
+                if (random.nextInt(30) == 0) {
+                    comparison.compareState();
+                    comparison.restart();
+                }
+            }
+            finish(comparison);
+            seen.addAll(comparison.seen.keySet());
+        }
+        assertThat(seen).contains("EXPIRED", "SHRUNK", "ENDED", "SPLIT");
+    }
+
+    /** Packed, large and giant profiles, and twins, lose members in bulk while they are cut and joined. */
+    @Test
+    void largeProfilesThatExpire() {
+        for (int seed = 0; seed < SEEDS / 2; seed++) {
+            ModelComparison comparison = start(seed, 8);
+            boolean large = seed % 10 == 0;
+            if (seed % 2 == 1) {
+                comparison.moveGiantLine(1 + seed % 8);
+            }
+            expiries = true;
+            cutAndJoin(comparison, large ? Profile.GIANT_ABOVE * 2 : PackedProfile.MEMBERS_MAX * 3, 80);
+        }
+    }
+
+    @Test
     void repairMakesTheModelsEntriesInItsOrder() {
         Set<Op> seen = new TreeSet<>();
         for (int seed = 0; seed < SEEDS * 20; seed++) {
@@ -114,7 +156,7 @@ class RulesAgainstModelTest {
             int size = 30 + random.nextInt(20);
             comparison.setPolicy(Policy.cappedAt(size));
             for (int batch = 0; batch < 60; batch++) {
-                Op op = batch < 30 || batch % 2 == 0 ? Op.LINK : Op.values()[random.nextInt(Op.values().length)];
+                Op op = batch < 30 || batch % 2 == 0 ? Op.LINK : Op.values()[random.nextInt(Op.EXPIRE.ordinal())];
                 List<String> identifiers = random.ints(0, size + 2)
                         .distinct()
                         .limit(2 + random.nextInt(15))
@@ -181,6 +223,13 @@ class RulesAgainstModelTest {
                     .limit(1 + random.nextInt(4))
                     .toList());
             comparison.apply(List.of(Event.link(ts, spelt(random.nextInt(size), 5))));
+            if (expiries && random.nextInt(3) == 0) {
+                List<String> named = random.ints(random.nextInt(16), 0, size)
+                        .mapToObj(RulesAgainstModelTest::member)
+                        .toList();
+                comparison.apply(List.of(
+                        Event.expire(random.nextInt(3) == 0 ? "crm" : "cookie", ts - random.nextInt(30), named)));
+            }
             comparison.compareReads(spelt(random.nextInt(size), 5), spelt(random.nextInt(size), 5));
             stepsWithGiants += comparison.tenant.home.giants().size(Table.PROFILES) > 0 ? 1 : 0;
             if (random.nextInt(25) == 0) {

@@ -39,7 +39,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * it is later than the row before.
  *
  * <p>Other rows set a policy field, begin the next {@code day}, {@code note} a profile's ID, or {@code expect} facts:
- * {@code L1=E1} are together, {@code L1/E1} are apart, and {@code noted=E1} is where that ID leads.
+ * {@code L1=E1} are together, {@code L1/E1} are apart, {@code -C1} is gone, and {@code noted=E1} is where that ID
+ * leads. An {@code expire} raises the horizon to the start of its day.
  */
 class ScenarioTest {
     private static final Map<Character, String> TYPES =
@@ -112,15 +113,23 @@ class ScenarioTest {
     }
 
     private void expect(String fact) {
+        if (fact.startsWith("-")) {
+            assertThat(find(fact.substring(1))).as(fact).isNull();
+            return;
+        }
         assertThat(Stream.of(fact.split("[=/]")).map(this::idOf).distinct())
                 .as(fact)
                 .hasSize(fact.contains("/") ? 2 : 1);
     }
 
     private String idOf(String name) {
+        return find(name).id();
+    }
+
+    private ProfileView find(String name) {
         return name.equals("noted")
-                ? tenant.read(reads -> reads.profile(noted, false)).profile().id()
-                : tenant.resolve(identifier(name)).id();
+                ? tenant.read(reads -> reads.profile(noted, false)).profile()
+                : tenant.resolve(identifier(name));
     }
 
     private String run(String text) {
@@ -162,9 +171,10 @@ class ScenarioTest {
         boolean confirmed = verb.equals("confirm");
         Op op = confirmed ? Op.LINK : Op.valueOf(verb.toUpperCase(Locale.ROOT));
         List<Identifier> named = LocalTenant.link(ts, identifiers).identifiers();
-        Outcomes result = tenant.apply(
-                        new Event(op, text.replace("#", ""), ts, named, confirmed ? Flags.CONFIRMED : Flags.NONE))
-                .outcomes();
+        Event event = verb.equals("expire")
+                ? new Event(op, TYPES.get(words.getFirst().charAt(0)), ts - ts % DAY_MILLIS, named, Flags.NONE)
+                : new Event(op, text.replace("#", ""), ts, named, confirmed ? Flags.CONFIRMED : Flags.NONE);
+        Outcomes result = tenant.apply(event).outcomes();
         return result.status(0).text()
                 + (result.stillConnected(0) ? ", still connected" : "")
                 + result.held(0).stream()

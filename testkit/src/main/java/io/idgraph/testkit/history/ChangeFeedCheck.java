@@ -59,7 +59,8 @@ final class ChangeFeedCheck {
 
     private boolean isAmong(Change<Long> expected, List<Change<String>> seen) {
         for (Change<String> change : seen) {
-            if (!change.moved().keySet().equals(expected.moved().keySet())) {
+            if (!change.moved().keySet().equals(expected.moved().keySet())
+                    || !change.removed().equals(expected.removed())) {
                 continue;
             }
             expected.moved()
@@ -67,7 +68,6 @@ final class ChangeFeedCheck {
                             number, Objects.requireNonNull(change.moved().get(identifier)), expected.position()));
             return change.position() == expected.position()
                     && change.kind() == expected.kind()
-                    && change.removed().equals(expected.removed())
                     && agree(expected.from(), change.from())
                     && agree(expected.to(), change.to());
         }

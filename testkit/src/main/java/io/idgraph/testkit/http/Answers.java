@@ -121,7 +121,8 @@ public final class Answers {
     public static Event event(JsonNode json) {
         return new Event(
                 constant(Op.class, json.path("op").asText("link")),
-                json.path("id").textValue(),
+                json.path(json.path("op").asText().equals("expire") ? "type" : "id")
+                        .textValue(),
                 json.path("ts").asLong(Event.NO_TS),
                 strings(json, "identifiers"),
                 json.path("confirmed").asBoolean());
@@ -142,7 +143,15 @@ public final class Answers {
         Status status = constant(Status.class, text(json, "status"));
         return new Result(
                 status == Status.REFUSED ? 0 : number(json, "position"),
-                new Outcome(status, held(json), json.path("still_connected").asBoolean()));
+                new Outcome(status, held(json), json.path("still_connected").asBoolean(), expired(json)));
+    }
+
+    private static Set<String> expired(JsonNode result) {
+        return Set.copyOf(result.path("ignored")
+                .valueStream()
+                .filter(ignored -> text(ignored, "reason").equals("expired"))
+                .map(ignored -> text(ignored, "identifier"))
+                .toList());
     }
 
     public static ProfileView profile(JsonNode json) {

@@ -18,6 +18,10 @@ public record Change<I>(long position, Kind kind, Set<I> from, Set<I> to, Map<St
         CREATED,
         GROWN,
         MERGED,
-        SPLIT
+        SPLIT,
+        /** It lost members, and the rest keep its ID. */
+        SHRUNK,
+        /** It lost all its members. */
+        ENDED
     }
 }

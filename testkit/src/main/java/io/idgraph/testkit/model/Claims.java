@@ -29,9 +29,11 @@ final class Claims {
     private final Profiles profiles;
     private final Blocks blocks;
     private final Repair repair;
+    private final Horizons horizons;
     private Holds holds = new Holds(Policy.DEFAULT);
 
-    Claims(Profiles profiles, Blocks blocks, Repair repair) {
+    Claims(Profiles profiles, Blocks blocks, Repair repair, Horizons horizons) {
+        this.horizons = horizons;
         this.profiles = profiles;
         this.blocks = blocks;
         this.repair = repair;
@@ -114,11 +116,15 @@ final class Claims {
         if (claim == null) {
             return Stream.empty();
         }
+        delete(claim);
+        return Stream.of(claim).filter(Claim::isLinked);
+    }
+
+    void delete(Claim claim) {
         claim.first.claims.remove(claim.second);
         claim.second.claims.remove(claim.first);
         claim.cut = false;
         held.remove(claim);
-        return Stream.of(claim).filter(Claim::isLinked);
     }
 
     /** The caller disconnects them. */
@@ -138,7 +144,9 @@ final class Claims {
     }
 
     private Retraction retractionOf(Pair keys) {
-        return retractions.getOrDefault(keys, Retraction.NONE);
+        Retraction last = retractions.getOrDefault(keys, Retraction.NONE);
+        boolean hasLapsed = horizons.cover(keys.stronger(), last.mark()) || horizons.cover(keys.weaker(), last.mark());
+        return hasLapsed ? Retraction.NONE : last;
     }
 
     private Claim claimOf(Pair keys, long mark) {

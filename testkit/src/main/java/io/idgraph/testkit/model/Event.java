@@ -28,6 +28,10 @@ public record Event(Op op, @Nullable String id, long ts, List<String> identifier
         return new Event(Op.UNLINK, id, ts, List.of(identifiers));
     }
 
+    public static Event expire(String type, long horizon, List<String> identifiers) {
+        return new Event(Op.EXPIRE, type, horizon, identifiers);
+    }
+
     /** An event without a time. */
     public static Event of(Op op, String id, String... identifiers) {
         return new Event(op, id, NO_TS, List.of(identifiers));

@@ -33,6 +33,12 @@ final class Member {
     @Nullable
     Member match;
 
+    /** The highest time of a link or release in which it counted. */
+    long seen = Long.MIN_VALUE;
+
+    /** If its identifier comes again, that is another member. */
+    boolean removed;
+
     boolean introduced;
     boolean contested;
 
@@ -83,7 +89,7 @@ final class Member {
         return claims.values().stream().filter(Claim::isLinked).toList();
     }
 
-    private int ownerClass() {
+    int ownerClass() {
         return switch (kind) {
             case "login" -> 0;
             case "phone" -> 2;

@@ -1,5 +1,6 @@
 package io.idgraph.testkit.model;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,7 +21,8 @@ public final class Model {
     private final Spellings spellings = new Spellings();
     private final Blocks blocks = new Blocks();
     private final Repair repair = new Repair(blocks);
-    private final Claims claims = new Claims(profiles, blocks, repair);
+    private final Horizons horizons = new Horizons();
+    private final Claims claims = new Claims(profiles, blocks, repair, horizons);
     private final Set<Event> remembered = new HashSet<>();
     private Policy policy = Policy.DEFAULT;
     private long position;
@@ -105,7 +107,7 @@ public final class Model {
         return spellings.shown(identifier);
     }
 
-    /** The profile with this ID, or the one that a retired ID redirects to. */
+    /** The profile with this ID, or the one that a retired ID redirects to. Null if the ID is gone. */
     public @Nullable Profile profile(long id) {
         return profiles.findById(id);
     }
@@ -130,6 +132,20 @@ public final class Model {
 
     public Set<String> blocked() {
         return blocks.names();
+    }
+
+    public Map<String, Long> horizons() {
+        return horizons.all();
+    }
+
+    /** The identifiers that were last seen below their horizons, and that a sweep has yet to remove. */
+    public List<String> overdue() {
+        return profiles.all().stream()
+                .flatMap(profile -> profile.all.stream())
+                .filter(member -> horizons.cover(member.key, member.seen))
+                .map(member -> member.name)
+                .sorted()
+                .toList();
     }
 
     public Policy policy() {
@@ -160,25 +176,61 @@ public final class Model {
     }
 
     private Outcome applyOnce(Event event) {
-        // In the order of the event's own spelling.
-        List<String> keys =
-                event.identifiers().stream().map(spellings::key).distinct().toList();
-        if (event.op() != Op.LINK && !remembered.add(new Event(event.op(), event.id(), Event.NO_TS, keys))) {
+        List<String> keys = keysOf(event);
+        boolean isRemembered = event.op() != Op.LINK && event.op() != Op.EXPIRE;
+        if (isRemembered && !remembered.add(new Event(event.op(), event.id(), Event.NO_TS, keys))) {
             return Outcome.of(Status.DUPLICATE);
         }
         return switch (event.op()) {
-            case LINK, RELEASE, RETRY -> claim(event, Event.pairsOf(keys));
+            case LINK, RELEASE -> claimAboveHorizons(event);
+            case RETRY -> claim(event, Event.pairsOf(keys));
             case UNLINK -> unlink(Event.pairsOf(keys), event.ts());
             case BLOCK -> block(event);
             case UNBLOCK -> unblock(event);
             case PART -> part(event);
+            case EXPIRE -> expire(event);
         };
+    }
+
+    private Outcome claimAboveHorizons(Event event) {
+        var counted = new ArrayList<String>();
+        var ignored = new HashSet<String>();
+        event.identifiers().forEach(each -> (horizons.cover(each, event.ts()) ? ignored : counted).add(each));
+        if (counted.isEmpty()) {
+            return new Outcome(Status.EXPIRED, Map.of(), false, ignored);
+        }
+        Event rest =
+                ignored.isEmpty() ? event : new Event(event.op(), event.id(), event.ts(), counted, event.confirmed());
+        Outcome outcome = claim(rest, Event.pairsOf(keysOf(rest)));
+        return new Outcome(outcome.status(), outcome.held(), false, ignored);
+    }
+
+    /** Repair is not told of the splits, so nobody gains what a removed member had. */
+    private Outcome expire(Event event) {
+        String type = Objects.requireNonNull(event.id());
+        horizons.raise(type, event.ts());
+        List<Member> leaving = stored(event)
+                .filter(member -> Horizons.typeOf(member.key).equals(type) && member.seen < event.ts())
+                .toList();
+        for (Member member : leaving) {
+            List.copyOf(member.claims.values()).forEach(claims::delete);
+            repair.forget(member);
+        }
+        profiles.remove(leaving);
+        return Outcome.of(Status.APPLIED);
+    }
+
+    /** In the order of the event's own spelling. */
+    private List<String> keysOf(Event event) {
+        return event.identifiers().stream().map(spellings::key).distinct().toList();
     }
 
     private Outcome claim(Event event, List<Pair> pairs) {
         List<Member> named = event.op() == Op.RETRY
                 ? stored(event).toList()
-                : event.identifiers().stream().map(this::see).toList();
+                : event.identifiers().stream()
+                        .map(each -> see(each, event.ts()))
+                        .toList();
         for (Pair pair : pairs) {
             switch (event.op()) {
                 case LINK -> claims.link(pair, event, named.getFirst());
@@ -190,11 +242,13 @@ public final class Model {
         return outcomeOf(pairs);
     }
 
-    private Member see(String identifier) {
+    private Member see(String identifier, long ts) {
         if (spellings.learn(identifier)) {
             blocks.respell(spellings.key(identifier), identifier);
         }
-        return profiles.see(spellings.key(identifier), shown(identifier));
+        Member member = profiles.see(spellings.key(identifier), shown(identifier));
+        member.seen = Math.max(member.seen, ts);
+        return member;
     }
 
     private Outcome unlink(List<Pair> pairs, long ts) {

@@ -17,6 +17,7 @@ final class NetEffect {
 
     private final Map<Member, Long> formerIds = new LinkedHashMap<>();
     private final Map<Member, String> replacedHashes = new HashMap<>();
+    private final List<Profile> reduced = new ArrayList<>();
     private long firstNewId = Long.MAX_VALUE;
     private boolean split;
 
@@ -40,6 +41,11 @@ final class NetEffect {
         split = true;
     }
 
+    /** @param old the profile as it was before a removal */
+    void lostMembers(Profile old) {
+        reduced.add(old);
+    }
+
     List<Change<Long>> changes(long position) {
         // The ID that lasts through a change is the old one in a split and the resulting one otherwise.
         var movedByLastingId = new TreeMap<Long, List<Member>>();
@@ -48,7 +54,26 @@ final class NetEffect {
                 .add(member));
         var changes = new ArrayList<Change<Long>>();
         movedByLastingId.forEach((id, moved) -> changes.add(change(position, id, moved)));
+        reduced.forEach(old -> changes.add(removal(position, old)));
         return changes;
+    }
+
+    private static Change<Long> removal(long position, Profile old) {
+        var to = new TreeSet<Long>();
+        var moved = new HashMap<String, Long>();
+        var removed = new TreeSet<String>();
+        for (Member member : old.all) {
+            if (member.removed) {
+                removed.add(member.name);
+                continue;
+            }
+            to.add(member.profile.id);
+            if (member.profile.id != old.id) {
+                moved.put(member.name, member.profile.id);
+            }
+        }
+        Kind ifAnyStay = moved.isEmpty() ? Kind.SHRUNK : Kind.SPLIT;
+        return new Change<>(position, to.isEmpty() ? Kind.ENDED : ifAnyStay, Set.of(old.id), to, moved, removed);
     }
 
     private Change<Long> change(long position, long lastingId, List<Member> members) {

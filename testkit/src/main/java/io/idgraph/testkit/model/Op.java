@@ -9,5 +9,7 @@ public enum Op {
     BLOCK,
     UNBLOCK,
     /** Only automatic repair sends it. */
-    PART
+    PART,
+    /** Only a sweep sends it. The event's ID is the type whose horizon rises. */
+    EXPIRE
 }

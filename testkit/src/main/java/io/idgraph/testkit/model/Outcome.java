@@ -1,15 +1,21 @@
 package io.idgraph.testkit.model;
 
 import java.util.Map;
+import java.util.Set;
 
 /** An event's result, apart from its position. */
-public record Outcome(Status status, Map<Pair, HoldReason> held, boolean stillConnected) {
+public record Outcome(Status status, Map<Pair, HoldReason> held, boolean stillConnected, Set<String> ignored) {
+    public Outcome(Status status, Map<Pair, HoldReason> held, boolean stillConnected) {
+        this(status, held, stillConnected, Set.of());
+    }
+
     public static Outcome of(Status status) {
         return new Outcome(status, Map.of(), false);
     }
 
-    /** A write key learns only whether something was held. */
+    /** A write key learns only whether something was held, and what has expired. */
     public Outcome forWriteKey() {
-        return of(status == Status.HELD ? Status.HELD : Status.SAVED);
+        boolean isShown = status == Status.HELD || status == Status.EXPIRED;
+        return new Outcome(isShown ? status : Status.SAVED, Map.of(), false, ignored);
     }
 }

@@ -19,6 +19,7 @@ final class Profiles {
     private final Map<Long, Profile> live = new HashMap<>();
     private final Map<Long, Member> ownersOfRetiredIds = new HashMap<>();
     private long nextId = 1;
+    private long births;
 
     private long position;
     private NetEffect effect = new NetEffect();
@@ -54,7 +55,10 @@ final class Profiles {
     @Nullable
     Profile findById(long id) {
         Member owner = ownersOfRetiredIds.get(id);
-        return owner == null ? live.get(id) : owner.profile;
+        if (owner == null) {
+            return live.get(id);
+        }
+        return owner.removed ? null : owner.profile;
     }
 
     Collection<Profile> all() {
@@ -69,7 +73,7 @@ final class Profiles {
     Member see(String key, String name) {
         Member member = membersByKey.get(key);
         if (member == null) {
-            member = new Member(key, name, membersByKey.size(), nextId++, position);
+            member = new Member(key, name, births++, nextId++, position);
             member.profile.add(member);
             membersByKey.put(key, member);
             live.put(member.profile.id, member.profile);
@@ -113,6 +117,29 @@ final class Profiles {
             }
         }
         return split;
+    }
+
+    /** Their pairs must have been deleted. */
+    void remove(Collection<Member> leaving) {
+        for (Member member : leaving) {
+            member.removed = true;
+            membersByKey.remove(member.key);
+        }
+        for (Profile old :
+                leaving.stream().map(member -> member.profile).distinct().toList()) {
+            live.remove(old.id);
+            List<Member> rest = old.all.stream()
+                    .filter(member -> !member.removed)
+                    .sorted(Member.OWNER_FIRST)
+                    .toList();
+            for (Member member : rest) {
+                if (Objects.equals(member.profile, old)) {
+                    boolean inherits = member.equals(rest.getFirst()) && member.ownerClass() == old.owner.ownerClass();
+                    install(inherits ? old.id : nextId++, reachableFrom(member).keySet(), position);
+                }
+            }
+            effect.lostMembers(old);
+        }
     }
 
     /** Flood fill: everything that linked pairs lead to, with its distance in pairs. */

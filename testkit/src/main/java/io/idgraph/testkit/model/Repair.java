@@ -45,6 +45,10 @@ final class Repair {
         members.forEach(member -> lastSplit.put(member, position));
     }
 
+    void forget(Member member) {
+        Stream.of(suspects, unblocked, split).forEach(due -> due.remove(member));
+    }
+
     void forget() {
         Stream.of(suspects, unblocked, split).forEach(Set::clear);
         Stream.of(lastUnblock, lastSplit).forEach(Map::clear);

@@ -6,6 +6,8 @@ public enum Status {
     HELD,
     STALE,
     DUPLICATE,
+    /** Each of its identifiers was below its horizon. */
+    EXPIRED,
     REFUSED,
     /** What a write key is told of any saved event that is not held. */
     SAVED

@@ -68,6 +68,17 @@ public final class Households {
         return event;
     }
 
+    /** A sweep's entry, with a horizon among the recent events' times. It names all of one type, or only some. */
+    public Event nextExpiry() {
+        String type = pick(List.of("phone", "crm", "device", "cookie", "cookie"));
+        boolean all = random.nextBoolean();
+        List<String> named = IntStream.range(0, PEOPLE)
+                .filter(_ -> all || random.nextBoolean())
+                .mapToObj(person -> spell(random.nextInt(20) == 0 ? pick(TYPES) : type, person))
+                .toList();
+        return Event.expire(type, anyTs() - TICK_MILLIS * random.nextInt(3 * TS_DISORDER), named);
+    }
+
     public String identifier() {
         return spell(pick(TYPES), random.nextInt(PEOPLE));
     }
