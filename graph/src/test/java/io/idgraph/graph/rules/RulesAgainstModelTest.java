@@ -102,8 +102,10 @@ class RulesAgainstModelTest {
                 comparison.moveGiantLine(1 + seed % 3);
             }
             for (int step = 0; step < 80; step++) {
-                comparison.apply(
-                        List.of(step > 3 && random.nextInt(6) == 0 ? households.nextExpiry() : households.next()));
+                comparison.apply(List.of(
+                        step > 3 && random.nextInt(6) == 0
+                                ? anyExpiry(comparison, households.nextExpiry())
+                                : households.next()));
                 comparison.repair();
                 comparison.compareReads(households.identifier(), households.identifier());
                 if (random.nextInt(30) == 0) {
@@ -227,8 +229,9 @@ class RulesAgainstModelTest {
                 List<String> named = random.ints(random.nextInt(16), 0, size)
                         .mapToObj(RulesAgainstModelTest::member)
                         .toList();
-                comparison.apply(List.of(
-                        Event.expire(random.nextInt(3) == 0 ? "crm" : "cookie", ts - random.nextInt(30), named)));
+                comparison.apply(List.of(anyExpiry(
+                        comparison,
+                        Event.expire(random.nextInt(3) == 0 ? "crm" : "cookie", ts - random.nextInt(30), named))));
             }
             comparison.compareReads(spelt(random.nextInt(size), 5), spelt(random.nextInt(size), 5));
             stepsWithGiants += comparison.tenant.home.giants().size(Table.PROFILES) > 0 ? 1 : 0;
@@ -263,6 +266,10 @@ class RulesAgainstModelTest {
         comparison.compareState();
         comparison.close();
         assertThat(memory.usedBytes()).isZero();
+    }
+
+    private Event anyExpiry(ModelComparison comparison, Event expiry) {
+        return random.nextInt(4) == 0 ? expiry : comparison.model.withHeldPartners(expiry);
     }
 
     private Policy anyPolicy() {

@@ -172,7 +172,12 @@ class ScenarioTest {
         Op op = confirmed ? Op.LINK : Op.valueOf(verb.toUpperCase(Locale.ROOT));
         List<Identifier> named = LocalTenant.link(ts, identifiers).identifiers();
         Event event = verb.equals("expire")
-                ? new Event(op, TYPES.get(words.getFirst().charAt(0)), ts - ts % DAY_MILLIS, named, Flags.NONE)
+                ? new Event(
+                        op,
+                        TYPES.get(words.getFirst().charAt(0)),
+                        ts - ts % DAY_MILLIS,
+                        withHeldPartners(named),
+                        Flags.NONE)
                 : new Event(op, text.replace("#", ""), ts, named, confirmed ? Flags.CONFIRMED : Flags.NONE);
         Outcomes result = tenant.apply(event).outcomes();
         return result.status(0).text()
@@ -181,6 +186,16 @@ class ScenarioTest {
                         .map(held -> " " + names(List.of(held.a(), held.b()), "-") + ":"
                                 + held.reason().text())
                         .collect(joining());
+    }
+
+    private List<Identifier> withHeldPartners(List<Identifier> named) {
+        Stream<Identifier> partners = named.stream()
+                .flatMap(each -> tenant.held(each, Event.IDENTIFIERS_MAX).stream())
+                .flatMap(held -> Stream.of(held.a(), held.b()));
+        return Stream.concat(named.stream(), partners)
+                .distinct()
+                .sorted(Identifier.STRONGEST_FIRST)
+                .toList();
     }
 
     private String identifier(String name) {

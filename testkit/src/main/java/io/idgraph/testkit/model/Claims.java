@@ -117,6 +117,7 @@ final class Claims {
             return Stream.empty();
         }
         delete(claim);
+        claim.ends().forEach(end -> end.retracted++);
         return Stream.of(claim).filter(Claim::isLinked);
     }
 
@@ -162,7 +163,9 @@ final class Claims {
             Member end = ends.getFirst();
             Member partner = ends.getLast();
             end.claims.put(partner, claim);
-            if (!counted) {
+            if (counted) {
+                end.retracted = Math.max(0, end.retracted - 1);
+            } else {
                 end.countPartner(partner);
             }
             end.contested |= !claim.doubted

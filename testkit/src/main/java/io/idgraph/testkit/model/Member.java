@@ -39,6 +39,9 @@ final class Member {
     /** If its identifier comes again, that is another member. */
     boolean removed;
 
+    /** How many of its pairs were retracted while they stood, and have not come back. */
+    int retracted;
+
     boolean introduced;
     boolean contested;
 
@@ -75,10 +78,6 @@ final class Member {
 
     int everPairedWith(String partnerKind) {
         return everPaired.getOrDefault(partnerKind, 0);
-    }
-
-    int everPaired() {
-        return everPaired.values().stream().mapToInt(Integer::intValue).sum();
     }
 
     void countPartner(Member partner) {

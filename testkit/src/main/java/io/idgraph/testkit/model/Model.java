@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One tenant. Give it the log, entry by entry, and ask it what the system should have answered. */
 public final class Model {
+    private static final int IDENTIFIERS_MAX = 16;
+
     private final Profiles profiles = new Profiles();
     private final Spellings spellings = new Spellings();
     private final Blocks blocks = new Blocks();
@@ -80,10 +82,10 @@ public final class Model {
         return claim == null ? OptionalLong.empty() : repair.causeOf(claim, policy);
     }
 
-    /** How many identifiers it was ever paired with. */
+    /** How many pairs it has, with the retracted ones. */
     public int partnersOf(String identifier) {
         Member member = find(identifier);
-        return member == null ? 0 : member.everPaired();
+        return member == null ? 0 : member.claims.size() + member.retracted;
     }
 
     /** Whether it is an email or in a login's profile, so that it may have gathered its partners over years. */
@@ -148,6 +150,20 @@ public final class Model {
                 .toList();
     }
 
+    /** The same expiry as a sweep would send it, with as many of the held partners as one event takes. */
+    public Event withHeldPartners(Event expiry) {
+        Stream<String> partners = stored(expiry)
+                .flatMap(member -> member.claims.values().stream())
+                .filter(Claim::isHeld)
+                .flatMap(claim -> claim.ends().stream())
+                .map(member -> member.name);
+        List<String> named = Stream.concat(expiry.identifiers().stream(), partners)
+                .distinct()
+                .limit(IDENTIFIERS_MAX)
+                .toList();
+        return new Event(expiry.op(), expiry.id(), expiry.ts(), named);
+    }
+
     public Policy policy() {
         return policy;
     }
@@ -209,8 +225,18 @@ public final class Model {
     private Outcome expire(Event event) {
         String type = Objects.requireNonNull(event.id());
         horizons.raise(type, event.ts());
-        List<Member> leaving = stored(event)
+        List<Member> named = stored(event).toList();
+        List<Member> due = named.stream()
                 .filter(member -> Horizons.typeOf(member.key).equals(type) && member.seen < event.ts())
+                .toList();
+        // An entry reads only what it names, so a member stays until entries have named all its held partners.
+        due.stream()
+                .flatMap(member -> named.stream().map(member.claims::get))
+                .filter(claim -> claim != null && claim.isHeld())
+                .toList()
+                .forEach(claims::delete);
+        List<Member> leaving = due.stream()
+                .filter(member -> member.claims.values().stream().noneMatch(Claim::isHeld))
                 .toList();
         for (Member member : leaving) {
             List.copyOf(member.claims.values()).forEach(claims::delete);
