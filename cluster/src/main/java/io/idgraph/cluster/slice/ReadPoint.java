@@ -27,6 +27,6 @@ public record ReadPoint(Publication publication, long position, boolean waits) {
     }
 
     public ReadPlanner planner(Keys keys) {
-        return new ReadPlanner(keys, view().placement(), position, publication.hasLookupTable());
+        return new ReadPlanner(keys, view().placement(), position, publication.hasLookupTable(), publication.mayRemove());
     }
 }

@@ -119,7 +119,7 @@ public final class HomeReplica {
 
     /** For the present view, or one from which only epochs of events have led here. */
     public Publication publish(View recentView) {
-        return new Publication(recentView, rules.lookupCoverage().isComplete());
+        return new Publication(recentView, rules.lookupCoverage().isComplete(), rules.mayRemove());
     }
 
     /** Whether the only slice is on this shard, so that batches need no epochs. Only epochs keep a lookup table. */

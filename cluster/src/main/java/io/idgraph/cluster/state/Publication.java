@@ -5,10 +5,10 @@ import io.idgraph.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /** What a home tells readers of a position that it has committed and run. */
-public record Publication(View view, boolean hasLookupTable) {
+public record Publication(View view, boolean hasLookupTable, boolean mayRemove) {
     /** The placement is left out if it is that of {@code known}. */
     public static Publication read(ByteReader in, @Nullable Publication known) {
-        return new Publication(View.read(in, known == null ? null : known.view()), in.bool());
+        return new Publication(View.read(in, known == null ? null : known.view()), in.bool(), in.bool());
     }
 
     /** For the request whose reply will be {@linkplain #read read} with this one. */
@@ -18,7 +18,7 @@ public record Publication(View view, boolean hasLookupTable) {
 
     public void writeTo(ByteWriter out, long placedEpochKnown) {
         view.writeTo(out, placedEpochKnown);
-        out.bool(hasLookupTable);
+        out.bool(hasLookupTable).bool(mayRemove);
     }
 
     public long position() {

@@ -1,5 +1,7 @@
 package io.idgraph.graph.draft;
 
+import io.idgraph.graph.profile.IdentifierList;
+
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
@@ -41,6 +43,12 @@ public final class End implements Party {
         key = newKey;
         kind = edition.kindOf(array, offset);
         draft = null;
+    }
+
+    public void pointAtMember(Draft in, int number, Edition edition) {
+        IdentifierList members = in.profile.members();
+        pointAt(members.array(), members.offset(number), members.length(number), members.hash(number), edition);
+        placeIn(in, number);
     }
 
     public void clear() {

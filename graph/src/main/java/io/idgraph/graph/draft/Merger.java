@@ -30,7 +30,7 @@ public final class Merger {
     /** What a link or release does to each identifier, whatever becomes of its pairs. */
     public void seeEnds(EventCursor event) {
         for (int i = 0; i < workspace.endCount(); i++) {
-            see(workspace.end(i), seenTimeOf(event));
+            see(workspace.end(i), seenTimeOf(event, workspace.end(i)));
             ignoredTimes.note(event, workspace.end(i));
         }
     }
@@ -60,7 +60,7 @@ public final class Merger {
 
     /** Gives a stored profile a new ID when it is saved. The old one redirects. */
     public void renewId(Draft draft) {
-        profiles.retireId(draft.lineage);
+        profiles.redirectId(draft);
         draft.lineage.renew(draft.profile);
     }
 
@@ -93,9 +93,14 @@ public final class Merger {
         }
     }
 
-    /** A fast clock must not make a hub look slow, so it counts as far back as it can be ahead. */
-    private static long seenTimeOf(EventCursor event) {
-        boolean mayBeFast = event.is(Flags.UNSURE) && Marks.isDate(event.ts());
+    /**
+     * A fast clock must not make a hub look slow, so it counts as far back as it can be ahead. But what can expire
+     * would then go too early, and a redelivery would bring it back.
+     */
+    private long seenTimeOf(EventCursor event, End end) {
+        boolean mayBeFast = event.is(Flags.UNSURE)
+                && Marks.isDate(event.ts())
+                && (end.kind.isPerson() || !home.edition().isAtLeast(Edition.FOURTH));
         return event.ts() - (mayBeFast ? Event.UNSURE_AHEAD_MILLIS_MAX : 0);
     }
 
@@ -126,7 +131,7 @@ public final class Merger {
 
     private void mergeIds(Draft survivor, Draft loser) {
         if (!loser.isUnborn()) {
-            profiles.retireId(loser.lineage);
+            profiles.redirectId(loser);
         }
         if (!survivor.isUnborn()) {
             survivor.lineage.gain(loser.lineage, loser.profile);

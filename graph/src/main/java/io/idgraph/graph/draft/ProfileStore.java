@@ -59,7 +59,7 @@ public final class ProfileStore {
         if (home.edition() != Edition.FIRST && !draft.profile.hasSeen()) {
             willChange(draft);
             for (int member = 0; member < draft.profile.members().slots(); member++) {
-                draft.profile.raiseSeen(member, home.policy().upgradedAt() + Event.AHEAD_MILLIS_MAX);
+                draft.profile.raiseSeen(member, home.policy().seenBeforeUpgrade());
             }
         }
     }
@@ -132,7 +132,41 @@ public final class ProfileStore {
     }
 
     /** Ends an ID's life in a merge. From now on it follows its recorded owner. */
-    public void retireId(Lineage lineage) {
+    public void redirectId(Draft draft) {
+        if (home.edition().isAtLeast(Edition.FOURTH)) {
+            willChange(draft);
+            draft.profile.formerIds().add(draft.profile.memberAged(draft.lineage.recordedOwnerAge), draft.lineage.id);
+        }
+        retireId(draft.lineage);
+    }
+
+    /** Ends a draft's ID for good. What is left of the draft gets a new one when it is saved. */
+    public void endId(Draft draft) {
+        slice.deleteId(draft.lineage.id);
+        retireId(draft.lineage);
+        draft.lineage.startNew();
+    }
+
+    /** Takes a member that has no edges out of its profile and the index, and ends the IDs that redirect to it. */
+    public void remove(End end) {
+        willChange(end.draft());
+        for (long id : end.profile().formerIds().of(end.member)) {
+            slice.deleteId(id);
+        }
+        slice.removeFromIndex(end.key, end.draft().handle);
+        end.profile().remove(end.member);
+        end.draft = null;
+        home.counters().removedIdentifiers++;
+        home.counters().lastRemoval = home.position();
+        work.addRecordWritten();
+    }
+
+    /** For a draft that has no members left. */
+    public void delete(Draft draft) {
+        sliceOf(draft.handle).deleteProfile(draft.handle);
+    }
+
+    private void retireId(Lineage lineage) {
         home.largestProfiles().remove(lineage.id, lineage.recordedSize);
         home.counters().profiles--;
     }

@@ -1,18 +1,23 @@
 package io.idgraph.graph.draft;
 
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Pieces;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -22,6 +27,7 @@ import java.util.stream.IntStream;
  */
 public final class Splitter {
     private static final int MEMBERS_PER_STEP = 512;
+    private static final long NO_HEIR = -1;
 
     private final Home home;
     private final Workspace workspace;
@@ -32,6 +38,9 @@ public final class Splitter {
     private final Steps steps;
     /** The members that lost an edge, by profile. */
     private final Map<Draft, LooseEnds> looseEnds = new LinkedHashMap<>();
+
+    /** The members that have been removed, by profile. */
+    private final Map<Draft, List<Identifier>> removed = new LinkedHashMap<>();
 
     private PieceWatcher watcher = (_, _) -> {};
     private boolean endsTogether;
@@ -67,6 +76,13 @@ public final class Splitter {
         }
     }
 
+    /** Takes an end that has lost all its edges out of its profile. */
+    public void remove(End end) {
+        removed.computeIfAbsent(end.draft(), _ -> new ArrayList<>())
+                .add(end.profile().members().get(end.member));
+        profiles.remove(end);
+    }
+
     /** Adds the steps that split each of the event's profiles once, after all its edges have been removed. */
     public void splitAndSaveAll(PieceWatcher pieceWatcher) {
         watcher = pieceWatcher;
@@ -74,7 +90,14 @@ public final class Splitter {
         steps.repeat(workspace.draftCount(), i -> {
             Draft draft = workspace.draft(i);
             LooseEnds loose = looseEnds.remove(draft);
-            splitAndSave(draft, loose == null ? new IntArrayList() : loose.members);
+            IntList members = loose == null ? new IntArrayList() : loose.members;
+            List<Identifier> gone = removed.remove(draft);
+            if (gone == null) {
+                findPieces(draft, members, pieces -> split(draft, pieces));
+            } else {
+                members.removeIf((int member) -> !draft.profile.has(member));
+                shrink(draft, members, gone);
+            }
         });
     }
 
@@ -83,14 +106,32 @@ public final class Splitter {
         return endsTogether;
     }
 
-    private void splitAndSave(Draft draft, IntList loose) {
+    private void findPieces(Draft draft, IntList loose, Consumer<Pieces> taker) {
         Pieces pieces = new Pieces(draft.profile, loose);
         steps.until(() -> {
             boolean allFound = pieces.search();
             work.addEdgesSeen(pieces.takeEdgesSeen());
             return allFound;
         });
-        steps.once(() -> split(draft, pieces));
+        steps.once(() -> taker.accept(pieces));
+    }
+
+    /** A removed owner's ID passes only to a member of its class, so that no browser inherits a person's. */
+    private void shrink(Draft draft, IntList loose, List<Identifier> gone) {
+        Profile profile = draft.profile;
+        profile.replaceLostOwner();
+        long heir = profile.size() == 0 ? NO_HEIR : home.edition().ownerRank(profile);
+        boolean keepsId = heir != NO_HEIR && Seniors.areOfOneClass(heir, draft.lineage.ownerRank);
+        changes.beginRemoval(home.position(), draft.lineage.id, keepsId, gone);
+        if (!keepsId) {
+            profiles.endId(draft);
+        }
+        if (profile.size() == 0) {
+            profiles.delete(draft);
+            changes.endSplit();
+        } else {
+            findPieces(draft, loose, pieces -> savePieces(draft, pieces, keepsId ? heir : NO_HEIR));
+        }
     }
 
     /** Moves one twin out to a record of its own, as its cut would have. No answer changes. The workspace is spoilt. */
@@ -124,9 +165,13 @@ public final class Splitter {
             endsTogether |= countEnds(draft) > 1;
             return;
         }
-        long ownerRank = home.edition().ownerRank(draft.profile);
         changes.beginSplit(home.counters().position, draft.lineage.id);
-        IntToLongFunction ids = reserveIds(pieces);
+        savePieces(draft, pieces, home.edition().ownerRank(draft.profile));
+    }
+
+    /** The piece whose owner has this rank keeps the ID. */
+    private void savePieces(Draft draft, Pieces pieces, long ownerRank) {
+        IntToLongFunction ids = reserveIds(pieces, ownerRank != NO_HEIR);
         steps.repeat(
                 pieces.leavingCount(), i -> splitOff(draft, pieces, pieces.leaving(i), ownerRank, ids.applyAsLong(i)));
         steps.once(() -> {
@@ -143,10 +188,10 @@ public final class Splitter {
 
     /**
      * A replay of the log may store a profile in another way, and must give each piece the same ID. The owner's goes unused.
-     * Two pieces need only the next ID, and earlier editions gave them out as the pieces were saved.
+     * One new piece needs only the next ID, and earlier editions gave them out as the pieces were saved.
      */
-    private IntToLongFunction reserveIds(Pieces pieces) {
-        if (pieces.leavingCount() == 1 || home.edition().compareTo(Edition.FOURTH) < 0) {
+    private IntToLongFunction reserveIds(Pieces pieces, boolean oneKeepsId) {
+        if (pieces.leavingCount() <= (oneKeepsId ? 1 : 0) || home.edition().compareTo(Edition.FOURTH) < 0) {
             return _ -> ProfileIds.NONE;
         }
         int[] ranks = pieces.ranks();

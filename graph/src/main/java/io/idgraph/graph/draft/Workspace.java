@@ -35,14 +35,14 @@ public final class Workspace {
         this.store = store;
     }
 
-    /** Looks up each of the event's identifiers, and puts them in order of strength. */
-    public void load(EventCursor event, long[] keys) {
+    /** Looks up each of the event's identifiers that has no bit in {@code leftOut}, and puts them in order of strength. */
+    public void load(EventCursor event, long[] keys, int leftOut) {
         draftCount = 0;
-        endCount = event.identifierCount();
-        for (int i = 0; i < endCount; i++) {
-
+        endCount = event.identifierCount() - Integer.bitCount(leftOut);
+        for (int i = 0, rest = ~leftOut; i < endCount; i++, rest &= rest - 1) {
+            int at = Integer.numberOfTrailingZeros(rest);
             ends[i].pointAt(
-                    event.array(), event.identifierOffset(i), event.identifierLength(i), keys[i], home.edition());
+                    event.array(), event.identifierOffset(at), event.identifierLength(at), keys[at], home.edition());
             locate(ends[i]);
             if (ends[i].exists() && ends[i].profile().twin() != null) {
                 placeInItsTwin(ends[i]);

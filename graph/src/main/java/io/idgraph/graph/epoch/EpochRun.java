@@ -1,5 +1,9 @@
 package io.idgraph.graph.epoch;
 
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.state.Horizons;
+import java.util.Objects;
+
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.placement.Placement;
@@ -51,6 +55,10 @@ public final class EpochRun implements AutoCloseable {
     private final SortedMap<Integer, Stash> overflows = new TreeMap<>();
     private @Nullable Iterator<Runnable> writeSetSteps;
 
+    /** As they are at the event that {@link #raiseMarks} has got to. */
+    private Horizons horizons = Horizons.NONE;
+
+    private Horizons horizonsBefore;
     private int loadedParts;
     private int batchIndex;
     private int eventsBeforeBatch;
@@ -72,6 +80,7 @@ public final class EpochRun implements AutoCloseable {
         this.before = before;
         this.plan = plan;
         this.scratch = scratch;
+        horizonsBefore = home.horizons();
         streams = new ByteWriter[before.shards().size()];
     }
 
@@ -125,6 +134,7 @@ public final class EpochRun implements AutoCloseable {
         scratch.writeTo(out);
         out.varint(loadedParts).varint(batchIndex).varint(eventsBeforeBatch).varint(nextEvent);
         scratch.writeForm(out);
+        horizonsBefore.writeTo(out);
     }
 
     public static EpochRun read(ByteReader in, Home home, Memory memory, int partBytes) {
@@ -140,6 +150,9 @@ public final class EpochRun implements AutoCloseable {
         run.nextEvent = in.smallVarint();
         if (in.hasMore()) { // Version 1 ends here.
             run.scratch.readForm(in);
+        }
+        if (in.hasMore()) { // So do versions 2 to 4.
+            run.horizonsBefore = Horizons.read(in);
         }
         return run;
     }
@@ -210,6 +223,7 @@ public final class EpochRun implements AutoCloseable {
         List<Runnable> steps = new ArrayList<>();
         if (plan.repeats.hasMore()) {
             SettledRepeats repeats = new SettledRepeats(plan.repeats);
+            horizons = horizonsBefore;
             int events = 0;
             for (EventBatch batch : plan.batches()) {
                 int first = events;
@@ -240,7 +254,9 @@ public final class EpochRun implements AutoCloseable {
         for (EventCursor event = batch.cursor(); event.next(); ) {
             if (plan.settled.get(eventsBefore + event.index())) {
                 long key = home.keys().profile(repeats.next());
-                repeats.writeMutation(key, event.ts(), streamOf(key));
+                repeats.writeMutation(key, event.ts(), horizons.leftOutOf(event), streamOf(key));
+            } else if (event.op() == Op.EXPIRE) {
+                horizons = horizons.raised(Objects.requireNonNull(event.id()), event.ts());
             }
         }
     }

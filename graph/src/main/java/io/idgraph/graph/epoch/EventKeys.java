@@ -26,7 +26,7 @@ final class EventKeys {
                 action.accept(Table.PAIRS, keys.pair(identifiers[other], identifiers[i]));
             }
         }
-        if (event.op() != Op.LINK) {
+        if (event.op().isRemembered()) {
             action.accept(Table.OPS, Rules.opHash(keys, event).key());
         }
     }

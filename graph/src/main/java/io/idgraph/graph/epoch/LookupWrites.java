@@ -1,5 +1,8 @@
 package io.idgraph.graph.epoch;
 
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.lookup.LookupEntry;
@@ -58,7 +61,7 @@ final class LookupWrites {
         unpacked = new Profile(keys);
     }
 
-    /** Steps for an epoch of events that has run. Copies come last, so that they replace any pointer. */
+    /** Steps for an epoch of events that has run. Copies and removals come last, so that they replace any pointer. */
     List<Runnable> afterEvents(EpochPlan plan, ScratchSlice scratch) {
         long[] reshaped = scratch.reshapedProfileKeys();
         boolean anyGiant = scratch.anyJoinedGiant();
@@ -83,7 +86,28 @@ final class LookupWrites {
                 putAll(profile, 0, profile.members().slots(), copyOf(profile));
             }
         });
+        if (home.counters().lastRemoval > positionBefore) {
+            plan.batches().forEach(batch -> addStepsForRemoved(batch, scratch));
+        }
         return steps;
+    }
+
+    /** An expiry names all that it removes. Any of those may have come back since. */
+    private void addStepsForRemoved(EventBatch batch, ScratchSlice scratch) {
+        for (EventCursor event = batch.cursor(); event.next(); ) {
+            if (event.op() == Op.EXPIRE) {
+                List<Identifier> named = event.event().identifiers();
+                steps.add(() -> named.forEach(identifier -> removeUnlessStored(identifier, scratch)));
+            }
+        }
+    }
+
+    private void removeUnlessStored(Identifier identifier, ScratchSlice scratch) {
+        byte[] packed = identifier.packed();
+        if (!new ProfileReader().lookFor(packed, keys.identifier(packed), scratch, home.giants())) {
+            LookupKey key = hasher.keyOf(identifier);
+            LookupEntry.writeRemoval(key, streamOfKey.apply(key.key()));
+        }
     }
 
     /** Steps for an epoch that fills the table. The first such epoch also points at all giants. */

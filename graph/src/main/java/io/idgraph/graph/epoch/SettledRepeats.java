@@ -40,11 +40,16 @@ final class SettledRepeats {
         out.raw(in.array(), start, in.position() - start);
     }
 
-    /** Writes the repeat's effect, if it has any. */
-    void writeMutation(long profileKey, long ts, ByteWriter out) {
+    /** Writes the repeat's effect, if it has any. {@code leftOut} has a bit for each identifier below its horizon. */
+    void writeMutation(long profileKey, long ts, int leftOut, ByteWriter out) {
         if (marksRise) {
             marks.resize(0);
-            marks.zigzag(ts).raw(in.array(), membersStart, in.position() - membersStart);
+            marks.zigzag(ts);
+            if (leftOut == 0) {
+                marks.raw(in.array(), membersStart, in.position() - membersStart);
+            } else {
+                Marks.copyMembers(new ByteReader(in.array(), membersStart, in.position() - membersStart), leftOut, marks);
+            }
             Mutations.raiseMarks(out, profileKey, marks);
         }
     }

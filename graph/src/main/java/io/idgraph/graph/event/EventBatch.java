@@ -204,7 +204,7 @@ public final class EventBatch {
             }
             int hasId = idLength > 0 ? HAS_ID : 0;
             int hasIgnoredTs = op == Op.LINK && ignoredTs != Event.NONE_IGNORED ? HAS_IGNORED_TS : 0;
-            if ((flags | hasIgnoredTs) == Flags.NONE) {
+            if ((flags | hasIgnoredTs) == Flags.NONE && op.ordinal() < OP_MASK) {
                 out.u8(hasId | op.ordinal() << OP_SHIFT | identifiers.size() - 1);
             } else {
                 out.u8(hasId | LONG_HEADER | op.ordinal())

@@ -20,7 +20,7 @@ public final class EventWeight {
 
     /** Of one event that has this many identifiers, which pack to this many bytes. */
     public static long of(int identifiers, int bytes) {
-        long partners = identifiers - 1L;
+        long partners = Math.max(0, identifiers - 1L);
         return Math.max(
                 0, partners * bytes * COPIES_OF_AN_END + partners * identifiers / 2 * BYTES_PER_PAIR - ORDINARY_BYTES);
     }

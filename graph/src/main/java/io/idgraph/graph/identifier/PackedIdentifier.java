@@ -112,6 +112,12 @@ public final class PackedIdentifier {
         return kind == Kind.OTHER ? new String(bytes, offset + 2, bytes[offset + 1], US_ASCII) : kind.type();
     }
 
+    /** The name of the type that it {@link #countsAs}. */
+    public static String typeCountedAs(byte[] bytes, int offset) {
+        Kind kind = countsAs(bytes, offset);
+        return kind == Kind.OTHER ? type(bytes, offset) : kind.type();
+    }
+
     public static String value(byte[] bytes, int offset) {
         return PackedText.read(encoding(bytes, offset), bytes, valueOffset(bytes, offset));
     }

@@ -42,6 +42,10 @@ public sealed interface LookupEntry {
         }
     }
 
+    static void writeRemoval(LookupKey key, ByteWriter out) {
+        Mutations.putLookupEntry(out, key.key(), key.name(), null);
+    }
+
     /** Writes the mutation that gives an identifier this entry. */
     default void writeMutation(LookupKey key, ByteWriter out) {
         Mutations.putLookupEntry(

@@ -1,5 +1,7 @@
 package io.idgraph.graph.policy;
 
+import io.idgraph.graph.event.Event;
+
 import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -29,7 +31,8 @@ public record Policy(
         long upgradedAt,
         long editionSince,
         long timesKeptSince,
-        WeakJoins weakJoins) {
+        WeakJoins weakJoins,
+        Map<String, Integer> expireAfterDays) {
 
     public static final Policy DEFAULT = defaultOf(Edition.CURRENT);
 
@@ -39,6 +42,7 @@ public record Policy(
     public Policy {
         limits = Collections.unmodifiableMap(new TreeMap<>(limits));
         weakTypes = List.copyOf(weakTypes);
+        expireAfterDays = Collections.unmodifiableMap(new TreeMap<>(expireAfterDays));
     }
 
     public static Policy defaultOf(Edition edition) {
@@ -57,7 +61,8 @@ public record Policy(
                 0,
                 0,
                 0,
-                WeakJoins.FIRST);
+                WeakJoins.FIRST,
+                Map.of());
     }
 
     /**
@@ -68,6 +73,11 @@ public record Policy(
         return stampedOnReceipt ? Math.min(timesKeptSince, eventTs) : timesKeptSince;
     }
 
+    /** When the members of a profile that has no seen times count as last seen. No redelivery can be later. */
+    public long seenBeforeUpgrade() {
+        return upgradedAt + Event.AHEAD_MILLIS_MAX;
+    }
+
     public Spelling spelling() {
         return new Spelling(phoneRegion, hashedEmails);
     }
@@ -75,7 +85,7 @@ public record Policy(
     public static Policy read(ByteReader in) {
         boolean hasEdition = in.skipIf(HAS_EDITION);
         int maxProfileSize = in.smallVarint();
-        Map<String, Integer> limits = readLimits(in);
+        Map<String, Integer> limits = readByType(in);
         List<String> weakTypes = in.list(ByteReader::string);
         boolean autoRepair = in.bool();
         String region = in.optional(ByteReader::string);
@@ -100,12 +110,13 @@ public record Policy(
                 upgradedAt,
                 since,
                 timesKeptSince,
-                weakJoins);
+                weakJoins,
+                edition.isAtLeast(Edition.FOURTH) ? readByType(in) : Map.of());
     }
 
     public void writeTo(ByteWriter out) {
-        out.u8(HAS_EDITION).varint(maxProfileSize).varint(limits.size());
-        limits.forEach((type, limit) -> out.string(type).varint(limit));
+        out.u8(HAS_EDITION).varint(maxProfileSize);
+        writeByType(limits, out);
         out.strings(weakTypes);
         out.bool(autoRepair).optionalString(phoneRegion).varint(partitions);
         out.bool(confirmEmails).bool(hashedEmails).constant(edition).zigzag(upgradedAt);
@@ -114,10 +125,16 @@ public record Policy(
         }
         if (edition.isAtLeast(Edition.FOURTH)) {
             out.zigzag(timesKeptSince).constant(weakJoins);
+            writeByType(expireAfterDays, out);
         }
     }
 
-    private static Map<String, Integer> readLimits(ByteReader in) {
+    private static void writeByType(Map<String, Integer> numbers, ByteWriter out) {
+        out.varint(numbers.size());
+        numbers.forEach((type, number) -> out.string(type).varint(number));
+    }
+
+    private static Map<String, Integer> readByType(ByteReader in) {
         Map<String, Integer> limits = new TreeMap<>();
         for (int left = in.count(); left > 0; left--) {
             limits.put(in.string(), in.smallVarint());

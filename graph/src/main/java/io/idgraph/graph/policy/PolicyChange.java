@@ -1,5 +1,7 @@
 package io.idgraph.graph.policy;
 
+import io.idgraph.graph.identifier.Kind;
+
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import io.idgraph.graph.identifier.LowerCase;
 import io.idgraph.wire.ByteReader;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param limits a null value removes that type's limit
  * @param phoneRegion {@link #NO_REGION} removes the region
  * @param writtenUnder the edition of the release that logged the change, which a tenant that it creates starts with
+ * @param expireAfterDays a null value ends that type's expiry
  * @param upgradeAt the present time, if the change puts the tenant under the rules that it was written under
  */
 public record PolicyChange(
@@ -33,7 +36,8 @@ public record PolicyChange(
         @Nullable Boolean hashedEmails,
         Edition writtenUnder,
         @Nullable Long upgradeAt,
-        @Nullable WeakJoins weakJoins) {
+        @Nullable WeakJoins weakJoins,
+        @Nullable Map<String, @Nullable Integer> expireAfterDays) {
 
     public static final PolicyChange NONE = new PolicyChange(null, null, null, null, null, null);
     public static final String NO_REGION = "";
@@ -50,11 +54,20 @@ public record PolicyChange(
     /** Takes its place in a change that ends with that field. */
     private static final int HAS_WEAK_JOINS = 3;
 
+    /** Takes its place in a change that ends with both fields, of which the first is optional. */
+    private static final int HAS_EXPIRY = 4;
+
+    private static final int DAYS_MAX = 36_500;
+
     public PolicyChange {
         checkRange("max_profile_size", maxProfileSize, PROFILE_SIZE_MAX);
         checkRange("partitions", partitions, PARTITIONS_MAX);
         if (limits != null) {
-            limits = checkedLimits(limits);
+            limits = checkedByType("limits", limits, Integer.MAX_VALUE);
+        }
+        if (expireAfterDays != null) {
+            expireAfterDays = checkedByType("expire_after_days", expireAfterDays, DAYS_MAX);
+            expireAfterDays.keySet().forEach(PolicyChange::checkMayExpire);
         }
         if (weakTypes != null) {
             weakTypes = checkedWeakTypes(weakTypes);
@@ -82,6 +95,7 @@ public record PolicyChange(
                 null,
                 null,
                 Edition.CURRENT,
+                null,
                 null,
                 null);
     }
@@ -121,10 +135,19 @@ public record PolicyChange(
                 hashed,
                 edition,
                 at,
-                weakJoins);
+                weakJoins,
+                expireAfterDays);
     }
 
     public PolicyChange withWeakJoins(@Nullable WeakJoins joins) {
+        return with(joins, expireAfterDays);
+    }
+
+    public PolicyChange withExpiry(@Nullable Map<String, @Nullable Integer> days) {
+        return with(weakJoins, days);
+    }
+
+    private PolicyChange with(@Nullable WeakJoins joins, @Nullable Map<String, @Nullable Integer> days) {
         return new PolicyChange(
                 maxProfileSize,
                 limits,
@@ -136,7 +159,8 @@ public record PolicyChange(
                 hashedEmails,
                 writtenUnder,
                 upgradeAt,
-                joins);
+                joins,
+                days);
     }
 
     /** Why this change does not fit that policy, in words for the user, or null if it does. */
@@ -144,18 +168,21 @@ public record PolicyChange(
         if (upgradeAt != null && old.edition().compareTo(writtenUnder) >= 0) {
             return "the tenant is under the current rules already";
         }
-        return applyTo(old).limits().size() > TYPES_MAX ? "a tenant may limit at most " + TYPES_MAX + " types" : null;
+        Policy changed = applyTo(old);
+        if (!changed.expireAfterDays().isEmpty() && !changed.edition().isAtLeast(Edition.FOURTH)) {
+            return "the tenant is still being upgraded, so expire_after_days cannot be set yet";
+        }
+        if (changed.expireAfterDays().size() > TYPES_MAX) {
+            return "at most " + TYPES_MAX + " of a tenant's types may expire";
+        }
+        return changed.limits().size() > TYPES_MAX ? "a tenant may limit at most " + TYPES_MAX + " types" : null;
     }
 
     public Policy applyTo(Policy old) {
-        Map<String, Integer> newLimits = new TreeMap<>(old.limits());
-        if (limits != null) {
-            limits.forEach((type, limit) -> newLimits.compute(type, (_, _) -> limit));
-        }
         String region = phoneRegion == null ? old.phoneRegion() : phoneRegion;
         return new Policy(
                 maxProfileSize == null ? old.maxProfileSize() : maxProfileSize,
-                newLimits,
+                changed(old.limits(), limits),
                 weakTypes == null ? old.weakTypes() : weakTypes,
                 autoRepair == null ? old.autoRepair() : autoRepair,
                 NO_REGION.equals(region) ? null : region,
@@ -168,16 +195,27 @@ public record PolicyChange(
                 upgradeAt != null && !old.edition().isAtLeast(Edition.THIRD) && writtenUnder.isAtLeast(Edition.THIRD)
                         ? upgradeAt
                         : old.timesKeptSince(),
-                weakJoins == null ? old.weakJoins() : weakJoins);
+                weakJoins == null ? old.weakJoins() : weakJoins,
+                changed(old.expireAfterDays(), expireAfterDays));
+    }
+
+    private static Map<String, Integer> changed(
+            Map<String, Integer> old, @Nullable Map<String, @Nullable Integer> named) {
+        Map<String, Integer> numbers = new TreeMap<>(old);
+        if (named != null) {
+            named.forEach((type, number) -> numbers.compute(type, (_, _) -> number));
+        }
+        return numbers;
     }
 
     public static PolicyChange read(ByteReader in) {
-        boolean hasWeakJoins = in.skipIf(HAS_WEAK_JOINS);
-        boolean hasEdition = hasWeakJoins || in.skipIf(HAS_EDITION);
+        boolean hasExpiry = in.skipIf(HAS_EXPIRY);
+        boolean hasWeakJoins = !hasExpiry && in.skipIf(HAS_WEAK_JOINS);
+        boolean hasEdition = hasExpiry || hasWeakJoins || in.skipIf(HAS_EDITION);
         try {
             return new PolicyChange(
                     in.optional(ByteReader::smallVarint),
-                    in.optional(PolicyChange::readLimits),
+                    in.optional(PolicyChange::readByType),
                     in.optional(from -> from.list(ByteReader::string)),
                     in.optional(ByteReader::bool),
                     in.optional(ByteReader::string),
@@ -186,16 +224,17 @@ public record PolicyChange(
                     hasEdition ? in.optional(ByteReader::bool) : null,
                     hasEdition ? in.constant(Edition.values()) : Edition.FIRST,
                     hasEdition ? in.optional(ByteReader::zigzag) : null,
-                    hasWeakJoins ? in.constant(WeakJoins.values()) : null);
+                    hasWeakJoins || (hasExpiry && in.bool()) ? in.constant(WeakJoins.values()) : null,
+                    hasExpiry ? readByType(in) : null);
         } catch (IllegalArgumentException badValue) {
             throw new MalformedException(String.valueOf(badValue.getMessage()));
         }
     }
 
     public void writeTo(ByteWriter out) {
-        out.u8(weakJoins == null ? HAS_EDITION : HAS_WEAK_JOINS)
+        out.u8(expireAfterDays != null ? HAS_EXPIRY : weakJoins == null ? HAS_EDITION : HAS_WEAK_JOINS)
                 .optional(maxProfileSize, (size, to) -> to.varint(size))
-                .optional(limits, PolicyChange::writeLimits)
+                .optional(limits, PolicyChange::writeByType)
                 .optional(weakTypes, (types, to) -> to.strings(types))
                 .optional(autoRepair, (on, to) -> to.bool(on))
                 .optionalString(phoneRegion)
@@ -204,17 +243,19 @@ public record PolicyChange(
                 .optional(hashedEmails, (on, to) -> to.bool(on))
                 .constant(writtenUnder)
                 .optional(upgradeAt, (time, to) -> to.zigzag(time));
-        if (weakJoins != null) {
+        if (expireAfterDays != null) {
+            writeByType(expireAfterDays, out.optional(weakJoins, (joins, to) -> to.constant(joins)));
+        } else if (weakJoins != null) {
             out.constant(weakJoins);
         }
     }
 
-    private static void writeLimits(Map<String, @Nullable Integer> limits, ByteWriter out) {
+    private static void writeByType(Map<String, @Nullable Integer> limits, ByteWriter out) {
         out.varint(limits.size());
         limits.forEach((type, limit) -> out.string(type).varint(limit == null ? REMOVED : limit));
     }
 
-    private static Map<String, @Nullable Integer> readLimits(ByteReader in) {
+    private static Map<String, @Nullable Integer> readByType(ByteReader in) {
         Map<String, @Nullable Integer> limits = new TreeMap<>();
         for (int left = in.count(); left > 0; left--) {
             String type = in.string();
@@ -224,15 +265,23 @@ public record PolicyChange(
         return limits;
     }
 
-    private static Map<String, @Nullable Integer> checkedLimits(Map<String, @Nullable Integer> limits) {
-        check(limits.size() <= TYPES_MAX, "limits may name at most " + TYPES_MAX + " types");
+    private static Map<String, @Nullable Integer> checkedByType(
+            String field, Map<String, @Nullable Integer> numbers, int max) {
+        check(numbers.size() <= TYPES_MAX, field + " may name at most " + TYPES_MAX + " types");
         Map<String, @Nullable Integer> checked = new TreeMap<>();
-        limits.forEach((type, limit) -> {
-            String name = checkedType("limits", type);
-            checkRange("limits." + name, limit, Integer.MAX_VALUE);
-            checked.put(name, limit);
+        numbers.forEach((type, number) -> {
+            String name = checkedType(field, type);
+            checkRange(field + "." + name, number, max);
+            checked.put(name, number);
         });
         return Collections.unmodifiableMap(checked);
+    }
+
+    private static void checkMayExpire(String type) {
+        check(!type.equals(Kind.PHONE_HASH), "expire_after_days may not name " + type + ", which expires with phone");
+        check(
+                !Kind.of(type).isPerson() && !type.equals(Kind.EMAIL_HASH),
+                "expire_after_days may not name " + type + ", since logins and emails never expire");
     }
 
     private static List<String> checkedWeakTypes(List<String> types) {

@@ -13,7 +13,7 @@ public final class Marks {
     public static final long NONE = Long.MIN_VALUE;
 
     /** In 1973. Today's time in seconds is far below it. */
-    static final long FIRST_DATE = 100_000_000_000L;
+    public static final long FIRST_DATE = 100_000_000_000L;
 
     private static final long DAY = TimeUnit.DAYS.toMillis(1);
     /** Added to the number of members if the link came as confirmed. */
@@ -44,6 +44,18 @@ public final class Marks {
         out.u8(count + (vouched ? VOUCHED : 0));
         for (int i = 0; i < count; i++) {
             out.varint(members[i]);
+        }
+    }
+
+    /** Copies what {@link #writeMembers} wrote, without the members whose places in it have a bit in {@code leftOut}. */
+    public static void copyMembers(ByteReader in, int leftOut, ByteWriter out) {
+        int head = in.u8();
+        out.u8(head - Integer.bitCount(leftOut));
+        for (int i = 0; i < head % VOUCHED; i++) {
+            long member = in.varint();
+            if ((leftOut >> i & 1) == 0) {
+                out.varint(member);
+            }
         }
     }
 

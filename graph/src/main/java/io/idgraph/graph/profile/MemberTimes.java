@@ -2,8 +2,10 @@ package io.idgraph.graph.profile;
 
 import java.util.Arrays;
 
-/** Each member's age, seen time and {@link History}, by its number. */
+/** Each member's age, seen time, {@link History} and {@link FormerIds}, by its number. */
 final class MemberTimes {
+    final FormerIds formerIds = new FormerIds();
+
     private long[] ages;
     private long[] seen;
     private long[] histories;
@@ -48,6 +50,7 @@ final class MemberTimes {
 
     /** Members keep their order, and those that are gone have {@link IdentifierList#ABSENT}. */
     void renumber(int[] numbers) {
+        formerIds.renumber(numbers);
         for (int member = 0; member < numbers.length; member++) {
             if (numbers[member] != IdentifierList.ABSENT) {
                 set(numbers[member], ages[member], seen[member], histories[member]);
@@ -56,6 +59,6 @@ final class MemberTimes {
     }
 
     long heapBytes() {
-        return 3L * Long.BYTES * ages.length;
+        return 3L * Long.BYTES * ages.length + formerIds.heapBytes();
     }
 }

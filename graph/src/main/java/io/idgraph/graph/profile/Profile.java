@@ -270,6 +270,10 @@ public final class Profile implements LargeRecord, Tally {
                 && !edges.provisionalNeighbours(member).isEmpty();
     }
 
+    public FormerIds formerIds() {
+        return times.formerIds;
+    }
+
     public Seniors seniors() {
         return seniors;
     }
@@ -403,6 +407,7 @@ public final class Profile implements LargeRecord, Tally {
         seniors.forget();
         edges.clear();
         holds.clear();
+        formerIds().clear();
         twins = null;
         owner = NO_OWNER;
         ownerRank = Long.MAX_VALUE;
@@ -441,10 +446,16 @@ public final class Profile implements LargeRecord, Tally {
     /** Moves a member, without its edges, and returns its number there. Call {@link #replaceLostOwner} after. */
     int moveMember(int member, Profile target) {
         int number = target.addCopy(this, member);
+        remove(member);
+        return number;
+    }
+
+    /** Removes a member, but not its edges. Call {@link #replaceLostOwner} after. */
+    public void remove(int member) {
         holds.take(member);
+        formerIds().take(member);
         types.count(member, -1);
         members.remove(member);
-        return number;
     }
 
     /** Finds the owner anew if it has left. */
@@ -473,6 +484,7 @@ public final class Profile implements LargeRecord, Tally {
         IdentifierList source = other.members;
         int number = members.add(source.array(), source.offset(member), source.length(member));
         holds.put(number, other.holds.stored(member));
+        formerIds().put(number, other.formerIds().of(member));
         return enrol(number, other.age(member), other.seen(member), other.history(member));
     }
 

@@ -16,7 +16,7 @@ import java.util.BitSet;
  * members  the packed identifiers
  * then     varints: ID, version, position of the last split, each member's age (in the long form, with its seen time)
  *          and {@link History}
- * last     the {@link Holds}
+ * last     the {@link Holds}, and up to the record's end the {@link FormerIds}
  * </pre>
  *
  * {@link Twins} are two zero bytes, a blob with a bit for each member of the second, and the second's ID, version and
@@ -73,6 +73,7 @@ public final class ProfileRecord {
             profile.enrol(member, age, seen, withHistories ? History.read(in, age) : History.NONE);
         }
         profile.holds().restore(in, members, withSeen, withHistories);
+        profile.formerIds().restore(in, members, profile.id());
     }
 
     /** What users see of a packed record, without its members and without unpacking it. */
@@ -100,6 +101,7 @@ public final class ProfileRecord {
             }
             writeRest(profile, false, out);
             profile.holds().writeTo(out, member -> member, withSeen);
+            profile.formerIds().writeTo(out, member -> member, profile.id());
             return;
         }
         int[] numbers = members.numbersWithoutHoles();
@@ -115,8 +117,10 @@ public final class ProfileRecord {
             out.u8(OTHER_FORM);
         }
         profile.edges().writeTo(out.varint(members.size()).varint(edges), numbers, profile.hasHistories());
-        writeRest(twins == null ? profile : twins.first, withSeen, out);
+        Profile first = twins == null ? profile : twins.first;
+        writeRest(first, withSeen, out);
         profile.holds().writeTo(out, member -> numbers[member], withSeen);
+        profile.formerIds().writeTo(out, member -> numbers[member], first.id());
     }
 
     /** Arrays are sized by member numbers, so none is believed beyond the members that came. */

@@ -16,10 +16,11 @@ public final class Seniors {
         private final long firstRank;
 
         Role(long claimToOwn) {
-            firstRank = claimToOwn << 60;
+            firstRank = claimToOwn << CLASS_SHIFT;
         }
     }
 
+    private static final int CLASS_SHIFT = 60;
     private static final int ROLES = Role.values().length;
     private static final int UNKNOWN = IdentifierList.ABSENT;
 
@@ -34,6 +35,11 @@ public final class Seniors {
 
     public static boolean isABrowsers(long rank) {
         return rank >= Role.BROWSER.firstRank;
+    }
+
+    /** Whether members of these ranks have the same claim to own, but for their ages. */
+    public static boolean areOfOneClass(long rank, long otherRank) {
+        return rank >> CLASS_SHIFT == otherRank >> CLASS_SHIFT;
     }
 
     /** The member whom the profile's ID follows. */

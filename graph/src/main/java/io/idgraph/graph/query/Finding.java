@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
  * What has been learnt of one identifier, and the positions for which that is proven.
  *
  * <p>Slices keep no history, and each may be at a different position after the one a read is for. But a profile record
- * proves its members from its version up to where its slice is, and identifiers never vanish, so absence from the index
- * proves absence at every earlier position.
+ * proves its members from its version up to where its slice is, and absence from the index proves absence
+ * back to the tenant's last removal.
  */
 public final class Finding<D> {
     private @Nullable D detail;

@@ -88,7 +88,7 @@ public final class HeldWalk {
     }
 
     private void askNextRange(List<Identifier> touching) {
-        long end = Keys.firstKeyOf(rounds.placement.rangeEnd(Keys.point(nextKey)));
+        long end = rounds.endOfRange(nextKey);
         ByteWriter question = rounds.askOwnerOf(nextKey, ReadOp.HELD_PAIRS, (in, _) -> {
             held.addAll(in.list(Hold::read));
             nextKey = in.varint();

@@ -37,7 +37,7 @@ public final class LargestProfiles {
                             .varint(found.nextKey);
                 })
                 .varint(fromKey)
-                .varint(Keys.firstKeyOf(rounds.placement.rangeEnd(Keys.point(fromKey))));
+                .varint(rounds.endOfRange(fromKey));
         return rounds.gather(() -> new TopListRefill.Page(rounds.position, fromKey, found.nextKey, found.largest));
     }
 

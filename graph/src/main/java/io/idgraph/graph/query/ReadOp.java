@@ -16,8 +16,12 @@ public enum ReadOp {
     REPAIR_BACKLOG,
     RETRY_TASKS,
     LAST_BLOCK,
+    REMOVALS,
     // Both do.
-    LARGEST_PROFILES;
+    LARGEST_PROFILES,
+    DUE_MEMBERS,
+    // Only a slice does.
+    LAPSED_PAIRS;
 
     /** What a {@link #PROFILE} question wants to know about the profile, or about the member that it found. */
     public enum Detail {

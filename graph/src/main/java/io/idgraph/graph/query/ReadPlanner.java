@@ -39,13 +39,18 @@ public final class ReadPlanner {
     private final Placement placement;
     private final long position;
     private final boolean hasLookupTable;
+    private final boolean mayRemove;
 
     public ReadPlanner(Keys keys, Placement placement, long position) {
-        this(keys, placement, position, false);
+        this(keys, placement, position, false, true);
     }
 
-    /** The lookup table may be used if it was complete at the position. */
-    public ReadPlanner(Keys keys, Placement placement, long position, boolean hasLookupTable) {
+    /**
+     * @param hasLookupTable whether that was complete at the position
+     * @param mayRemove see {@code Home.mayRemove}. If not, a missing identifier was missing at every earlier position
+     */
+    public ReadPlanner(Keys keys, Placement placement, long position, boolean hasLookupTable, boolean mayRemove) {
+        this.mayRemove = mayRemove;
         this.hasLookupTable = hasLookupTable;
         this.keys = keys;
         this.placement = placement;
@@ -56,6 +61,7 @@ public final class ReadPlanner {
     public ScatterGather<Resolution> resolve(List<Identifier> identifiers, boolean members) {
         Rounds rounds = rounds();
         List<Finding<Optional<ProfileView>>> findings = new ArrayList<>(identifiers.size());
+        CommonPosition asOf = new CommonPosition(rounds, findings, mayRemove);
         if (hasLookupTable && !members) {
             EntryFinder entries = new EntryFinder(rounds, () -> viewFinder(rounds, false));
             identifiers.forEach(identifier -> findings.add(entries.find(identifier)));
@@ -66,27 +72,13 @@ public final class ReadPlanner {
         return rounds.gather(() -> {
             List<@Nullable ProfileView> profiles = new ArrayList<>(findings.size());
             findings.forEach(finding -> profiles.add(viewOf(finding)));
-            return new Resolution(firstCommonPosition(findings), profiles);
+            return new Resolution(asOf.get(), profiles);
         });
     }
 
     public ScatterGather<ProfileAnswer> profile(String id, boolean members) {
         Rounds rounds = rounds();
-        long counter = new ProfileIds(keys).counter(id);
-        Finder<Optional<ProfileView>> finder = viewFinder(rounds, members);
-        Finding<Optional<ProfileView>> finding = new Finding<>();
-        AtomicReference<@Nullable Long> ownerReadAt = new AtomicReference<>();
-        rounds.askOwnerOf(keys.id(counter), ReadOp.OWNER, (in, exactAt) -> {
-                    if (in.bool()) {
-                        ownerReadAt.set(exactAt);
-                        finder.find(Target.of(new Owner(in.i64(), in.varint())), finding);
-                    }
-                })
-                .varint(counter);
-        return rounds.gather(() -> {
-            Long readAt = ownerReadAt.get();
-            return readAt == null ? new ProfileAnswer(position, null, null) : followOwner(id, readAt, finding);
-        });
+        return rounds.gather(new IdSearch(rounds, id, () -> viewFinder(rounds, members))::answer);
     }
 
     public ScatterGather<Explanation> explain(Identifier from, Identifier to) {
@@ -159,35 +151,9 @@ public final class ReadPlanner {
                 in -> in.bool() ? Optional.of(ProfileView.read(in)) : Optional.empty());
     }
 
-    private static @Nullable ProfileView viewOf(Finding<Optional<ProfileView>> finding) {
+    static @Nullable ProfileView viewOf(Finding<Optional<ProfileView>> finding) {
         Optional<ProfileView> view = finding.requireProven().detail();
         return view == null ? null : view.orElseThrow(AnswerTooLargeException::new);
-    }
-
-    /** Moving past the read's own position, as far as the records prove, keeps a busy profile from starving readers. */
-    private long firstCommonPosition(List<? extends Finding<?>> findings) {
-        long first = position;
-        long last = Long.MAX_VALUE;
-        for (Finding<?> finding : findings) {
-            first = Math.max(first, finding.from());
-            last = Math.min(last, finding.to());
-        }
-        if (first > last) {
-            throw new OvertakenException();
-        }
-        return first;
-    }
-
-    private ProfileAnswer followOwner(String id, long ownerReadAt, Finding<Optional<ProfileView>> finding) {
-        ProfileView profile = viewOf(finding);
-        if (profile != null && profile.id().equals(id)) {
-            return new ProfileAnswer(Math.max(position, finding.from()), profile, null);
-        }
-        // A live ID can change its owner, so a redirect is proven only where both records were seen to hold.
-        if (profile == null || ownerReadAt < finding.from() || ownerReadAt > finding.to()) {
-            throw new OvertakenException();
-        }
-        return new ProfileAnswer(ownerReadAt, profile, id);
     }
 
     /** Links come and go without a new version, so such an answer is as of the very position of the profile's slice. */
@@ -202,7 +168,7 @@ public final class ReadPlanner {
                 new Finder<>(rounds, detail, arguments, readAnswer).find(Target.of(keys, identifier));
         return rounds.gather(() -> {
             LongFunction<R> answer = finding.requireProven().detail();
-            return answer == null ? answerIfUnknown.apply(position) : answer.apply(finding.to());
+            return answer == null ? answerIfUnknown.apply(mayRemove ? finding.to() : position) : answer.apply(finding.to());
         });
     }
 

@@ -38,6 +38,8 @@ public final class ReadResponder {
                 case PAIR -> out.optional(slice.pair(in.i64(), in.blob()), (value, to) -> to.blob(value));
                 case PARTNER_PAGE -> out.list(PartnerPage.read(in).partnersIn(slice), Identifier::writeTo);
                 case LARGEST_PROFILES -> LargestProfiles.answer(slice, in, out);
+                case DUE_MEMBERS -> DueMembers.answer(slice, in, out);
+                case LAPSED_PAIRS -> LapsedPairs.answer(slice, in, out);
                 case HELD_PAIRS -> HeldWalk.answer(slice, in, out);
                 default -> throw new MalformedException("not a question for a slice");
             }
@@ -56,6 +58,8 @@ public final class ReadResponder {
                 case IS_BLOCKED -> out.bool(home.blocklist().isBlocked(Identifier.read(in)));
                 case LAST_BLOCK -> out.zigzag(home.blocklist().lastBlockOf(Identifier.read(in)));
                 case LARGEST_PROFILES -> LargestProfiles.answer(home.giants(), in, out);
+                case REMOVALS -> out.varint(home.counters().lastRemoval).varint(home.lastId());
+                case DUE_MEMBERS -> DueMembers.answer(home.giants(), in, out);
                 case HOTSPOTS -> hotspots(home).writeTo(out);
                 case RETRY_TASKS ->
                     out.list(home.repairs().retries().between(in.varint(), in.varint()), RepairTask::writeTo);

@@ -54,6 +54,11 @@ public final class Rounds {
         return ask(placement.shardOfKey(key), question, reply);
     }
 
+    /** One past the last key of the range that has this one, all of which one slice holds. */
+    long endOfRange(long key) {
+        return Keys.firstKeyOf(placement.rangeEnd(Keys.point(key)));
+    }
+
     /** Runs a step once every question asked so far has its reply, and so has any that those replies led to. */
     public void whenAnswered(Runnable step) {
         afterRound.add(step);

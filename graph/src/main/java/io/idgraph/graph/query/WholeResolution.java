@@ -33,21 +33,10 @@ public final class WholeResolution {
             }
             for (int i = 0; i < count; i++) {
                 boolean found =
-                        fetchProfileOf(home, slice, identifiers.get(first + i).packed(), keys[i], reader);
+                        reader.lookFor(identifiers.get(first + i).packed(), keys[i], slice, home.giants());
                 profiles.add(found ? reader.view(ids) : null);
             }
         }
         return new Resolution(home.position(), profiles);
-    }
-
-    private static boolean fetchProfileOf(Home home, Slice slice, byte[] identifier, long key, ProfileReader reader) {
-        for (int i = 0, count = slice.candidates(key); i < count; i++) {
-            long handle = slice.candidate(i);
-            if (reader.look(home.giantsOr(slice, handle), handle)
-                    && reader.indexOf(identifier, 0, identifier.length) != IdentifierList.ABSENT) {
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -21,7 +21,7 @@ import java.util.function.ObjLongConsumer;
  * <pre>
  * change   the position; the number of IDs before, and those IDs; a group for each ID after; perhaps the removed; 0
  * group    the ID; the number of identifiers that moved to it, and those identifiers
- * removed  a group whose ID is REMOVED
+ * removed  a group whose ID is REMOVED, for hashes that gave way to addresses, or else GONE
  * </pre>
  */
 public final class Changes {
@@ -33,6 +33,9 @@ public final class Changes {
 
     /** No counter has this value. */
     private static final long REMOVED = 1L << 48;
+
+    /** Nor this. */
+    private static final long GONE = 2L << 48;
 
     private Changes() {}
 
@@ -92,8 +95,10 @@ public final class Changes {
         List<String> to = new ArrayList<>();
         Map<Identifier, String> moved = new LinkedHashMap<>();
         List<Identifier> removed = List.of();
+        boolean lostMembers = false;
         for (long counter = in.varint(); counter != ProfileIds.NONE; counter = in.varint()) {
-            if (counter == REMOVED) {
+            if (counter == REMOVED || counter == GONE) {
+                lostMembers = counter == GONE;
                 removed = in.list(Identifier::read);
                 continue;
             }
@@ -101,7 +106,11 @@ public final class Changes {
             to.add(id);
             in.list(Identifier::read).forEach(identifier -> moved.put(identifier, id));
         }
-        return new Change(position, kind(from, to), from, to, moved, removed);
+        return new Change(position, lostMembers ? kindOfRemoval(from, to) : kind(from, to), from, to, moved, removed);
+    }
+
+    private static Change.Kind kindOfRemoval(List<String> from, List<String> to) {
+        return to.isEmpty() ? Change.Kind.ENDED : to.equals(from) ? Change.Kind.SHRUNK : Change.Kind.SPLIT;
     }
 
     private static Change.Kind kind(List<String> from, List<String> to) {
@@ -164,6 +173,14 @@ public final class Changes {
         public void beginSplit(long position, long id) {
             begin(position).varint(1).varint(id);
             out.varint(id).varint(0);
+        }
+
+        /** Like {@link #beginSplit}, for a profile that loses members and perhaps its ID. */
+        public void beginRemoval(long position, long id, boolean keepsId, List<Identifier> removed) {
+            begin(position).varint(1).varint(id).varint(GONE).list(removed, Identifier::writeTo);
+            if (keepsId) {
+                out.varint(id).varint(0);
+            }
         }
 
         /** Adds a piece that has a new ID. */

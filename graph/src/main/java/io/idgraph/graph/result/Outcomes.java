@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * run      the first position as a varint; events at consecutive positions; END_OF_RUN
- * event    a byte: the status, plus STILL_CONNECTED or ALSO_STALE. After HELD: a blob of holds
+ * event    a byte: the status, plus STILL_CONNECTED or ALSO_STALE. After HELD: a blob of holds. If LEFT_OUT was
+ *          added too: a blob of identifiers. A status above 3 has HIGH_STATUS in place of its third bit
  * holds    a list of identifiers; then for each held pair a byte with its ends' places in that list, and a byte
  *          whose low three bits are its reason. Only release 0.4.0 set the others
  * </pre>
@@ -29,6 +30,8 @@ public final class Outcomes {
     private static final int STATUS_MASK = 3;
     private static final int STILL_CONNECTED = 4;
     private static final int ALSO_STALE = 8;
+    private static final int HIGH_STATUS = 16;
+    private static final int LEFT_OUT = 32;
     private static final int END_OF_RUN = 0xFF;
 
     private final int count;
@@ -78,9 +81,7 @@ public final class Outcomes {
         for (int event = from; event < to; event++) {
             int start = index().offsets[event];
             var end = new ByteReader(bytes, start + 1, bytes.length - start - 1);
-            if (status(event) == Status.HELD) {
-                end.skip(end.count());
-            }
+            skipDetails(bytes[start], end);
             out.varint(position(event))
                     .raw(bytes, start, end.position() - start)
                     .u8(END_OF_RUN);
@@ -93,7 +94,7 @@ public final class Outcomes {
     }
 
     public Status status(int event) {
-        return STATUSES[bytes[index().offsets[event]] & STATUS_MASK];
+        return statusOf(bytes[index().offsets[event]]);
     }
 
     /** True only for an unlink, if other links keep the ends of one of its pairs in one profile. */
@@ -125,6 +126,38 @@ public final class Outcomes {
         return pairs;
     }
 
+    /** The identifiers that a link or release left out, since it was below their horizons. */
+    public List<Identifier> leftOut(int event) {
+        int start = index().offsets[event];
+        if ((bytes[start] & LEFT_OUT) == 0) {
+            return List.of();
+        }
+        ByteReader in = new ByteReader(bytes, start + 1, bytes.length - start - 1);
+        skipDetails(bytes[start] & ~LEFT_OUT, in);
+        List<Identifier> identifiers = new ArrayList<>();
+        for (ByteReader packed = in.nested(); packed.hasMore(); ) {
+            identifiers.add(Identifier.read(packed));
+        }
+        return identifiers;
+    }
+
+    private static Status statusOf(int code) {
+        return STATUSES[(code & STATUS_MASK) | (code & HIGH_STATUS) >> 2];
+    }
+
+    private static int codeOf(Status status) {
+        return (status.ordinal() & STATUS_MASK) | (status.ordinal() << 2 & HIGH_STATUS);
+    }
+
+    private static void skipDetails(int code, ByteReader in) {
+        if (statusOf(code) == Status.HELD) {
+            in.skip(in.count());
+        }
+        if ((code & LEFT_OUT) != 0) {
+            in.skip(in.count());
+        }
+    }
+
     private Index index() {
         Index known = index;
         if (known == null) {
@@ -142,9 +175,7 @@ public final class Outcomes {
             for (int code = in.u8(); code != END_OF_RUN; code = in.u8()) {
                 built.positions[event] = position++;
                 built.offsets[event++] = in.position() - 1;
-                if ((code & STATUS_MASK) == Status.HELD.ordinal()) {
-                    in.skip(in.count());
-                }
+                skipDetails(code, in);
             }
         }
         return built;
@@ -155,6 +186,7 @@ public final class Outcomes {
         private final ByteWriter out = new ByteWriter(24);
         private final ByteWriter heldPairs = new ByteWriter(0);
         private final ByteWriter heldEnds = new ByteWriter(0);
+        private final ByteWriter leftOut = new ByteWriter(0);
         private final IntArrayList heldEndNumbers = new IntArrayList();
         private int count;
 
@@ -181,12 +213,17 @@ public final class Outcomes {
             heldPairs.u8(placeA * Event.IDENTIFIERS_MAX + placeB).constant(reason);
         }
 
+        /** Notes an identifier that the event which is added next has left out. */
+        public void noteLeftOut(byte[] array, int offset, int length) {
+            leftOut.raw(array, offset, length);
+        }
+
         public void add(Status status) {
             add(status, false);
         }
 
         public void add(Status status, boolean alsoStale) {
-            out.u8(status.ordinal() | (alsoStale ? ALSO_STALE : 0));
+            out.u8(codeOf(status) | (alsoStale ? ALSO_STALE : 0) | (leftOut.size() > 0 ? LEFT_OUT : 0));
             count++;
             if (status == Status.HELD) {
                 // An event has so few identifiers that their count is a varint of one byte.
@@ -195,6 +232,10 @@ public final class Outcomes {
                 heldEndNumbers.clear();
                 heldEnds.resize(0);
                 heldPairs.resize(0);
+            }
+            if (leftOut.size() > 0) {
+                out.nested(leftOut.reader());
+                leftOut.resize(0);
             }
         }
 

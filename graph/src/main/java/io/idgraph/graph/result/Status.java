@@ -7,7 +7,9 @@ public enum Status {
     APPLIED,
     HELD,
     STALE,
-    DUPLICATE;
+    DUPLICATE,
+    /** All of its identifiers were below their horizons. */
+    EXPIRED;
 
     private final String text = name().toLowerCase(Locale.ROOT);
 

@@ -55,13 +55,43 @@ final class Claims {
 
     /** The last retraction of a pair that has this claim, or {@link PairRecord#NEVER_SEEN}. */
     PairRecord retraction(End a, End b, @Nullable Claim claim) {
+        long horizon = horizonOf(a, b);
+        // An end that can expire may have been removed since, and then knows nothing of the pair.
+        PairRecord stored = storedRetraction(a, b, claim, horizon != Marks.NONE);
+        return stored.mark() < horizon ? PairRecord.NEVER_SEEN : stored;
+    }
+
+    /** Frees the record of a retraction that a horizon covers, which counts for nothing. The pair must have no claim. */
+    void dropLapsedRetraction(End a, End b) {
+        PairRecord stored = storedRetraction(a, b, null, true);
+        if (stored.isStored() && stored.mark() < horizonOf(a, b)) {
+            slice.deletePair(keyOf(a, b), nameOf(a, b));
+        }
+    }
+
+    /** Forgets a pair whose mark a horizon covers. If it was linked, the caller removes its edge. */
+    void drop(End a, End b, Claim claim) {
+        if (claim.isHeld()) {
+            slice.deletePair(keyOf(a, b), nameOf(a, b));
+            tellEnds(a, b, claim, null, -1, claim.mark());
+        }
+        if (claim.is(LinkFlags.ONCE_RETRACTED)) {
+            slice.deletePair(keyOf(a, b), nameOfPast(a, b));
+        }
+    }
+
+    private long horizonOf(End a, End b) {
+        return Math.max(home.horizons().of(a.array, a.offset), home.horizons().of(b.array, b.offset));
+    }
+
+    private PairRecord storedRetraction(End a, End b, @Nullable Claim claim, boolean endsMayNotKnow) {
         if (claim != null && claim.is(LinkFlags.ONCE_RETRACTED)) {
             return Claim.pastIn(Objects.requireNonNull(read(a, b, nameOfPast(a, b))));
         }
         EarlyRetractions early = home.earlyRetractions();
         boolean mayExist = claim != null
                 ? claim.is(Claim.FORMER_FORM)
-                : knowEachOther(a, b) || (!early.isEmpty() && early.mayContain(keyOf(a, b)));
+                : endsMayNotKnow || knowEachOther(a, b) || (!early.isEmpty() && early.mayContain(keyOf(a, b)));
         byte[] value = mayExist ? read(a, b, nameOf(a, b)) : null;
         return value == null ? PairRecord.NEVER_SEEN : PairRecord.of(value);
     }
@@ -176,6 +206,8 @@ final class Claims {
                 new PartnerPage(end.key, end.age(), page).remove(slice, partner.identifier());
             }
         }
+        // An identifier that has expired and come back has not counted its earlier retractions.
+        after.set(Count.PARTNERS, Math.max(after.get(Count.PARTNERS), after.get(Count.HELD)));
         count(after, partner.kind, change.from, -1);
         count(after, partner.kind, change.to, 1);
         if (after.get(Count.CUTS) == 0) {

@@ -1,5 +1,7 @@
 package io.idgraph.graph.rules;
 
+import java.util.Objects;
+
 import io.idgraph.graph.draft.Decision;
 import io.idgraph.graph.draft.Draft;
 import io.idgraph.graph.draft.End;
@@ -26,6 +28,7 @@ final class CurrentRules implements Rulebook {
     // Made when first needed, because most batches are small and cut nothing.
     private @Nullable Linker linker;
     private @Nullable Cutter cutter;
+    private @Nullable Remover remover;
 
     CurrentRules(Decision decision) {
         this.decision = decision;
@@ -46,6 +49,7 @@ final class CurrentRules implements Rulebook {
             case UNLINK -> cutter().unlink(event.ts());
             case BLOCK -> cutter().block(event.ts());
             case PART -> cutter().part();
+            case EXPIRE -> remover().expire(Objects.requireNonNull(event.id()), event.ts());
             case UNBLOCK -> unblock(event);
         }
     }
@@ -99,6 +103,13 @@ final class CurrentRules implements Rulebook {
             linker = new Linker(decision, claims);
         }
         return linker;
+    }
+
+    private Remover remover() {
+        if (remover == null) {
+            remover = new Remover(decision, claims);
+        }
+        return remover;
     }
 
     private Cutter cutter() {

@@ -31,9 +31,6 @@ import java.util.Objects;
  * {@link Steps}.
  */
 final class Cutter {
-    /** A larger piece is queued for repair without a look at its held partners. */
-    private static final int MEMBERS_SCREENED_MAX = 64;
-
     private final Home home;
     private final Workspace workspace;
     private final ProfileStore profiles;
@@ -41,6 +38,7 @@ final class Cutter {
     private final Outcomes.Builder outcomes;
     private final Splitter splitter;
     private final Steps steps;
+    private final SplitRetries retries;
     private final End neighbour = new End();
 
     Cutter(Decision decision, Claims claims) {
@@ -51,6 +49,7 @@ final class Cutter {
         outcomes = decision.outcomes();
         steps = decision.steps();
         splitter = new Splitter(decision);
+        retries = new SplitRetries(home);
     }
 
     void unlink(long ts) {
@@ -59,7 +58,7 @@ final class Cutter {
                 retract(workspace.end(i), workspace.end(j), ts);
             }
         }
-        splitter.splitAndSaveAll((piece, _) -> queueForRetries(piece, home.position()));
+        splitter.splitAndSaveAll((piece, _) -> retries.queue(piece, home.position()));
         steps.once(() -> outcomes.addUnlink(splitter.endsAreTogether()));
     }
 
@@ -71,7 +70,7 @@ final class Cutter {
                 cutAllLinks(end);
             }
         });
-        splitter.splitAndSaveAll((piece, _) -> queueForRetries(piece, home.position()));
+        splitter.splitAndSaveAll((piece, _) -> retries.queue(piece, home.position()));
         steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
@@ -84,7 +83,7 @@ final class Cutter {
             steps.repeat(
                     members.size(), n -> holdAsShared(end, neighbourOf(end, members.getInt(members.size() - 1 - n))));
         });
-        splitter.splitAndSaveAll(this::passOnEarlierSplit);
+        splitter.splitAndSaveAll(retries::passOnEarlierSplit);
         steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
@@ -133,45 +132,7 @@ final class Cutter {
     }
 
     private End neighbourOf(End end, int member) {
-        IdentifierList members = end.profile().members();
-        neighbour.pointAt(
-                members.array(), members.offset(member), members.length(member), members.hash(member), home.edition());
-        neighbour.placeIn(end.draft(), member);
+        neighbour.pointAtMember(end.draft(), member, home.edition());
         return neighbour;
-    }
-
-    /** The task of a split that still waits names only one of the pieces that a part makes of its profile. */
-    private void passOnEarlierSplit(Profile piece, long splitAt) {
-        piece.setSplitAt(splitAt);
-        if (splitAt >= home.repairs().retries().earliest()) {
-            queueForRetries(piece, splitAt);
-        }
-    }
-
-    private void queueForRetries(Profile piece, long position) {
-        if (!home.policy().autoRepair() || piece.heldEnds() == 0) {
-            return;
-        }
-        Identifier owner = piece.members().get(piece.seniors().owner());
-        if (!home.blocklist().isBlocked(owner) && !holdsOnlyBlocked(piece)) {
-            piece.setSplitAt(position);
-            home.repairs().retries().add(new RepairTask(RepairTask.Cause.SPLIT, owner, position));
-        }
-    }
-
-    /** Most pieces of a blocked hub do, and its unblock will retry those pairs. */
-    private boolean holdsOnlyBlocked(Profile piece) {
-        if (piece.size() > MEMBERS_SCREENED_MAX) {
-            return false;
-        }
-        long blocked = 0;
-        for (int member = 0; member < piece.members().slots(); member++) {
-            List<Identifier> listed =
-                    piece.has(member) ? piece.holds().of(member).listed() : List.of();
-            for (Identifier partner : listed) {
-                blocked += home.blocklist().isBlocked(partner) ? 1 : 0;
-            }
-        }
-        return blocked == piece.heldEnds();
     }
 }

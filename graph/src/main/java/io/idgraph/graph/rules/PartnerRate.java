@@ -23,7 +23,7 @@ final class PartnerRate {
         this.home = home;
     }
 
-    /** All that it was ever paired with. */
+    /** All that it was ever paired with, but for the pairs that a removal has taken. */
     static long partnersOf(End end) {
         return end.profile().edges().degree(end.member) + end.partners().partners();
     }
@@ -40,6 +40,20 @@ final class PartnerRate {
         if (areTooMany(partners) && home.blocklist().maySuspect(end.identifier()) && !mayBeOnePersons(end, partners)) {
             home.blocklist().suspect(end.identifier());
         }
+    }
+
+    /** For an end that has lost partners to a removal, or is about to lose this many. */
+    void recount(End end, int leaving) {
+        long partners = partnersOf(end) - leaving;
+        // Its listed count was one higher.
+        home.busiestHubs().remove(end.age(), partners + 1);
+        if (home.busiestHubs().admits(partners)) {
+            home.busiestHubs().put(new TopList.Entry(end.age(), partners, end.identifier()));
+        }
+    }
+
+    void unlist(End end) {
+        home.busiestHubs().remove(end.age(), Integer.MAX_VALUE);
     }
 
     private boolean areTooMany(long partners) {

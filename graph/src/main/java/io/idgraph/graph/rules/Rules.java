@@ -50,6 +50,9 @@ public final class Rules {
     private @Nullable Decision decision;
     private @Nullable Rulebook rulebook;
 
+    /** What {@link Horizons#leftOutOf} says of the current event. */
+    private int leftOut;
+
     private Rules(Home home, Slice slice) {
         this.home = home;
         this.slice = slice;
@@ -77,7 +80,7 @@ public final class Rules {
                 : new Rules(home, slice).run(batch, firstEvent, settledRepeats, workBudget);
     }
 
-    /** What an event other than a link is remembered by: its op, ID and identifiers, but not its time or spelling. */
+    /** What an event is remembered by: its op, ID and identifiers, but not its time or spelling. */
     public static OpHash opHash(Keys keys, EventCursor event) {
         ByteWriter name = new ByteWriter()
                 .constant(event.op())
@@ -96,7 +99,14 @@ public final class Rules {
         LookAhead lookAhead = new LookAhead(home, slice, batch, firstEvent, settledRepeats, buffers);
         for (Scouted next = lookAhead.nextEvent(); next != null; next = lookAhead.nextEvent()) {
             home.counters().position++;
-            if (next.settled || applyRepeat(next.event, next.likelyProfile)) {
+            leftOut = home.horizons().leftOutOf(next.event);
+            if (next.settled && leftOut != 0) {
+                // The rest of a repeat is a repeat.
+                if (admit(next.event)) {
+                    outcomes.add(Status.APPLIED);
+                }
+                work.addRepeat();
+            } else if (next.settled || applyRepeat(next.event, next.likelyProfile)) {
                 outcomes.add(Status.APPLIED);
                 work.addRepeat();
             } else {
@@ -145,13 +155,17 @@ public final class Rules {
 
     private boolean applyRepeat(EventCursor event, long handle) {
         return Repeats.mayBeOne(event)
+                && leftOut == 0
                 && handle != Slice.NO_HANDLE
                 && buffers.repeats.apply(home.giantsOr(slice, handle), handle, event, home.edition());
     }
 
     private void applyInFull(EventCursor event, long[] identifierKeys) {
-        if (event.op() != Op.LINK && !event.is(Flags.STATED) && !remember(event)) {
+        if (event.op().isRemembered() && !event.is(Flags.STATED) && !remember(event)) {
             outcomes.add(Status.DUPLICATE);
+            return;
+        }
+        if (leftOut != 0 && !admit(event)) {
             return;
         }
         if (decision == null) {
@@ -162,15 +176,28 @@ public final class Rules {
         loadAndApply(decision, event, identifierKeys);
     }
 
+    /** Notes the identifiers that are left out. Returns false, and gives the event its outcome, if that is all of them. */
+    private boolean admit(EventCursor event) {
+        for (int rest = leftOut; rest != 0; rest &= rest - 1) {
+            int i = Integer.numberOfTrailingZeros(rest);
+            outcomes.noteLeftOut(event.array(), event.identifierOffset(i), event.identifierLength(i));
+        }
+        boolean anyCounts = Integer.bitCount(leftOut) < event.identifierCount();
+        if (!anyCounts) {
+            outcomes.add(Status.EXPIRED);
+        }
+        return anyCounts;
+    }
+
     private void loadAndApply(Decision decision, EventCursor event, long[] identifierKeys) {
-        decision.workspace().load(event, identifierKeys);
+        decision.workspace().load(event, identifierKeys, leftOut);
         // The look-ahead's guess depends on where a replica paused. What a repeat writes must not.
         if (applyRepeat(event, decision.workspace().handleOfAllEnds())) {
             outcomes.add(Status.APPLIED);
             return;
         }
         Draft twin = decision.workspace()
-                .twinInTheWay(event.op() == Op.UNLINK || event.op() == Op.BLOCK || event.op() == Op.PART);
+                .twinInTheWay(event.op().cuts());
         if (twin != null) {
             new Splitter(decision).separate(twin);
             decision.steps().once(() -> loadAndApply(decision, event, identifierKeys));
@@ -185,7 +212,7 @@ public final class Rules {
         Workspace workspace = decision.workspace();
         for (int i = 0; i < workspace.endCount(); i++) {
             End end = workspace.end(i);
-            boolean teaches = (op == Op.LINK || op == Op.RELEASE) && HashedEmails.isAddress(end.array, end.offset);
+            boolean teaches = op.sees() && HashedEmails.isAddress(end.array, end.offset);
             if (!teaches && end.differsFromMember()) {
                 end.spellAsMember();
             }

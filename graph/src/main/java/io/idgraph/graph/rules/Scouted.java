@@ -33,7 +33,7 @@ final class Scouted {
         while (lead > 0 && HashedEmails.isAddress(event.array(), event.identifierOffset(lead))) {
             lead--;
         }
-        leadKey = hash(hashes, lead);
+        leadKey = lead < 0 ? 0 : hash(hashes, lead);
         return leadKey;
     }
 

@@ -93,7 +93,8 @@ public final class Mutations {
         }
     }
 
-    public static void putLookupEntry(ByteWriter out, long key, byte[] name, byte[] value) {
+    /** A null value removes the entry. */
+    public static void putLookupEntry(ByteWriter out, long key, byte[] name, byte @Nullable [] value) {
         setEntry(out, Table.LOOKUP, key, name, value);
     }
 

@@ -53,6 +53,18 @@ public final class ProfileReader {
         return true;
     }
 
+    /** Like {@link #look}, for the profile of the packed identifier with this key. */
+    public boolean lookFor(byte[] identifier, long key, Slice slice, Slice giants) {
+        for (int i = 0, count = slice.candidates(key); i < count; i++) {
+            long handle = slice.candidate(i);
+            if (look(Slice.isGiant(handle) ? giants : slice, handle)
+                    && indexOf(identifier, 0, identifier.length) != IdentifierList.ABSENT) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Like {@link #fetch}, by the profile's key, and leaves a big profile stored as it is. */
     public boolean peek(Slice slice, long profileKey) {
         live = (Profile) slice.liveProfileAt(profileKey);

@@ -56,6 +56,19 @@ public final class ScratchSlice extends Slice {
     }
 
     @Override
+    public void removeFromIndex(long key, long handle) {
+        super.removeFromIndex(key, handle);
+        indexChanges.remove(key, handle);
+    }
+
+    @Override
+    public void deleteId(long counter) {
+        long key = keys().id(counter);
+        Mutations.delete(mutation, Table.IDS, key);
+        idChanges.take(key, mutation);
+    }
+
+    @Override
     public void moveInIndex(long key, long fromHandle, long toHandle) {
         // The read set has every key that the epoch can look up, so most members of a large profile need no entry here.
         indexEntries(key, handles);

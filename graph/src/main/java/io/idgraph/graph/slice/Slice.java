@@ -87,6 +87,10 @@ public class Slice implements AutoCloseable {
         store.addToIndex(key, handle);
     }
 
+    public void removeFromIndex(long key, long handle) {
+        store.removeFromIndex(key, handle);
+    }
+
     public void moveInIndex(long key, long fromHandle, long toHandle) {
         store.moveInIndex(key, fromHandle, toHandle);
     }
@@ -155,6 +159,10 @@ public class Slice implements AutoCloseable {
             idRecord.varint(ProfileIds.seriesOf(counter));
         }
         putIdRecord(keys.id(counter), idRecord);
+    }
+
+    public void deleteId(long counter) {
+        store.delete(Table.IDS, keys.id(counter));
     }
 
     public @Nullable Owner owner(long counter) {

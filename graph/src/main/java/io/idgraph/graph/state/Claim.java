@@ -59,7 +59,7 @@ public record Claim(
         if (in.skipIf(FORM)) {
             return new Claim(in.constant(REASONS), in.zigzag(), in.u8(), next(in), next(in), next(in), next(in));
         }
-        PairRecord former = value[0] == PAST ? PairRecord.NEVER_SEEN : PairRecord.of(value);
+        PairRecord former = isPastEntry(value) ? PairRecord.NEVER_SEEN : PairRecord.of(value);
         return former.isHeld() ? from(former, hasEmail) : null;
     }
 
@@ -81,6 +81,10 @@ public record Claim(
     public static @Nullable PairRecord retractionIn(byte[] value) {
         PairRecord record = value[0] < FORM ? PairRecord.of(value) : null;
         return record == null || record.isHeld() ? null : record;
+    }
+
+    public static boolean isPastEntry(byte[] value) {
+        return value[0] == PAST;
     }
 
     public static byte[] pastEntryOf(PairRecord past) {

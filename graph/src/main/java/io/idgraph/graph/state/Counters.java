@@ -7,8 +7,13 @@ import io.idgraph.wire.ByteWriter;
 public final class Counters {
     /** The position of the newest entry in the log. */
     public long position;
-    /** Also the age of the next identifier. */
+    /** How many were ever created, which is the age of the next. */
     public long identifiers;
+
+    public long removedIdentifiers;
+
+    /** The position of the newest entry that removed one, or 0. */
+    public long lastRemoval;
 
     public long profiles;
     public long heldPairs;

@@ -57,6 +57,7 @@ public final class Home implements AutoCloseable {
     private final TopListRefill refillOfLargest = new TopListRefill(largestProfiles);
     private final TopList busiestHubs = new TopList();
     private LookupCoverage lookupCoverage = LookupCoverage.NONE;
+    private Horizons horizons = Horizons.NONE;
     private Policy policy = Policy.DEFAULT;
     private Limits limits = new Limits(policy);
     private boolean hasOwnPolicy;
@@ -119,12 +120,25 @@ public final class Home implements AutoCloseable {
         return policy;
     }
 
+    public Horizons horizons() {
+        return horizons;
+    }
+
+    public void raiseHorizon(String type, long ts) {
+        horizons = horizons.raised(type, ts);
+    }
+
+    /** Whether identifiers have been removed, or may be soon. */
+    public boolean mayRemove() {
+        return !horizons.isEmpty() || !policy.expireAfterDays().isEmpty();
+    }
+
     public Edition edition() {
         return policy.edition();
     }
 
     public Counts counts() {
-        return new Counts(counters.identifiers, counters.profiles, counters.heldPairs);
+        return new Counts(counters.identifiers - counters.removedIdentifiers, counters.profiles, counters.heldPairs);
     }
 
     /** Why {@link #changePolicy} would turn this change down, in words for the user, or null if it would not. */
@@ -349,6 +363,7 @@ public final class Home implements AutoCloseable {
         giantLine.writeTo(out);
         if (edition().isAtLeast(Edition.FOURTH)) {
             sharedRates.writeTo(out);
+            horizons.writeTo(out.varint(counters.removedIdentifiers).varint(counters.lastRemoval));
         }
         return out.toBytes();
     }
@@ -365,6 +380,9 @@ public final class Home implements AutoCloseable {
         }
         if (edition().isAtLeast(Edition.FOURTH)) {
             sharedRates.restore(in);
+            counters.removedIdentifiers = in.varint();
+            counters.lastRemoval = in.varint();
+            horizons = Horizons.read(in);
         }
     }
 }

@@ -42,7 +42,8 @@ class PolicyChangeTest {
                         0,
                         0,
                         0,
-                        WeakJoins.FIRST));
+                        WeakJoins.FIRST,
+ Map.of()));
     }
 
     @Test

@@ -1,0 +1,94 @@
+package io.idgraph.graph.profile;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+
+/** The IDs that redirect to each member, so that their records can be freed when it is removed. Most members have none. */
+public final class FormerIds {
+    /** A member that is cut off and joined again and again must not swell its profile. Further IDs keep their records. */
+    private static final int PER_MEMBER_MAX = 32;
+
+    private static final long[] NONE = {};
+    private static final long[][] EMPTY = {};
+    private static final int ARRAY_BYTES = 16;
+
+    /** An array is never changed, so copies of a profile share it. */
+    private long[][] byMember = EMPTY;
+
+    private int slots;
+    private long arrayBytes;
+
+    FormerIds() {}
+
+    public long[] of(int member) {
+        return member < slots ? byMember[member] : NONE;
+    }
+
+    public void add(int member, long id) {
+        long[] before = of(member);
+        if (before.length < PER_MEMBER_MAX) {
+            long[] ids = Arrays.copyOf(before, before.length + 1);
+            ids[before.length] = id;
+            put(member, ids);
+        }
+    }
+
+    long[] take(int member) {
+        long[] ids = of(member);
+        put(member, NONE);
+        return ids;
+    }
+
+    void put(int member, long[] ids) {
+        if (member >= slots) {
+            if (ids.length == 0) {
+                return;
+            }
+            if (member >= byMember.length) {
+                byMember = Arrays.copyOf(byMember, Growth.capacity(byMember.length, member + 1));
+            }
+            Arrays.fill(byMember, slots, member + 1, NONE);
+            slots = member + 1;
+        }
+        arrayBytes += bytesOf(ids) - bytesOf(byMember[member]);
+        byMember[member] = ids;
+    }
+
+    void renumber(int[] numbers) {
+        for (int member = 0; member < slots; member++) {
+            if (byMember[member].length > 0) {
+                put(numbers[member], take(member));
+            }
+        }
+    }
+
+    void clear() {
+        slots = 0;
+        arrayBytes = 0;
+    }
+
+    /** Takes the rest of a record: for each ID, its member's number and its distance from the profile's own ID. */
+    void restore(ByteReader in, int profileSize, long profileId) {
+        while (in.hasMore()) {
+            add(ProfileRecord.readMember(in, profileSize), profileId + in.zigzag());
+        }
+    }
+
+    void writeTo(ByteWriter out, IntUnaryOperator numberOf, long profileId) {
+        for (int member = 0; member < slots; member++) {
+            for (long id : byMember[member]) {
+                out.varint(numberOf.applyAsInt(member)).zigzag(id - profileId);
+            }
+        }
+    }
+
+    long heapBytes() {
+        return (long) Integer.BYTES * byMember.length + arrayBytes;
+    }
+
+    private static long bytesOf(long[] ids) {
+        return ids.length == 0 ? 0 : ARRAY_BYTES + (long) Long.BYTES * ids.length;
+    }
+}

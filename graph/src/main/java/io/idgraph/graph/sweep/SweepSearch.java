@@ -1,0 +1,107 @@
+package io.idgraph.graph.sweep;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.query.HeldPartners;
+import io.idgraph.graph.query.LapsedPairs;
+import io.idgraph.graph.query.Pair;
+import io.idgraph.graph.query.ReadPlanner;
+import io.idgraph.graph.query.Rounds;
+import io.idgraph.graph.state.Horizons;
+import io.idgraph.graph.table.Keys;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One pass of expiry over a tenant, in bounded steps: it raises the horizons, walks the profiles, and then the pair
+ * table. It changes nothing itself, and the rules check each identifier again, so the tenant may change meanwhile.
+ * What moves behind the walk is left to the next pass.
+ */
+public final class SweepSearch {
+    /** Every question of the pair table's walk carries them. */
+    private static final int CROWDED_MAX = 1024;
+
+    private final Horizons horizons;
+    private final ProfileWalk profiles;
+
+    /** The due members that have too many held partners to list. The walk of the pair table finds those. */
+    private final Set<Identifier> crowded = new LinkedHashSet<>();
+
+    private boolean hasRaisedHorizons;
+    private long pairKey;
+
+    public SweepSearch(Policy policy, long nowMillis) {
+        Horizons raised = Horizons.NONE;
+        for (Map.Entry<String, Integer> days : policy.expireAfterDays().entrySet()) {
+            raised = raised.raised(days.getKey(), nowMillis - TimeUnit.DAYS.toMillis(days.getValue()));
+        }
+        horizons = raised;
+        profiles = new ProfileWalk(policy, horizons);
+    }
+
+    public boolean isDone() {
+        return horizons.isEmpty() || (profiles.isOver() && pairKey == Keys.END);
+    }
+
+    /** From 0 to 1, by the profiles, which are most of the work. */
+    public double progress() {
+        return profiles.progress();
+    }
+
+    /** The result is the events to append, which may be none. A step that gives no result can be taken again. */
+    public ScatterGather<EventBatch> nextStep(ReadPlanner reads) {
+        if (!hasRaisedHorizons) {
+            return reads.rounds().gather(this::raiseHorizons);
+        }
+        // The pair table has an extra turn whenever there is no room for more crowded members.
+        return profiles.isOver() || crowded.size() >= CROWDED_MAX
+                ? walkPairs(reads.rounds())
+                : profiles.nextPage(reads, this::expire);
+    }
+
+    private EventBatch raiseHorizons() {
+        hasRaisedHorizons = true;
+        EventBatch.Builder events = new EventBatch.Builder();
+        horizons.byType().forEach((type, ts) -> events.add(Op.EXPIRE, type, ts, List.of()));
+        return events.build();
+    }
+
+    private EventBatch expire(List<List<HeldPartners>> byProfile) {
+        Expiries expiries = new Expiries(horizons);
+        for (List<HeldPartners> due : byProfile) {
+            expiries.addProfile(due);
+            due.stream().filter(each -> each.pages() > 0 || each.hasUnlisted()).forEach(each -> crowded.add(each.member()));
+        }
+        return expiries.build();
+    }
+
+    private ScatterGather<EventBatch> walkPairs(Rounds rounds) {
+        LapsedPairs page = new LapsedPairs(rounds, pairKey, horizons, crowded);
+        return rounds.gather(() -> {
+            Expiries expiries = new Expiries(horizons);
+            for (Pair pair : page.pairs()) {
+                boolean byFirst = crowded.contains(pair.a()) || (!crowded.contains(pair.b()) && expires(pair.a()));
+                expiries.add(byFirst ? pair.a() : pair.b(), byFirst ? pair.b() : pair.a());
+            }
+            pairKey = page.nextKey();
+            if (pairKey == Keys.END) {
+                // The last held pair of one may have gone with its other end.
+                crowded.forEach(member -> expiries.add(member));
+                crowded.clear();
+                pairKey = profiles.isOver() ? Keys.END : 0;
+            }
+            return expiries.build();
+        });
+    }
+
+    private boolean expires(Identifier identifier) {
+        return horizons.of(identifier.packed(), 0) != Marks.NONE;
+    }
+}
