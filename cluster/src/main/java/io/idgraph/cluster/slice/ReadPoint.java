@@ -27,6 +27,7 @@ public record ReadPoint(Publication publication, long position, boolean waits) {
     }
 
     public ReadPlanner planner(Keys keys) {
-        return new ReadPlanner(keys, view().placement(), position, publication.hasLookupTable(), publication.mayRemove());
+        return new ReadPlanner(
+                keys, view().placement(), position, publication.hasLookupTable(), publication.mayRemove());
     }
 }

@@ -19,10 +19,14 @@ public record ProfileAnswer(
     }
 
     public static ProfileAnswer read(ByteReader in) {
-        return new ProfileAnswer(in.varint(), in.optional(ProfileView::read), in.optional(ByteReader::string), in.bool());
+        return new ProfileAnswer(
+                in.varint(), in.optional(ProfileView::read), in.optional(ByteReader::string), in.bool());
     }
 
     public void writeTo(ByteWriter out) {
-        out.varint(asOf).optional(profile, ProfileView::writeTo).optionalString(redirectedFrom).bool(ended);
+        out.varint(asOf)
+                .optional(profile, ProfileView::writeTo)
+                .optionalString(redirectedFrom)
+                .bool(ended);
     }
 }

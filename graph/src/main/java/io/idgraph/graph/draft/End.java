@@ -1,7 +1,5 @@
 package io.idgraph.graph.draft;
 
-import io.idgraph.graph.profile.IdentifierList;
-
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
@@ -10,6 +8,7 @@ import io.idgraph.graph.policy.Level;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Party;
 import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Member;
 import io.idgraph.graph.profile.Partners;
 import io.idgraph.graph.profile.Profile;

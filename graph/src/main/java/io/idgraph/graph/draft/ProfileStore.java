@@ -1,6 +1,5 @@
 package io.idgraph.graph.draft;
 
-import io.idgraph.graph.event.Event;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.PackedProfile;

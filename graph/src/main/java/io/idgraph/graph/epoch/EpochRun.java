@@ -1,11 +1,8 @@
 package io.idgraph.graph.epoch;
 
-import io.idgraph.graph.event.Op;
-import io.idgraph.graph.state.Horizons;
-import java.util.Objects;
-
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Op;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.result.Decided;
@@ -13,6 +10,7 @@ import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.ScratchSlice;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.state.LookupCoverage;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
@@ -25,6 +23,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

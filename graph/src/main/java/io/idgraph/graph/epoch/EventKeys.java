@@ -2,7 +2,6 @@ package io.idgraph.graph.epoch;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
-import io.idgraph.graph.event.Op;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Keys;

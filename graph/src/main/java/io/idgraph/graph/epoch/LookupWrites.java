@@ -1,10 +1,9 @@
 package io.idgraph.graph.epoch;
 
-import io.idgraph.graph.event.Op;
-import io.idgraph.graph.identifier.Identifier;
-
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.lookup.LookupEntry;
 import io.idgraph.graph.lookup.LookupEntry.Copy;
 import io.idgraph.graph.lookup.LookupEntry.Pointer;

@@ -48,7 +48,8 @@ final class SettledRepeats {
             if (leftOut == 0) {
                 marks.raw(in.array(), membersStart, in.position() - membersStart);
             } else {
-                Marks.copyMembers(new ByteReader(in.array(), membersStart, in.position() - membersStart), leftOut, marks);
+                Marks.copyMembers(
+                        new ByteReader(in.array(), membersStart, in.position() - membersStart), leftOut, marks);
             }
             Mutations.raiseMarks(out, profileKey, marks);
         }

@@ -1,7 +1,6 @@
 package io.idgraph.graph.policy;
 
 import io.idgraph.graph.event.Event;
-
 import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;

@@ -1,8 +1,7 @@
 package io.idgraph.graph.policy;
 
-import io.idgraph.graph.identifier.Kind;
-
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.LowerCase;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;

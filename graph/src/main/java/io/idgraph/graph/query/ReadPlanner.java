@@ -11,17 +11,14 @@ import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.ScatterGather;
-import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.ReadOp.Detail;
-import io.idgraph.graph.slice.Owner;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -168,7 +165,9 @@ public final class ReadPlanner {
                 new Finder<>(rounds, detail, arguments, readAnswer).find(Target.of(keys, identifier));
         return rounds.gather(() -> {
             LongFunction<R> answer = finding.requireProven().detail();
-            return answer == null ? answerIfUnknown.apply(mayRemove ? finding.to() : position) : answer.apply(finding.to());
+            return answer == null
+                    ? answerIfUnknown.apply(mayRemove ? finding.to() : position)
+                    : answer.apply(finding.to());
         });
     }
 

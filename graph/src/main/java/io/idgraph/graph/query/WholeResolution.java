@@ -2,7 +2,6 @@ package io.idgraph.graph.query;
 
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.slice.ProfileReader;
@@ -32,8 +31,7 @@ public final class WholeResolution {
                 slice.touch(keys, count);
             }
             for (int i = 0; i < count; i++) {
-                boolean found =
-                        reader.lookFor(identifiers.get(first + i).packed(), keys[i], slice, home.giants());
+                boolean found = reader.lookFor(identifiers.get(first + i).packed(), keys[i], slice, home.giants());
                 profiles.add(found ? reader.view(ids) : null);
             }
         }

@@ -1,7 +1,5 @@
 package io.idgraph.graph.rules;
 
-import java.util.Objects;
-
 import io.idgraph.graph.draft.Decision;
 import io.idgraph.graph.draft.Draft;
 import io.idgraph.graph.draft.End;
@@ -17,6 +15,7 @@ import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairTask;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The fourth edition of the rules. */

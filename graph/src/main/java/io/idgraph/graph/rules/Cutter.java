@@ -6,23 +6,18 @@ import io.idgraph.graph.draft.ProfileStore;
 import io.idgraph.graph.draft.Splitter;
 import io.idgraph.graph.draft.Steps;
 import io.idgraph.graph.draft.Workspace;
-import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Holds.PairState;
-import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
-import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
-import io.idgraph.graph.state.RepairTask;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.List;
 import java.util.Objects;
 
 /**

@@ -196,8 +196,7 @@ public final class Rules {
             outcomes.add(Status.APPLIED);
             return;
         }
-        Draft twin = decision.workspace()
-                .twinInTheWay(event.op().cuts());
+        Draft twin = decision.workspace().twinInTheWay(event.op().cuts());
         if (twin != null) {
             new Splitter(decision).separate(twin);
             decision.steps().once(() -> loadAndApply(decision, event, identifierKeys));

@@ -30,9 +30,11 @@ final class Expiries {
     /** A profile's members of one type go together where they fit, so that it does not split between two of them. */
     void addProfile(List<HeldPartners> due) {
         for (String type : horizons.byType().keySet()) {
-            List<HeldPartners> ofType =
-                    due.stream().filter(each -> typeOf(each.member()).equals(type)).toList();
-            int named = ofType.stream().mapToInt(each -> 1 + each.listed().size()).sum();
+            List<HeldPartners> ofType = due.stream()
+                    .filter(each -> typeOf(each.member()).equals(type))
+                    .toList();
+            int named =
+                    ofType.stream().mapToInt(each -> 1 + each.listed().size()).sum();
             if (named > 0) {
                 makeRoom(type, named, USUAL_IDENTIFIERS);
                 ofType.forEach(each -> addMember(type, each.member(), each.listed()));

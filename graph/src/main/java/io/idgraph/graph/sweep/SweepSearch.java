@@ -77,7 +77,9 @@ public final class SweepSearch {
         Expiries expiries = new Expiries(horizons);
         for (List<HeldPartners> due : byProfile) {
             expiries.addProfile(due);
-            due.stream().filter(each -> each.pages() > 0 || each.hasUnlisted()).forEach(each -> crowded.add(each.member()));
+            due.stream()
+                    .filter(each -> each.pages() > 0 || each.hasUnlisted())
+                    .forEach(each -> crowded.add(each.member()));
         }
         return expiries.build();
     }

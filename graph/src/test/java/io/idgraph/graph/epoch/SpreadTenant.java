@@ -187,7 +187,8 @@ final class SpreadTenant {
     }
 
     Resolution resolve(List<Identifier> identifiers, boolean byLookupTable) {
-        var read = new ReadPlanner(keys, placement, home.position(), byLookupTable, home.mayRemove()).resolve(identifiers, false);
+        var read = new ReadPlanner(keys, placement, home.position(), byLookupTable, home.mayRemove())
+                .resolve(identifiers, false);
         lastRounds = 0;
         for (var round = read.nextRound(); !round.isEmpty(); round = read.nextRound(), lastRounds++) {
             round.forEach((shard, question) -> read.answer(

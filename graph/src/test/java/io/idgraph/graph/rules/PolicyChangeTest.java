@@ -43,7 +43,7 @@ class PolicyChangeTest {
                         0,
                         0,
                         WeakJoins.FIRST,
- Map.of()));
+                        Map.of()));
     }
 
     @Test

@@ -24,7 +24,7 @@ import java.util.TreeMap;
 public final class PublicationWatch {
     /** Stands in for a placement that a reply leaves out. */
     private static final Publication ANY =
-            new Publication(new View(0, 0, 0, Placement.single(1), new TreeMap<>()), false);
+            new Publication(new View(0, 0, 0, Placement.single(1), new TreeMap<>()), false, false);
 
     private record CallId(String caller, long id) {}
 
