@@ -18,7 +18,8 @@
  * @typedef {{position: number, identifiers: number, profiles: number, held: number, shards: number[],
  *   max_profile_size: number, limits: Record<string, number>, weak_types: string[], auto_repair: boolean,
  *   confirm_emails: boolean, hashed_emails: boolean, weak_joins: string, notices: {message: string}[],
- *   phone_region: string | null}} Tenant
+ *   phone_region: string | null, expire_after_days: Record<string, number>,
+ *   horizons: Record<string, number>}} Tenant
  */
 
 /** A node answers within 8 seconds; the rest is for downloading a large profile. */

@@ -1,7 +1,7 @@
 import { actionButton } from "./actions.js";
 import { html } from "./dom.js";
 import { table } from "./tables.js";
-import { number } from "./text.js";
+import { number, time } from "./text.js";
 import { badge, card, facts, hint, notice, row } from "./widgets.js";
 
 /**
@@ -69,6 +69,8 @@ function largest(view, rows) {
 /** @param {Tenant} tenant */
 function policy(tenant) {
   const limits = Object.entries(tenant.limits).map(([type, most]) => `${type} ${most}`);
+  const expiries = Object.entries(tenant.expire_after_days).map(([type, days]) => `${type} ${number(days)}`);
+  const horizons = Object.entries(tenant.horizons).map(([type, ts]) => `${type} ${time(ts)}`);
   const settings = {
     "Most identifiers in a profile": number(tenant.max_profile_size),
     "Most of a type": limits.join(", ") || "no limits",
@@ -76,6 +78,8 @@ function policy(tenant) {
     "Hashed emails": tenant.hashed_emails ? "on" : "off",
     "Weak types": tenant.weak_types.join(", ") || "none",
     "Weak joins": tenant.weak_joins,
+    "Days until expiry": expiries.join(", ") || "nothing expires",
+    ...(horizons.length > 0 && { "Forgotten before": horizons.join(", ") }),
     "Automatic repair": tenant.auto_repair ? "on" : "off",
     "Phone region": tenant.phone_region ?? "none",
   };

@@ -15,6 +15,7 @@ const ERROR_TITLES = {
   unknown_tenant: "No such tenant",
   unknown_identifier: "No such identifier",
   unknown_profile: "No such profile",
+  profile_ended: "This profile has ended",
   overloaded: "The tenant is overloaded",
   unavailable: "The cluster cannot answer now",
   no_answer: "This node did not answer",

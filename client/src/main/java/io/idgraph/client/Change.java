@@ -6,9 +6,9 @@ import java.util.Map;
 /**
  * An event's net effect on profiles.
  *
- * @param kind {@code created}, {@code grown}, {@code merged} or {@code split}
+ * @param kind {@code created}, {@code grown}, {@code merged}, {@code split}, {@code shrunk} or {@code ended}
  * @param moved the new profile ID of each identifier that is new or whose ID changed
- * @param removed hashed emails that a mirror should drop, since their addresses are now known and under {@code moved}
+ * @param removed what a mirror should drop: expired identifiers, and hashed emails whose addresses are now under {@code moved}
  */
 public record Change(
         long position,

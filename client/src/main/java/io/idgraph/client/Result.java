@@ -24,12 +24,14 @@ public record Result(
         List<Ignored> ignored,
         boolean stillConnected) {
 
-    /** All but {@link #REFUSED} mean that the event is saved. A write key sees {@link #SAVED} for all but a hold. */
+    /** All but {@link #REFUSED} mean that the event is saved. A write key sees {@link #SAVED} for all but a hold and {@link #EXPIRED}. */
     public enum Status {
         APPLIED,
         HELD,
         STALE,
         DUPLICATE,
+        /** It was older than the horizons of all its identifiers, which are under {@code ignored}. */
+        EXPIRED,
         SAVED,
         REFUSED,
         /** One that a newer cluster gave. {@link #isSaved} still tells whether the event was saved. */

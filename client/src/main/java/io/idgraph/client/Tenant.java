@@ -3,6 +3,7 @@ package io.idgraph.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse.BodyHandler;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +53,21 @@ public final class Tenant {
     /** Creates the tenant if it is new, and sets the policy fields given, by their names in the API. */
     public TenantInfo put(Map<String, ?> policy) {
         return call(Request.of("PUT").withJson(policy), TenantInfo.class);
+    }
+
+    /**
+     * Removes identifiers of a type from now on, once no link has named them for this many days.
+     *
+     * @param undatedToo whether those without a usable time may go. If there are any and they may not, this is a 409
+     */
+    public TenantInfo expireAfter(String type, int days, boolean undatedToo) {
+        Request request = Request.of("PUT").withJson(Map.of("expire_after_days", Map.of(type, days)));
+        return call(request.with("undated", undatedToo ? "expire" : null), TenantInfo.class);
+    }
+
+    /** Ends a type's expiry. Its horizon stays. */
+    public TenantInfo stopExpiring(String type) {
+        return put(Map.of("expire_after_days", Collections.singletonMap(type, null)));
     }
 
     public Keys keys() {
@@ -120,7 +136,7 @@ public final class Tenant {
         return answer.profiles().stream().map(Optional::<Profile>ofNullable).toList();
     }
 
-    /** The profile with this ID, or the one it was merged into. An ID never issued is a 404. */
+    /** The profile with this ID, or the one it was merged into. An ID never issued is a 404, and one that has ended a 410. */
     public Profile profile(String id, boolean members) {
         return profile(id, members, LookupOptions.DEFAULT);
     }

@@ -1,12 +1,14 @@
 package io.idgraph.client;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * A tenant's size and place.
  *
  * @param home the ID of the shard that orders its log
  * @param weakJoins that field of its policy: {@code none}, {@code first} or {@code any}
+ * @param horizons by type, the time in epoch milliseconds below which links leave that type out
  */
 public record TenantInfo(
         long position,
@@ -16,7 +18,9 @@ public record TenantInfo(
         String home,
         List<String> shards,
         String weakJoins,
-        List<Notice> notices) {
+        List<Notice> notices,
+        Map<String, Integer> expireAfterDays,
+        Map<String, Long> horizons) {
     /** A sign that the policy does not suit the events of some type. The message gives the remedy. */
     public record Notice(String kind, String type, String message) {}
 }

@@ -61,6 +61,8 @@ public enum Method {
 
     ASK_RESTORE,
     KEEP_STAND_INS,
+    COUNT_TYPES,
+    SWEEP_STAND_IN,
     /** As {@link #CONTROL}, for a change that an operator has asked for. */
     CONTROL_CHANGE;
 

@@ -27,6 +27,12 @@ public final class Main {
             description = "Run operators' drills, with growth and restores, instead of storms of faults.")
     private boolean drills;
 
+    @Option(
+            names = "--expiry",
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "Let identifiers expire during the storms.")
+    private boolean expiry;
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -82,6 +88,9 @@ public final class Main {
     }
 
     private Simulation.Kind kind() {
-        return drills ? Simulation::drill : Simulation::run;
+        if (drills) {
+            return Simulation::drill;
+        }
+        return expiry ? Simulation::expiring : Simulation::run;
     }
 }

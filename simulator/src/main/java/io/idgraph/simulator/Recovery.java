@@ -13,10 +13,13 @@ import io.idgraph.simulator.traffic.Tenant;
 import io.idgraph.testkit.history.History;
 import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Model;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,7 @@ record Recovery(World world, Observer observer, Cluster cluster, Patience patien
         }
         patience.eventually(cluster::ailment);
         patience.eventually(this::nodeNotUp);
+        tenants.forEach(this::demandSweep);
         awaitStillness(tenants);
         tenants.forEach(tenant -> finish(tenant, 0));
         demandEqualRecords();
@@ -64,6 +68,29 @@ record Recovery(World world, Observer observer, Cluster cluster, Patience patien
             boolean areEqual =
                     !shards.isEmpty() && shards.stream().allMatch(shard -> shard.state() == Comparison.State.EQUAL);
             return areEqual ? null : "the replicas are not shown to be equal: " + shards;
+        });
+    }
+
+    /** A sweep of a quiet tenant misses nothing. Each type gets a day less, which starts one. */
+    private void demandSweep(Tenant tenant) {
+        Map<String, @Nullable Integer> days = new TreeMap<>();
+        Objects.requireNonNull(tenant.lastInfo())
+                .policy()
+                .expireAfterDays()
+                .forEach((type, was) -> days.put(type, Math.max(1, was - 1)));
+        if (days.isEmpty()) {
+            return;
+        }
+        patience.answered("a change of expiry", () -> tenant.expire(anyNode(), days));
+        patience.eventually(() -> {
+            readToEnd(tenant, tenant.history());
+            var model = new Model();
+            tenant.history().log().forEach(logged -> model.apply(logged.position(), logged.entry()));
+            Map<String, Long> swept = tenant.expiries().horizonsUnderLastPolicy();
+            List<String> overdue = model.lastSeenBefore(swept);
+            return swept.keySet().containsAll(days.keySet()) && overdue.isEmpty()
+                    ? null
+                    : "a sweep has left " + overdue + " below " + swept + " under " + days;
         });
     }
 

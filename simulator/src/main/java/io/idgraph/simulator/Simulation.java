@@ -41,7 +41,12 @@ public final class Simulation {
     }
 
     public static Report run(long seed, @Nullable Consumer<String> trace) {
-        return run(seed, trace, (world, observer) -> new Simulation(world, observer).play(seed));
+        return run(seed, trace, (world, observer) -> new Simulation(world, observer).play(seed, false));
+    }
+
+    /** The same faults, while clients keep changing when identifiers expire. */
+    public static Report expiring(long seed, @Nullable Consumer<String> trace) {
+        return run(seed, trace, (world, observer) -> new Simulation(world, observer).play(seed, true));
     }
 
     /** Runs a {@link Drill} instead. */
@@ -63,7 +68,7 @@ public final class Simulation {
         return new Report(seed, failure, world.traceHash(), observer.counts());
     }
 
-    private void play(long seed) {
+    private void play(long seed, boolean expires) {
         Scenario scenario = Scenario.draw(world, seed);
         observer.trace(scenario::toString);
         var cluster = new Cluster(world, observer, scenario.settings(), scenario.nodes());
@@ -75,7 +80,7 @@ public final class Simulation {
             var tenant = new Tenant(world, observer, plan);
             tenants.add(tenant);
             for (int i = 0; i < scenario.clientsPerTenant(); i++) {
-                clients.add(new Client(world, cluster, tenant, i, scenario.clientPauseMillisMax()));
+                clients.add(new Client(world, cluster, tenant, i, scenario.clientPauseMillisMax(), expires));
             }
         }
 
@@ -108,6 +113,9 @@ public final class Simulation {
         observer.count("events acknowledged", verdict.acknowledgedEvents());
         observer.count("reads checked", verdict.reads());
         observer.count("changes checked", verdict.changes());
+        tenant.history().changePages().stream()
+                .flatMap(page -> page.changes().stream())
+                .forEach(change -> observer.count("changes seen: " + change.kind(), 1));
         observer.count("writes left in doubt", verdict.unansweredWrites());
         for (LogEntry logged : tenant.history().log()) {
             if (logged.entry() instanceof Event event) {
@@ -116,6 +124,10 @@ public final class Simulation {
         }
         if (!verdict.passed()) {
             throw new AssertionError("a promise was broken: " + tenant.plan().name() + ", " + verdict.violations());
+        }
+        if (tenant.expiries().firstUnasked() != null) {
+            throw new AssertionError("a promise was broken: no policy asked for "
+                    + tenant.expiries().firstUnasked());
         }
     }
 }

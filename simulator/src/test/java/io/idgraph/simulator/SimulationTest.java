@@ -44,6 +44,17 @@ class SimulationTest {
     }
 
     @Test
+    void theFirstSeedsWithExpiryKeepEveryPromise() {
+        List<Report> reports = LongStream.rangeClosed(1, Fault.values().length)
+                .parallel()
+                .mapToObj(seed -> Simulation.expiring(seed, null))
+                .toList();
+
+        assertThat(happenedIn(reports, "./idgraph simulate --expiry replay "))
+                .contains("changes seen: SHRUNK", "changes seen: ENDED");
+    }
+
+    @Test
     void theFirstDrillsGiveNothingOutTwiceAndMeetEveryStep() {
         List<Report> reports = LongStream.rangeClosed(1, DRILLS)
                 .parallel()

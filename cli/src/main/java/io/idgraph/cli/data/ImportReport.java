@@ -20,6 +20,7 @@ final class ImportReport implements Importer.Listener {
     private long progressAt = began;
     private long lastLine;
     private long ignoredSeen;
+    private long expired;
 
     ImportReport(Terminal terminal) {
         this.terminal = terminal;
@@ -33,6 +34,7 @@ final class ImportReport implements Importer.Listener {
             terminal.remark("line " + line + ": refused (" + result.reason() + "): " + result.message());
         }
         for (Result.Ignored value : result.ignored()) {
+            expired += value.reason().equals("expired") ? 1 : 0;
             if (++ignoredSeen <= IGNORED_SHOWN) {
                 terminal.remark("line " + line + ": ignored " + value.identifier() + ": " + value.reason());
             } else if (ignoredSeen == IGNORED_SHOWN + 1) {
@@ -49,6 +51,12 @@ final class ImportReport implements Importer.Listener {
     /** Prints the summary. Returns whether every row was saved. */
     boolean done() {
         terminal.say(tally + String.format(Locale.ROOT, " (%.1f s)", seconds()));
+        if (expired > 0) {
+            terminal.remark(String.format(
+                    Locale.ROOT,
+                    "Values left out as expired: %,d. Their rows have no time, or one before their type's horizon.",
+                    expired));
+        }
         return tally.count(Result.Status.REFUSED) == 0;
     }
 

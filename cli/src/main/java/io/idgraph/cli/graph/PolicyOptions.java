@@ -1,5 +1,6 @@
 package io.idgraph.cli.graph;
 
+import io.idgraph.client.Request;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,16 @@ final class PolicyOptions {
             description = "Whether an address and its SHA-256 are one. Fixed once the tenant has identifiers.")
     private @Nullable Boolean hashedEmails;
 
+    @Option(
+            names = "--expire-after-days",
+            split = ",",
+            paramLabel = "TYPE=N",
+            description = "Remove, for good, identifiers that no link has named for N days. TYPE=none ends that.")
+    private Map<String, String> expireAfterDays = new LinkedHashMap<>();
+
+    @Option(names = "--expire-undated", description = "Let expiry remove identifiers that have no usable time.")
+    private boolean expiresUndated;
+
     @Option(names = "--partitions", paramLabel = "N", description = "Spread the tenant over at least N shards.")
     private @Nullable Integer partitions;
 
@@ -67,7 +78,8 @@ final class PolicyOptions {
     Map<String, Object> fields() {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("max_profile_size", maxProfileSize);
-        fields.put("limits", limits.isEmpty() ? null : parsedLimits());
+        fields.put("limits", byType("--limit", limits));
+        fields.put("expire_after_days", byType("--expire-after-days", expireAfterDays));
         fields.put(
                 "weak_types",
                 weakTypes == null
@@ -83,14 +95,18 @@ final class PolicyOptions {
         return fields;
     }
 
-    private Map<String, @Nullable Integer> parsedLimits() {
+    Request put() {
+        return Request.of("PUT").withJson(fields()).with("undated", expiresUndated ? "expire" : null);
+    }
+
+    private static @Nullable Map<String, @Nullable Integer> byType(String option, Map<String, String> numbers) {
         Map<String, @Nullable Integer> parsed = new LinkedHashMap<>();
-        limits.forEach((type, limit) -> {
-            if (!limit.matches("none|\\d{1,9}")) {
-                throw new IllegalArgumentException("--limit " + type + " must be a number or none, not " + limit);
+        numbers.forEach((type, number) -> {
+            if (!number.matches("none|\\d{1,9}")) {
+                throw new IllegalArgumentException(option + " " + type + " must be a number or none, not " + number);
             }
-            parsed.put(type, limit.equals("none") ? null : Integer.valueOf(limit));
+            parsed.put(type, number.equals("none") ? null : Integer.valueOf(number));
         });
-        return parsed;
+        return parsed.isEmpty() ? null : parsed;
     }
 }

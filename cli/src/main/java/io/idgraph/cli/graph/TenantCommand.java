@@ -1,5 +1,6 @@
 package io.idgraph.cli.graph;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cli.remote.Connection;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.terminal.Terminal;
@@ -40,7 +41,11 @@ public final class TenantCommand {
         @Override
         public Integer call() throws IOException {
             Tenant tenant = connection.client().tenant(name);
-            terminal.show(tenant.call(request(tenant)));
+            JsonNode answer = tenant.call(request(tenant));
+            terminal.show(answer);
+            answer.path("notices")
+                    .forEach(notice ->
+                            terminal.remark("Warning: " + notice.path("message").asText()));
             return Exit.OK;
         }
     }
@@ -52,7 +57,7 @@ public final class TenantCommand {
 
         @Override
         Request request(Tenant tenant) {
-            return Request.of("PUT").withJson(policy.fields());
+            return policy.put();
         }
     }
 
@@ -73,7 +78,7 @@ public final class TenantCommand {
         Request request(Tenant tenant) {
             // Fails on a mistyped name, which the PUT would create.
             tenant.info();
-            return policy.fields().isEmpty() ? Request.get() : Request.of("PUT").withJson(policy.fields());
+            return policy.fields().isEmpty() ? Request.get() : policy.put();
         }
     }
 

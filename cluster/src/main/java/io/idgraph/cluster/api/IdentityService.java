@@ -10,6 +10,7 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.sweep.TypeCount;
 import io.idgraph.rpc.TimeLimit;
 import java.util.List;
 import java.util.SortedMap;
@@ -33,6 +34,9 @@ public interface IdentityService {
     CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change);
 
     CompletableFuture<TenantInfo> describe(TenantEntry tenant);
+
+    /** Reads the whole tenant. Fails as overloaded while the count goes on, which a later call then joins. */
+    CompletableFuture<List<TypeCount>> countTypes(TenantEntry tenant, List<String> types);
 
     /** The code of the {@code Spelling} to normalise identifiers with. */
     CompletableFuture<String> spelling(TenantEntry tenant);

@@ -2,6 +2,7 @@ package io.idgraph.cluster.api;
 
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Counts;
+import io.idgraph.graph.state.Horizons;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -12,7 +13,13 @@ import java.util.List;
  * @param typesKeptApart those whose recent new pairs were mostly held as {@code shared}
  */
 public record TenantInfo(
-        Policy policy, long position, Counts counts, int home, List<Integer> shards, List<String> typesKeptApart) {
+        Policy policy,
+        long position,
+        Counts counts,
+        int home,
+        List<Integer> shards,
+        List<String> typesKeptApart,
+        Horizons horizons) {
     public static TenantInfo read(ByteReader in) {
         return new TenantInfo(
                 Policy.read(in),
@@ -20,12 +27,15 @@ public record TenantInfo(
                 Counts.read(in),
                 in.smallVarint(),
                 in.list(ByteReader::smallVarint),
-                in.list(ByteReader::string));
+                in.list(ByteReader::string),
+                Horizons.read(in));
     }
 
     public ByteWriter writeTo(ByteWriter out) {
         policy.writeTo(out);
         counts.writeTo(out.varint(position));
-        return out.varint(home).list(shards, (shard, to) -> to.varint(shard)).strings(typesKeptApart);
+        horizons.writeTo(
+                out.varint(home).list(shards, (shard, to) -> to.varint(shard)).strings(typesKeptApart));
+        return out;
     }
 }

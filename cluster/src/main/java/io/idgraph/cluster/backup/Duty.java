@@ -24,6 +24,7 @@ final class Duty {
     private final Destination destination;
     private final Findings findings;
     private final RegisterKeeper register;
+    private final HorizonKeeper horizons;
     private final LogSurvey survey;
     private final SnapshotSchedule schedule;
     private final LogPruner pruner;
@@ -35,6 +36,7 @@ final class Duty {
         this.destination = destination;
         findings = new Findings(destination);
         register = new RegisterKeeper(context, destination);
+        horizons = new HorizonKeeper(context, destination);
         survey = new LogSurvey(context, destination.cluster());
         schedule = new SnapshotSchedule(context, destination, findings);
         pruner = new LogPruner(context, destination, schedule);
@@ -49,7 +51,7 @@ final class Duty {
         long now = context.loop().millis();
         if (now >= surveyAt) {
             surveyAt = now + SURVEY_MILLIS;
-            Futures.detach(survey.refresh());
+            Futures.detach(survey.refresh().thenRun(() -> horizons.update(survey)));
         }
         if (now >= roundAt) {
             schedule.update(survey);

@@ -6,6 +6,7 @@ import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.graph.state.Horizons;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteWriter;
@@ -30,7 +31,7 @@ record HomeLogs(Shards shards) {
         ArchiveMarks marks = shard.histories().archived();
         Map<Integer, LogSurvey.Part> parts = new TreeMap<>();
         if (marks.cluster() == cluster) {
-            marks.spans().forEach(span -> parts.put(span.tenant(), new LogSurvey.Part(span, null, 0)));
+            marks.spans().forEach(span -> parts.put(span.tenant(), new LogSurvey.Part(span, null, 0, Horizons.NONE)));
         }
         for (TenantReplica tenant : shard.tenants()) {
             HomeReplica home = tenant.ownership().active();
@@ -41,7 +42,13 @@ record HomeLogs(Shards shards) {
                         .mapToLong(FormerHome::throughPosition)
                         .max()
                         .orElse(0);
-                parts.put(id, new LogSurvey.Part(span, home.rules().position(), arrivedAt));
+                parts.put(
+                        id,
+                        new LogSurvey.Part(
+                                span,
+                                home.rules().position(),
+                                arrivedAt,
+                                home.rules().horizons()));
             }
         }
         return List.copyOf(parts.values());

@@ -30,6 +30,7 @@ import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.sweep.TypeCount;
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
@@ -139,6 +140,11 @@ public final class Gateway {
         @Override
         public CompletableFuture<TenantInfo> describe(TenantEntry tenant) {
             return descriptions.latest(tenant, readDeadline());
+        }
+
+        @Override
+        public CompletableFuture<List<TypeCount>> countTypes(TenantEntry tenant, List<String> types) {
+            return policies.countTypes(tenant, types, deadline());
         }
 
         @Override

@@ -8,12 +8,14 @@ import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.sweep.TypeCount;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,6 +27,9 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
 
     private static final long SPREAD_WAIT_MILLIS = 3_000;
     private static final long SPREAD_POLL_MILLIS = 25;
+
+    /** What a count leaves of its call, for the change that follows it. */
+    private static final long SAVING_MILLIS = 3_000;
 
     /** Shards are asked for last, since they are never given back and the home may refuse the change. */
     CompletableFuture<TenantInfo> put(String name, PolicyChange change, long deadline) {
@@ -40,6 +45,21 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                         .ensureTenant(name, partitions, deadline)
                         .thenCompose(tenant -> describeOnceSpread(tenant, partitions, spreadBy, deadline))
                         .exceptionallyCompose(PolicyWriter::failAfterSaving));
+    }
+
+    CompletableFuture<List<TypeCount>> countTypes(TenantEntry tenant, List<String> types, long deadline) {
+        return router.toLeader(tenant, Method.COUNT_TYPES, (out, _) -> out.strings(types), deadline)
+                .thenCompose(reply -> {
+                    List<TypeCount> counts = reply.optional(in -> in.list(TypeCount::read));
+                    if (counts != null) {
+                        return CompletableFuture.completedFuture(counts);
+                    }
+                    return loop.millis() + SAVING_MILLIS < deadline
+                            ? countTypes(tenant, types, deadline)
+                            : ServiceException.failed(
+                                    Failure.OVERLOADED,
+                                    "the tenant's identifiers without a time are still being counted; send this again");
+                });
     }
 
     /** Any other failure would say that nothing has changed. */

@@ -15,6 +15,7 @@ import io.idgraph.control.api.Directory;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.sweep.TypeCount;
 import io.idgraph.replication.Counters;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
@@ -24,6 +25,7 @@ import io.idgraph.rpc.TimeLimit;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ public final class HomeWrites {
     public void serve(Calls calls) {
         calls.serve(Method.WRITE_EVENTS, (from, in, limit) -> writeEvents(in, !from.equals(calls.localNode()), limit));
         calls.serve(Method.CHANGE_POLICY, (_, in, limit) -> changePolicy(in, limit));
+        calls.serve(Method.COUNT_TYPES, (_, in) -> countTypes(in));
         calls.serve(Method.ADOPT_HOME, (_, in) -> adopt(in));
     }
 
@@ -116,6 +119,17 @@ public final class HomeWrites {
             return CompletableFuture.completedFuture(null);
         }
         return sequencers.of(shard, tenant).changePolicy(command, limit).thenAccept(_ -> {});
+    }
+
+    private CompletableFuture<ByteWriter> countTypes(ByteReader in) {
+        var address = Address.read(in);
+        Shard shard = shards.leader(address.shard());
+        Set<String> types = Set.copyOf(in.list(ByteReader::string));
+        return shard.latest(address.tenant())
+                .thenCompose(
+                        tenant -> sequencers.of(shard, tenant).typeCounter().ask(types))
+                .thenApply(found -> new ByteWriter()
+                        .optional(found.orElse(null), (counts, out) -> out.list(counts, TypeCount::writeTo)));
     }
 
     private CompletableFuture<ByteWriter> adopt(ByteReader in) {

@@ -10,10 +10,6 @@ import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
-import io.idgraph.cluster.slice.InquiryRunner;
-import io.idgraph.cluster.slice.ReadPoint;
-import io.idgraph.cluster.slice.SliceQuestions;
-import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
@@ -62,6 +58,8 @@ public final class Sequencer {
 
     private final MoveConsent consent;
     private final Repairer repairer;
+    private final Sweeper sweeper;
+    private final TypeCounter typeCounter;
     private final GiantThreshold giantThreshold;
     private final HotspotRefiller hotspotRefiller;
     private final ExclusiveTasks exclusiveTasks = new ExclusiveTasks();
@@ -81,7 +79,7 @@ public final class Sequencer {
     /** The tenant's spelling while it is whole and nothing waits, so that a batch may go straight to the log. */
     private @Nullable String openForSpelling;
 
-    Sequencer(LeaderContext context, Shard shard, TenantReplica tenant, WriteQueue.NodeBudget budget) {
+    Sequencer(LeaderContext context, Shard shard, TenantReplica tenant, WriteQueue.NodeBudget budget, SweepPace pace) {
         this.context = context;
         this.shard = shard;
         this.tenant = tenant;
@@ -90,6 +88,8 @@ public final class Sequencer {
         sender = new EpochSender(context, shard, tenant.ref());
         epochs = new Epochs(context, shard, tenant, queue, sender, turns, this::epochsProgressed);
         repairer = new Repairer(context.loop(), tenant.ref(), this, queue);
+        sweeper = new Sweeper(context, tenant, this, pace);
+        typeCounter = new TypeCounter(context.loop(), tenant, this, pace);
         giantThreshold = new GiantThreshold(context, tenant.ref(), this::commitExclusively);
         hotspotRefiller = new HotspotRefiller(tenant.ref(), this);
         handover = new Handover(context, shard, tenant);
@@ -143,6 +143,20 @@ public final class Sequencer {
         return write.result();
     }
 
+    /** For a sweep's entries, which give room back and so need none. */
+    Write append(HomeReplica home, EventBatch events) {
+        var unrequested = new RequestPart(null, 0, events.count());
+        var write =
+                new Write(events, unrequested, home.spelling(), context.loop().millis());
+        queue.add(write);
+        advance();
+        return write;
+    }
+
+    TypeCounter typeCounter() {
+        return typeCounter;
+    }
+
     /** Runs a read while nothing changes the tenant and every slice is up to date. */
     public <T> CompletableFuture<T> readExclusively(Function<HomeReplica, CompletableFuture<T>> read) {
         CompletableFuture<T> result = exclusiveTasks.addRead(read);
@@ -163,26 +177,21 @@ public final class Sequencer {
         return result;
     }
 
-    /** Repairs that still wait were worked out under the policy before. */
+    /** Repairs and expiries that still wait were worked out under the policy before. */
     CompletableFuture<?> changePolicy(Command command, TimeLimit limit) {
         CompletableFuture<?> result = exclusiveTasks.addChange(_ -> {
             if (limit.millisLeft() < 0) {
                 throw ServiceException.tryOtherNode(); // The pause waits for every slice, however long that takes.
             }
             repairer.withdraw();
-            return shard.propose(command);
+            return shard.propose(command).whenComplete((_, _) -> sweeper.followPolicy());
         });
         advance();
         return result;
     }
 
     public <R> CompletableFuture<R> inquire(HomeReplica home, Function<ReadPlanner, ScatterGather<R>> opener) {
-        var point = ReadPoint.awaiting(home.publish(home.view()));
-        var asker = home.isWhole()
-                ? SliceQuestions.inPlace(tenant, home)
-                : context.questions()
-                        .forReader(new Address(shard.id(), tenant.ref().id()), point, false, context.deadline());
-        return InquiryRunner.run(opener.apply(point.planner(tenant.keys())), asker);
+        return context.inquire(shard, tenant, home, opener);
     }
 
     public long deliveredEpoch() {
@@ -219,6 +228,7 @@ public final class Sequencer {
             if (caughtUp) {
                 Futures.detach(sender.deliver(home));
                 forgetEpochsIfIdle(home);
+                sweeper.look(home);
             }
             TenantEntry wish = wish();
 
@@ -244,6 +254,8 @@ public final class Sequencer {
         closed = true;
         openForSpelling = null;
         epochs.dropDrafts();
+        sweeper.close();
+        typeCounter.close();
         turnAway();
     }
 

@@ -33,10 +33,12 @@ public final class Sequencers {
     private final LeaderContext context;
     private final WriteQueue.NodeBudget budget = new WriteQueue.NodeBudget();
     private final SortedMap<Integer, Term> terms = new TreeMap<>();
+    private final SweepPace sweepPace;
     private int ticks;
 
     public Sequencers(LeaderContext context) {
         this.context = context;
+        sweepPace = new SweepPace(context.loop());
         context.loop().every(TICK_MILLIS, () -> {
             ticks++;
             List.copyOf(terms.values()).forEach(this::tick);
@@ -75,7 +77,7 @@ public final class Sequencers {
         }
         return termOf(shard)
                 .sequencers
-                .computeIfAbsent(tenant.ref().id(), _ -> new Sequencer(context, shard, tenant, budget));
+                .computeIfAbsent(tenant.ref().id(), _ -> new Sequencer(context, shard, tenant, budget, sweepPace));
     }
 
     /** By tenant. One that is new here may have none yet. */

@@ -67,7 +67,8 @@ public final class HomeReads {
                     rules.counts(),
                     address.shard(),
                     home.view().placement().shards(),
-                    rules.typesKeptApart());
+                    rules.typesKeptApart(),
+                    rules.horizons());
             return CompletableFuture.completedFuture(info.writeTo(new ByteWriter()));
         });
     }

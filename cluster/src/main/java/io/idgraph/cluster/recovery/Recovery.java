@@ -20,6 +20,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.state.Horizons;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
@@ -245,7 +246,7 @@ final class Recovery {
     private CompletableFuture<RecoveryProgress> open(
             TenantEntry made, long furthest, Function<@Nullable Policy, Policy> policy, boolean keepsOld) {
         return eraPast(Math.max(furthest, end))
-                .thenCompose(era -> replay.finish(made, era, policy))
+                .thenCompose(era -> replay.finish(made, era, Horizons.NONE, policy))
                 .thenCompose(last -> patience.with(() -> standIns.replace(
                                 made, tenant.id(), last.policy().partitions(), keepsOld, context.deadline()))
                         .thenApply(_ -> {

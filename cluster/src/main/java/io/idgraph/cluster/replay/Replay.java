@@ -8,6 +8,7 @@ import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.state.Horizons;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -43,10 +44,11 @@ public record Replay(Loop loop, GroupCalls groups) {
      * Logs the policy again beyond a leap, so that nothing which the source gave out comes again, and marks the stand-in
      * as finished.
      *
+     * @param horizons what they cover is expired past the leap, before anyone can read it
      * @param policy takes the stand-in's, which is null if nothing was loaded or replayed
      */
     public CompletableFuture<Finished> finish(
-            TenantEntry standIn, long era, Function<@Nullable Policy, Policy> policy) {
+            TenantEntry standIn, long era, Horizons horizons, Function<@Nullable Policy, Policy> policy) {
         return send(standIn, List.of(), List.of()).thenCompose(reached -> {
             var last = new Finished(Leap.firstPositionIn(era, reached.position()), policy.apply(reached.policy()));
             var record = new HistoryRecord(
@@ -55,12 +57,21 @@ public record Replay(Loop loop, GroupCalls groups) {
                     1,
                     LogEntry.encode(last.policy(), false).reader());
             return sendLast(standIn, record, reached.position())
+.thenCompose(_ -> sweep(standIn, horizons))
                     .thenCompose(_ -> call(standIn, Method.FINISH_STAND_IN, out -> out.varint(last.position())))
                     .thenApply(_ -> last);
         });
     }
 
-    /** The last entry of a stand-in that may take the name. */
+    private CompletableFuture<Void> sweep(TenantEntry standIn, Horizons horizons) {
+        return horizons.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : call(standIn, Method.SWEEP_STAND_IN, horizons::writeTo)
+                        .thenCompose(isDone ->
+                                isDone.bool() ? CompletableFuture.completedFuture(null) : sweep(standIn, horizons));
+    }
+
+    /** The entry that ends the leap of a stand-in that may take the name. */
     public record Finished(long position, Policy policy) {}
 
     /** A slow home answers before it has run anything. */

@@ -1,11 +1,14 @@
 package io.idgraph.cluster.restore;
 
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivedHorizons;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotListing;
+import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.cluster.state.Leap;
+import io.idgraph.graph.state.Horizons;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -21,8 +24,9 @@ import java.util.concurrent.CompletableFuture;
  * @param hasLog false for a lone snapshot
  * @param eraOnRecord the highest that its snapshots show
  * @param furthest the position of its newest snapshot
+ * @param horizons the highest that the latest tenant and its forebears have had
  */
-record Origin(SnapshotManifest snapshot, Registers.Source latest, boolean hasLog, long eraOnRecord, long furthest) {
+record Origin(SnapshotManifest snapshot, Registers.Source latest, boolean hasLog, long eraOnRecord, long furthest, Horizons horizons) {
     private record Candidate(Registers.Source source, SavedSnapshot snapshot) {}
 
     /**
@@ -54,13 +58,23 @@ record Origin(SnapshotManifest snapshot, Registers.Source latest, boolean hasLog
                     .filter(candidate -> candidate.snapshot().position() <= to)
                     .findFirst()
                     .orElseThrow(() -> noSnapshot(positions));
-            return SnapshotManifest.fetch(archive, best.snapshot())
+            List<Horizons> horizons = new ArrayList<>();
+            return Sweep.over(
+                            line,
+                            source -> new ArchivedHorizons(
+                                            archive,
+                                            source.cluster(),
+                                            source.lineage().id())
+                                    .fetch()
+                                    .thenAccept(horizons::add))
+                    .thenCompose(_ -> SnapshotManifest.fetch(archive, best.snapshot()))
                     .thenApply(manifest -> new Origin(
                             manifest,
                             latest,
                             !best.source().isLone(),
                             Math.max(manifest.head().era(), Leap.eraOf(positions.getMax())),
-                            positions.getMax()));
+positions.getMax(),
+                            horizons.stream().reduce(Horizons.NONE, Horizons::raisedTo)));
         });
     }
 

@@ -173,7 +173,8 @@ final class TenantRestore {
                 .thenCompose(position -> {
                     reached = position;
                     requireEnd(position);
-                    return replay.finish(made, era, policy -> withPartitions(Objects.requireNonNull(policy)));
+                    return replay.finish(
+                            made, era, origin.horizons(), policy -> withPartitions(Objects.requireNonNull(policy)));
                 })
                 .exceptionallyCompose(thrown -> context.directory().cachedTenant(made.id()) == null
                         ? ServiceException.failed(

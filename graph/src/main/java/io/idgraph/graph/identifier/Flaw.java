@@ -2,7 +2,7 @@ package io.idgraph.graph.identifier;
 
 import java.util.Locale;
 
-/** Why a piece of text is not an identifier. */
+/** Why a piece of text does not count as an identifier. */
 public enum Flaw {
     INVALID_TYPE("an identifier is type:value, and the type matches [a-z][a-z0-9_]{0,31}"),
     EMPTY("the value is empty"),
@@ -19,7 +19,8 @@ public enum Flaw {
     NOT_A_STRING("an identifier is a JSON string"),
     NOT_READ(
             "the field is not read, since it may describe somebody other than the sender or has another name than the usual one"),
-    INVALID_HASH("a SHA-256 is 64 hex digits with no prefix, or base64");
+    INVALID_HASH("a SHA-256 is 64 hex digits with no prefix, or base64"),
+    EXPIRED("the event is older than the horizon of this type");
 
     private final String code = name().toLowerCase(Locale.ROOT);
     private final String explanation;

@@ -30,7 +30,7 @@ public final class DueMembers {
     public record Place(long key, long belowAge) {
         public static final Place START = at(0);
 
-        static Place at(long key) {
+        public static Place at(long key) {
             return new Place(key, Long.MAX_VALUE);
         }
 

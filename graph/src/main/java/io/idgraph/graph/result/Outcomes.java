@@ -39,7 +39,7 @@ public final class Outcomes {
     // Threads may race to fill this in: they compute the same, and a record's fields are final.
     private @Nullable Index index;
 
-    private record Index(long[] positions, int[] offsets) {}
+    private record Index(long[] positions, int[] offsets, boolean hasLeftOut) {}
 
     private Outcomes(int count, byte[] bytes) {
         this.count = count;
@@ -126,6 +126,10 @@ public final class Outcomes {
         return pairs;
     }
 
+    public boolean hasLeftOut() {
+        return index().hasLeftOut;
+    }
+
     /** The identifiers that a link or release left out, since it was below their horizons. */
     public List<Identifier> leftOut(int event) {
         int start = index().offsets[event];
@@ -168,17 +172,20 @@ public final class Outcomes {
     }
 
     private Index buildIndex() {
-        Index built = new Index(new long[count], new int[count]);
+        long[] positions = new long[count];
+        int[] offsets = new int[count];
+        int codes = 0;
         ByteReader in = new ByteReader(bytes);
         for (int event = 0; in.hasMore(); ) {
             long position = in.varint();
             for (int code = in.u8(); code != END_OF_RUN; code = in.u8()) {
-                built.positions[event] = position++;
-                built.offsets[event++] = in.position() - 1;
+                positions[event] = position++;
+                offsets[event++] = in.position() - 1;
+                codes |= code;
                 skipDetails(code, in);
             }
         }
-        return built;
+        return new Index(positions, offsets, (codes & LEFT_OUT) != 0);
     }
 
     /** Collects one run of outcomes at a time. */

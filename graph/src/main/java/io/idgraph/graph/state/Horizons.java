@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** For each type that has expired, the time below which links and releases leave it out. It never changes. */
 public final class Horizons {
@@ -40,6 +41,14 @@ public final class Horizons {
         return new Horizons(raised);
     }
 
+    public Horizons raisedTo(Horizons other) {
+        Horizons raised = this;
+        for (Map.Entry<String, Long> horizon : other.byType.entrySet()) {
+            raised = raised.raised(horizon.getKey(), horizon.getValue());
+        }
+        return raised;
+    }
+
     /** That of the packed identifier's type, or {@link Marks#NONE}. */
     public long of(byte[] packed, int offset) {
         return isEmpty() ? Marks.NONE : byType.getOrDefault(PackedIdentifier.typeCountedAs(packed, offset), Marks.NONE);
@@ -68,5 +77,20 @@ public final class Horizons {
     public void writeTo(ByteWriter out) {
         out.varint(byType.size());
         byType.forEach((type, ts) -> out.string(type).zigzag(ts));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Horizons horizons && byType.equals(horizons.byType);
+    }
+
+    @Override
+    public int hashCode() {
+        return byType.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return byType.toString();
     }
 }

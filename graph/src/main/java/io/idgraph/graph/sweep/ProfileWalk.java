@@ -13,22 +13,26 @@ import java.util.function.Function;
 
 /** Goes over all of a tenant's profiles for due members: the giants first, since their pieces go to the slices. */
 final class ProfileWalk {
-    private final Horizons times;
     private final long seenBeforeUpgrade;
+    private final long firstKey;
+    private Horizons times;
     private boolean amongGiants = true;
+    private boolean hasGoneRound;
     private DueMembers.Place place = DueMembers.Place.START;
 
-    ProfileWalk(Policy policy, Horizons times) {
+    ProfileWalk(Policy policy, Horizons times, long firstKey) {
+        this.firstKey = firstKey;
         this.times = times;
         seenBeforeUpgrade = policy.seenBeforeUpgrade();
     }
 
-    boolean isOver() {
-        return place.key() == Keys.END;
+    /** Changes what counts as due in the rest of the walk. */
+    void lookBefore(Horizons newTimes) {
+        times = newTimes;
     }
 
-    double progress() {
-        return amongGiants ? 0 : (double) place.key() / Keys.END;
+    boolean isOver() {
+        return hasGoneRound && place.key() >= firstKey;
     }
 
     /** Moves on only when the result is taken. */
@@ -37,9 +41,12 @@ final class ProfileWalk {
         DueMembers page = new DueMembers(rounds, amongGiants, place, times, seenBeforeUpgrade);
         boolean ofGiants = amongGiants;
         return rounds.gather(() -> {
-            boolean endsGiants = ofGiants && page.next().key() == Keys.END;
-            amongGiants = ofGiants && !endsGiants;
-            place = endsGiants ? DueMembers.Place.START : page.next();
+            place = page.next();
+            if (place.key() == Keys.END && !hasGoneRound) {
+                amongGiants = false;
+                hasGoneRound = !ofGiants;
+                place = DueMembers.Place.at(ofGiants ? firstKey : 0);
+            }
             return taker.apply(page.byProfile());
         });
     }

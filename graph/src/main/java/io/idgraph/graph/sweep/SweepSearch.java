@@ -37,22 +37,22 @@ public final class SweepSearch {
     private boolean hasRaisedHorizons;
     private long pairKey;
 
-    public SweepSearch(Policy policy, long nowMillis) {
+    /** @param firstKey where the walk of the profiles starts, and ends after going round */
+    public SweepSearch(Policy policy, Horizons horizons, long firstKey) {
+        this.horizons = horizons;
+        profiles = new ProfileWalk(policy, horizons, firstKey);
+    }
+
+    public static Horizons horizonsAt(Policy policy, long nowMillis) {
         Horizons raised = Horizons.NONE;
         for (Map.Entry<String, Integer> days : policy.expireAfterDays().entrySet()) {
             raised = raised.raised(days.getKey(), nowMillis - TimeUnit.DAYS.toMillis(days.getValue()));
         }
-        horizons = raised;
-        profiles = new ProfileWalk(policy, horizons);
+        return raised;
     }
 
     public boolean isDone() {
         return horizons.isEmpty() || (profiles.isOver() && pairKey == Keys.END);
-    }
-
-    /** From 0 to 1, by the profiles, which are most of the work. */
-    public double progress() {
-        return profiles.progress();
     }
 
     /** The result is the events to append, which may be none. A step that gives no result can be taken again. */

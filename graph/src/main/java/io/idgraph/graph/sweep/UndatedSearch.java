@@ -1,35 +1,63 @@
 package io.idgraph.graph.sweep;
 
+import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.query.HeldPartners;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.state.Horizons;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
-/** Counts, in bounded steps, the identifiers of some types that no event with a usable time has named. */
+/**
+ * Counts, in bounded steps, the identifiers of some types that no event with a usable time has named. It then looks for
+ * one identifier of each type that had none of those.
+ */
 public final class UndatedSearch {
-    private final ProfileWalk walk;
-    private long count;
+    private final SortedSet<String> types;
+    private final SortedSet<String> unmet;
+    private final Map<String, Long> undated = new HashMap<>();
+    private final ProfileWalk ofUndated;
+    private final ProfileWalk ofUnmet;
 
     public UndatedSearch(Policy policy, Set<String> types) {
-        Horizons firstDates = Horizons.NONE;
-        for (String type : types) {
-            firstDates = firstDates.raised(type, Marks.FIRST_DATE);
-        }
-        walk = new ProfileWalk(policy, firstDates);
+        this.types = new TreeSet<>(types);
+        unmet = new TreeSet<>(types);
+        ofUndated = new ProfileWalk(policy, horizons(types, Marks.FIRST_DATE), 0);
+        ofUnmet = new ProfileWalk(policy, Horizons.NONE, 0);
     }
 
     public boolean isDone() {
-        return walk.isOver();
+        return ofUndated.isOver() && (unmet.isEmpty() || ofUnmet.isOver());
     }
 
-    /** The result is the count so far. */
-    public ScatterGather<Long> nextStep(ReadPlanner reads) {
-        return walk.nextPage(reads, byProfile -> {
-            count += byProfile.stream().mapToLong(List::size).sum();
-            return count;
+    /** The result is what has been found so far. */
+    public ScatterGather<List<TypeCount>> nextStep(ReadPlanner reads) {
+        if (!ofUndated.isOver()) {
+            return ofUndated.nextPage(reads, found -> take(found, 1));
+        }
+        ofUnmet.lookBefore(horizons(unmet, Long.MAX_VALUE));
+        return ofUnmet.nextPage(reads, found -> take(found, 0));
+    }
+
+    private List<TypeCount> take(List<List<HeldPartners>> byProfile, long undatedEach) {
+        byProfile.stream().flatMap(List::stream).forEach(each -> {
+            String type = PackedIdentifier.typeCountedAs(each.member().packed(), 0);
+            unmet.remove(type);
+            undated.merge(type, undatedEach, Long::sum);
         });
+        return types.stream()
+                .map(type -> new TypeCount(type, undated.getOrDefault(type, 0L), !unmet.contains(type)))
+                .toList();
+    }
+
+    private static Horizons horizons(Collection<String> types, long ts) {
+        return types.stream().map(type -> Horizons.NONE.raised(type, ts)).reduce(Horizons.NONE, Horizons::raisedTo);
     }
 }

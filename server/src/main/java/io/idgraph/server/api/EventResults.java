@@ -62,7 +62,7 @@ final class EventResults {
      * Prepares an answer.
      *
      * @param partOfEvent null for a call that names its one tenant, whose answer has no count of retries
-     * @param discreet whether to tell no more of a saved event than whether it was held, as to a write key
+     * @param discreet whether to tell no more of a saved event than whether it was held or has expired, as to a write key
      */
     EventResults(List<Part> parts, int @Nullable [] partOfEvent, boolean discreet) {
         this.parts = parts;
@@ -156,7 +156,7 @@ final class EventResults {
             throws IOException {
         ByteWriter out = sink.bytes();
         Status status = all.status(event);
-        boolean showStatus = status == Status.HELD || !discreet;
+        boolean showStatus = status == Status.HELD || status == Status.EXPIRED || !discreet;
         boolean showHeld = status == Status.HELD && !discreet;
         if (remark == null && !showHeld && !isUnlink) {
             out.raw(showStatus ? OPENINGS[status.ordinal()] : SAVED_OPENING);

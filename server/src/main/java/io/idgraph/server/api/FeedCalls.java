@@ -10,6 +10,7 @@ import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Change;
 import io.idgraph.server.http.JsonFields;
@@ -153,7 +154,11 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
             case LogEntry.OfEvent saved -> {
                 Event event = saved.event();
                 json.writeStringField("op", event.op().text());
-                json.writeStringField("id", event.id());
+                boolean isExpiry = event.op() == Op.EXPIRE;
+                json.writeStringField("id", isExpiry ? null : event.id());
+                if (isExpiry) {
+                    json.writeStringField("type", event.id());
+                }
                 json.writeNumberField("ts", event.ts());
                 JsonParts.texts(
                         json,

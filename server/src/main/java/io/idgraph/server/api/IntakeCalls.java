@@ -150,17 +150,17 @@ final class IntakeCalls {
         Submission submission = saved.submission();
         Outcomes outcomes = saved.outcomes();
         long refused = submission.remarks().stream().filter(Remark::isRefused).count();
-        long held = outcomes == null
-                ? 0
-                : IntStream.range(0, outcomes.count())
-                        .filter(event -> outcomes.status(event) == Status.HELD)
-                        .count();
+        long held = count(outcomes, Status.HELD);
+        long expired = count(outcomes, Status.EXPIRED);
         RefusalReason loss = firstError(submission);
         JsonFields counts = json -> {
             json.writeBooleanField("success", loss == null);
-            json.writeNumberField("saved", submission.eventCount() - held - refused);
+            json.writeNumberField("saved", submission.eventCount() - held - expired - refused);
             json.writeNumberField("held", held);
             json.writeNumberField("refused", refused);
+            if (expired > 0) {
+                json.writeNumberField("expired", expired);
+            }
         };
         if (loss == null) {
             return Response.json(counts);
@@ -172,6 +172,14 @@ final class IntakeCalls {
                 ? HttpError.malformed("no event was saved; " + why)
                 : new HttpError(400, "partly_refused", "only the valid events were saved; " + why);
         return error.toResponse(counts);
+    }
+
+    private static long count(@Nullable Outcomes outcomes, Status status) {
+        return outcomes == null
+                ? 0
+                : IntStream.range(0, outcomes.count())
+                        .filter(event -> outcomes.status(event) == status)
+                        .count();
     }
 
     /** An event that names nobody is no error: it has nothing to save. */

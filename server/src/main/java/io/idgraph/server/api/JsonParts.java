@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,14 @@ final class JsonParts {
             json.writeString(item.toString());
         }
         json.writeEndArray();
+    }
+
+    static void numbers(JsonGenerator json, String name, Map<String, ? extends Number> numbers) throws IOException {
+        json.writeObjectFieldStart(name);
+        for (var number : numbers.entrySet()) {
+            json.writeNumberField(number.getKey(), number.getValue().longValue());
+        }
+        json.writeEndObject();
     }
 
     static void profile(JsonGenerator json, ProfileView profile, long asOf) throws IOException {

@@ -26,7 +26,8 @@ final class PolicyJson {
             "partitions",
             "confirm_emails",
             "hashed_emails",
-            "weak_joins");
+            "weak_joins",
+            "expire_after_days");
 
     private PolicyJson() {}
 
@@ -34,7 +35,7 @@ final class PolicyJson {
         try {
             return new PolicyChange(
                             field(body, "max_profile_size", value -> integer("max_profile_size", value)),
-                            field(body, "limits", PolicyJson::limits),
+                            field(body, "limits", value -> byType("limits", value, "{\"email\": 5}")),
                             field(body, "weak_types", PolicyJson::weakTypes),
                             field(body, "auto_repair", value -> bool("auto_repair", value)),
                             field(body, "phone_region", PolicyJson::phoneRegion),
@@ -42,7 +43,11 @@ final class PolicyJson {
                     .withEmails(
                             field(body, "confirm_emails", value -> bool("confirm_emails", value)),
                             field(body, "hashed_emails", value -> bool("hashed_emails", value)))
-                    .withWeakJoins(field(body, "weak_joins", PolicyJson::weakJoins));
+                    .withWeakJoins(field(body, "weak_joins", PolicyJson::weakJoins))
+                    .withExpiry(field(
+                            body,
+                            "expire_after_days",
+                            value -> byType("expire_after_days", value, "{\"cookie\": 180}")));
         } catch (IllegalArgumentException e) {
             throw HttpError.malformed("" + e.getMessage());
         }
@@ -50,11 +55,7 @@ final class PolicyJson {
 
     static void write(JsonGenerator json, Policy policy) throws IOException {
         json.writeNumberField("max_profile_size", policy.maxProfileSize());
-        json.writeObjectFieldStart("limits");
-        for (var limit : policy.limits().entrySet()) {
-            json.writeNumberField(limit.getKey(), limit.getValue());
-        }
-        json.writeEndObject();
+        JsonParts.numbers(json, "limits", policy.limits());
         JsonParts.texts(json, "weak_types", policy.weakTypes());
         json.writeBooleanField("auto_repair", policy.autoRepair());
         json.writeStringField("phone_region", policy.phoneRegion());
@@ -65,6 +66,7 @@ final class PolicyJson {
         }
         if (policy.edition().compareTo(Edition.FOURTH) >= 0) {
             json.writeStringField("weak_joins", policy.weakJoins().text());
+            JsonParts.numbers(json, "expire_after_days", policy.expireAfterDays());
         }
     }
 
@@ -79,11 +81,12 @@ final class PolicyJson {
         return value.intValue();
     }
 
-    private static Map<String, @Nullable Integer> limits(JsonNode value) {
-        JsonBody.require(value.isObject(), "limits must be an object, such as {\"email\": 5}");
-        Map<String, @Nullable Integer> limits = new TreeMap<>();
-        value.forEachEntry((type, limit) -> limits.put(type, limit.isNull() ? null : integer("limits." + type, limit)));
-        return limits;
+    private static Map<String, @Nullable Integer> byType(String name, JsonNode value, String example) {
+        JsonBody.require(value.isObject(), name + " must be an object, such as " + example);
+        Map<String, @Nullable Integer> numbers = new TreeMap<>();
+        value.forEachEntry(
+                (type, number) -> numbers.put(type, number.isNull() ? null : integer(name + "." + type, number)));
+        return numbers;
     }
 
     private static List<String> weakTypes(JsonNode value) {

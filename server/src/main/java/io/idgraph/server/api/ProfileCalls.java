@@ -41,7 +41,10 @@ record ProfileCalls(Tenants tenants) {
                 .thenApply(found -> {
                     ProfileView profile = found.profile();
                     if (profile == null) {
-                        return unknown("unknown_profile", "no profile has, or ever had, this ID", found.asOf());
+                        HttpError error = found.ended()
+                                ? new HttpError(410, "profile_ended", "this ID ended when its owner was removed")
+                                : new HttpError(404, "unknown_profile", "no profile has, or ever had, this ID");
+                        return error.toResponse(json -> json.writeNumberField("as_of", found.asOf()));
                     }
                     return Response.json(profile.heldBytes(), json -> {
                         JsonParts.profile(json, profile, found.asOf());
@@ -124,9 +127,5 @@ record ProfileCalls(Tenants tenants) {
         return tenants.onLoop(
                 call,
                 (service, tenant) -> floors.read(tenant, atLeast, least -> service.read(tenant, query, least), asOf));
-    }
-
-    private static Response unknown(String code, String message, long asOf) {
-        return new HttpError(404, code, message).toResponse(json -> json.writeNumberField("as_of", asOf));
     }
 }

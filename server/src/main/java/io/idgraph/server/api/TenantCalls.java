@@ -5,13 +5,26 @@ import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A tenant's policy and recent refusals. */
 record TenantCalls(Tenants tenants) {
+    private record Notice(String kind, String type, String message) {
+        static Notice mostlyShared(String type) {
+            return new Notice("mostly_shared", type, "Most new pairs that would join a " + type
+                    + " to a profile are held as shared. Name it in one link with the person's login or email, or set the policy weak_joins to any.");
+        }
+
+        static Notice absentType(String type) {
+            return new Notice("absent_type", type, "The tenant has no identifier of the type " + type + " to expire. Check its spelling.");
+        }
+    }
+
     List<Route> routes() {
         return List.of(
                 Route.of(HttpMethod.PUT, Route.TENANT, Access.TENANT_ADMIN, this::put),
@@ -23,12 +36,18 @@ record TenantCalls(Tenants tenants) {
         PolicyChange change = PolicyJson.read(JsonBody.read(call, PolicyJson.FIELDS));
         boolean mayCreate = Objects.requireNonNull(call.caller()).isClusterAdmin();
         WriteOrder.Turn turn = WriteOrder.turnOf(call);
-        Function<IdentityService, CompletableFuture<TenantInfo>> put =
-                service -> turn.take(call.tenant(), () -> service.putTenant(call.tenant(), change));
+        boolean allowsUndated = ExpiryGuard.allowsUndated(call);
+        Function<IdentityService, CompletableFuture<Supplier<Response>>> put = service -> turn.take(
+                call.tenant(),
+                () -> ExpiryGuard.count(service, call.tenant(), change)
+                        .thenCompose(guard -> guard.undated() > 0 && !allowsUndated
+                                ? CompletableFuture.<Supplier<Response>>completedFuture(guard::refusal)
+                                : service.putTenant(call.tenant(), change)
+                                        .thenApply(info -> () -> tenant(call, info, guard.absentTypes()))));
         return (mayCreate
                         ? call.inTime(limit -> put.apply(tenants.service().within(limit)))
                         : tenants.onLoop(call, (service, _) -> put.apply(service)))
-                .thenApply(info -> tenant(call, info));
+                .thenApply(Supplier::get);
     }
 
     private CompletableFuture<Response> describe(Call call) {
@@ -36,7 +55,7 @@ record TenantCalls(Tenants tenants) {
         return tenants.onLoop(
                         call,
                         (service, tenant) -> floors.noting(tenant, service.describe(tenant), TenantInfo::position))
-                .thenApply(info -> tenant(call, info));
+                .thenApply(info -> tenant(call, info, List.of()));
     }
 
     private CompletableFuture<Response> refusals(Call call) {
@@ -52,7 +71,11 @@ record TenantCalls(Tenants tenants) {
                 })));
     }
 
-    private static Response tenant(Call call, TenantInfo info) {
+    private static Response tenant(Call call, TenantInfo info, List<String> absentTypes) {
+        List<Notice> notices = new ArrayList<>();
+        info.typesKeptApart()
+                .forEach(type -> notices.add(Notice.mostlyShared(type)));
+        absentTypes.forEach(type -> notices.add(Notice.absentType(type)));
         return Response.json(json -> {
             json.writeStringField("tenant", call.tenant());
             PolicyJson.write(json, info.policy());
@@ -60,19 +83,17 @@ record TenantCalls(Tenants tenants) {
             json.writeNumberField("identifiers", info.counts().identifiers());
             json.writeNumberField("profiles", info.counts().profiles());
             json.writeNumberField("held", info.counts().held());
+            JsonParts.numbers(json, "horizons", info.horizons().byType());
             json.writeNumberField("home", info.home());
             json.writeFieldName("shards");
             json.writeArray(
                     info.shards().stream().mapToInt(Integer::intValue).toArray(),
                     0,
                     info.shards().size());
-            JsonParts.objects(json, "notices", info.typesKeptApart(), type -> {
-                json.writeStringField("kind", "mostly_shared");
-                json.writeStringField("type", type);
-                json.writeStringField(
-                        "message",
-                        "Most new pairs that would join a " + type
-                                + " to a profile are held as shared. Name it in one link with the person's login or email, or set the policy weak_joins to any.");
+            JsonParts.objects(json, "notices", notices, notice -> {
+                json.writeStringField("kind", notice.kind());
+                json.writeStringField("type", notice.type());
+                json.writeStringField("message", notice.message());
             });
         });
     }

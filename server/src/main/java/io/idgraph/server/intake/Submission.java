@@ -1,8 +1,11 @@
 package io.idgraph.server.intake;
 
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -60,7 +63,7 @@ public record Submission(
 
     /** Adds the remarks that the batch's outcomes call for. */
     public Submission after(Outcomes outcomes) {
-        if (doubts.isEmpty()) {
+        if (doubts.isEmpty() && !outcomes.hasLeftOut()) {
             return this;
         }
         SortedMap<Integer, Remark> all = new TreeMap<>();
@@ -70,7 +73,30 @@ public record Submission(
                 all.put(doubt.ifStale().index(), doubt.ifStale());
             }
         }
+        if (outcomes.hasLeftOut()) {
+            addExpired(outcomes, all);
+        }
         return new Submission(batch, eventCount, hasUnlinks, List.copyOf(all.values()), List.of());
+    }
+
+    private void addExpired(Outcomes outcomes, SortedMap<Integer, Remark> all) {
+        EventCursor event = batch.cursor();
+        for (int index = 0, inBatch = 0; index < eventCount; index++) {
+            Remark earlier = all.get(index);
+            if (earlier != null && earlier.isRefused()) {
+                continue;
+            }
+            event.next();
+            var leftOut = outcomes.leftOut(inBatch++);
+            if (!leftOut.isEmpty()) {
+                Remark remark = earlier != null
+                        ? earlier
+                        : new Remark(index, event.event().id(), null, List.of());
+                List<Remark.Ignored> ignored = new ArrayList<>(remark.ignored());
+                leftOut.forEach(identifier -> ignored.add(new Remark.Ignored(identifier.toString(), Flaw.EXPIRED)));
+                all.put(index, new Remark(index, remark.eventId(), remark.refusal(), ignored));
+            }
+        }
     }
 
     private static long bytesOf(Remark remark) {

@@ -18,6 +18,7 @@ import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Counts;
+import io.idgraph.graph.state.Horizons;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.RawClient;
@@ -87,7 +88,8 @@ class ReadPositionsTest {
                 arguments(
                         "",
                         "describe",
-                        new TenantInfo(Policy.DEFAULT, SEEN, new Counts(0, 0, 0), 1, List.of(1), List.of())));
+                        new TenantInfo(
+                                Policy.DEFAULT, SEEN, new Counts(0, 0, 0), 1, List.of(1), List.of(), Horizons.NONE)));
     }
 
     @ParameterizedTest

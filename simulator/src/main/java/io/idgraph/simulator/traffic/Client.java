@@ -10,15 +10,21 @@ import io.idgraph.testkit.model.Op;
 import io.idgraph.testkit.traffic.TinyWorld;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes random calls through random nodes. It does not wait long for an answer, so its calls overlap in a fault. */
 public final class Client {
     private static final int PATIENCE_MILLIS = 400;
     private static final int PARTITIONS_MAX = 5;
     private static final int BALLAST_PER_LINK = 3;
+    private static final long EXPIRING_TICK_MILLIS = TimeUnit.HOURS.toMillis(4);
+    private static final int DAYS_MAX = 36_500;
     private static final int GUESTS = 60;
     private static final int LOANS_PER_BROWSER = 4;
 
@@ -32,17 +38,21 @@ public final class Client {
     private final TinyWorld events;
     private final int number;
     private final int pauseMillisMax;
+    private final boolean expires;
     private List<Event> unanswered;
     private boolean stopped;
     private int callsOpen;
     private int loans;
 
-    public Client(World world, Cluster cluster, Tenant tenant, int number, int pauseMillisMax) {
+    public Client(World world, Cluster cluster, Tenant tenant, int number, int pauseMillisMax, boolean expires) {
+        this.expires = expires;
         this.world = world;
         this.random = world.random();
         this.cluster = cluster;
         this.tenant = tenant;
-        this.events = new TinyWorld(random.nextLong(), number, tenant.plan().width());
+        this.events = expires
+                ? new TinyWorld(random.nextLong(), number, tenant.plan().width(), EXPIRING_TICK_MILLIS)
+                : new TinyWorld(random.nextLong(), number, tenant.plan().width());
         events.catchUpTo(tenant.acknowledged());
         this.number = number;
         this.pauseMillisMax = pauseMillisMax;
@@ -99,6 +109,9 @@ public final class Client {
         if (info == null) {
             return tenant.put(via, 0, tenant.plan().partitions());
         }
+        if (expires && world.chance(0.04)) {
+            return changeExpiry(via);
+        }
         int dice = random.nextInt(100);
         if (dice < 45) {
             return write(via);
@@ -121,6 +134,18 @@ public final class Client {
         }
         int partitions = info.policy().partitions() + (tenant.plan().spreads() ? 1 : 0);
         return tenant.put(via, random.nextInt(tenant.plan().policies().size()), Math.min(partitions, PARTITIONS_MAX));
+    }
+
+    /** Puts horizons among the times of the events that are being sent, so that sweeps race with sightings. */
+    private CompletableFuture<Boolean> changeExpiry(SimulatedNode via) {
+        long age = TimeUnit.MILLISECONDS.toDays(via.machine().wallMillis() - events.earliestTs());
+        Map<String, @Nullable Integer> days = new TreeMap<>();
+        for (String type : Expiries.TYPES) {
+            if (world.chance(0.5)) {
+                days.put(type, world.chance(0.2) ? null : Math.clamp(age + random.nextInt(-1, 3), 1, DAYS_MAX));
+            }
+        }
+        return tenant.expire(via, days);
     }
 
     private long leastPosition() {

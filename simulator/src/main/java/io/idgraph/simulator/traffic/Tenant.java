@@ -6,6 +6,7 @@ import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.ProfileLinks;
 import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.World;
@@ -25,6 +26,7 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +47,7 @@ public final class Tenant {
     private final World world;
     private final Observer observer;
     private final TenantPlan plan;
+    private final Expiries expiries = new Expiries();
     private final History history = new History();
     private final SequencedSet<String> profileIds = new LinkedHashSet<>();
     private @Nullable TenantInfo lastInfo;
@@ -66,6 +69,10 @@ public final class Tenant {
     /** As nodes name it to each other. */
     public int id() {
         return id;
+    }
+
+    public Expiries expiries() {
+        return expiries;
     }
 
     public History history() {
@@ -128,6 +135,16 @@ public final class Tenant {
     public CompletableFuture<Boolean> put(SimulatedNode via, int policy, int partitions) {
         var change = Translation.change(plan.policies().get(policy), partitions);
         return call(via, "put", service -> service.putTenant(plan.name(), change), this::recordInfo, (_, _) -> {});
+    }
+
+    public CompletableFuture<Boolean> expire(SimulatedNode via, Map<String, @Nullable Integer> days) {
+        var change = PolicyChange.NONE.withExpiry(days);
+        return call(
+                via,
+                "expire " + days,
+                service -> service.putTenant(plan.name(), change),
+                this::recordInfo,
+                (_, _) -> {});
     }
 
     public CompletableFuture<Boolean> describe(SimulatedNode via) {
@@ -214,6 +231,7 @@ public final class Tenant {
     public CompletableFuture<Boolean> extendLog(SimulatedNode via, History copy, int limit) {
         long after = copy.logEnd();
         return ask(via, "log", (service, entry) -> service.log(entry, after, limit), (_, page) -> {
+            page.forEach(expiries::see);
             List<LogEntry> entries = page.stream().map(Translation::logEntry).toList();
             if (copy.logEnd() == after) {
                 copy.addLog(entries);

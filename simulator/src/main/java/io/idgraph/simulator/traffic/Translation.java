@@ -78,7 +78,9 @@ final class Translation {
         for (int i = 0; i < outcomes.count(); i++) {
             Map<Pair, HoldReason> held = reasons(outcomes.held(i));
             Status status = Status.valueOf(outcomes.status(i).name());
-            results.add(new Result(outcomes.position(i), new Outcome(status, held, outcomes.stillConnected(i))));
+            results.add(new Result(
+                    outcomes.position(i),
+                    new Outcome(status, held, outcomes.stillConnected(i), Set.copyOf(texts(outcomes.leftOut(i))))));
         }
         return results;
     }

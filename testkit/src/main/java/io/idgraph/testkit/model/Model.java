@@ -140,11 +140,11 @@ public final class Model {
         return horizons.all();
     }
 
-    /** The identifiers that were last seen below their horizons, and that a sweep has yet to remove. */
-    public List<String> overdue() {
+    /** The identifiers that a sweep with these times, by type, has yet to remove. */
+    public List<String> lastSeenBefore(Map<String, Long> times) {
         return profiles.all().stream()
                 .flatMap(profile -> profile.all.stream())
-                .filter(member -> horizons.cover(member.key, member.seen))
+                .filter(member -> member.seen < times.getOrDefault(Horizons.typeOf(member.key), Long.MIN_VALUE))
                 .map(member -> member.name)
                 .sorted()
                 .toList();

@@ -46,11 +46,18 @@ public final class TinyWorld {
     private final SplittableRandom random;
     private final int client;
     private final int width;
+    private final long millisPerTick;
     private final List<Event> sent = new ArrayList<>();
     private long clock;
 
     /** A world of {@code width} identifiers at a time; two dozen is a good number. */
     public TinyWorld(long seed, int client, int width) {
+        this(seed, client, width, MILLIS_PER_TICK);
+    }
+
+    /** Where identifiers expire, days must pass faster. */
+    public TinyWorld(long seed, int client, int width, long millisPerTick) {
+        this.millisPerTick = millisPerTick;
         this.random = new SplittableRandom(seed * 1_000_003 + client);
         this.client = client;
         this.width = width;
@@ -59,6 +66,11 @@ public final class TinyWorld {
     /** Keeps clients of different speeds on the same identifiers: pass any position the tenant has reached. */
     public void catchUpTo(long position) {
         clock = Math.max(clock, position);
+    }
+
+    /** No new event is older. */
+    public long earliestTs() {
+        return FIRST_TS + millisPerTick * (clock / EVENTS_PER_TICK);
     }
 
     public List<Event> next(int count) {
@@ -109,7 +121,7 @@ public final class TinyWorld {
 
     private Event invent() {
         String id = "c" + client + "-" + clock;
-        long ts = FIRST_TS + MILLIS_PER_TICK * (clock / EVENTS_PER_TICK + random.nextInt(TS_DISORDER));
+        long ts = earliestTs() + millisPerTick * random.nextInt(TS_DISORDER);
         int dice = random.nextInt(100);
         if (dice < 52) {
             return new Event(Op.LINK, id, ts, identifiers(1, 3), dice < 8);

@@ -1,0 +1,96 @@
+package io.idgraph.cluster.home;
+
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.graph.sweep.TypeCount;
+import io.idgraph.graph.sweep.UndatedSearch;
+import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Counts a tenant's identifiers of some types. A large tenant takes longer than one call, so the count goes on between calls. */
+final class TypeCounter {
+    private static final long WAIT_MILLIS = 500;
+
+    /** A count stops, or its result is dropped, when nobody has asked for this long. */
+    private static final long ABANDONED_MILLIS = 60_000;
+
+    private final Loop loop;
+    private final TenantReplica tenant;
+    private final Sequencer sequencer;
+    private final SweepPace pace;
+
+    private @Nullable Count count;
+
+    TypeCounter(Loop loop, TenantReplica tenant, Sequencer sequencer, SweepPace pace) {
+        this.loop = loop;
+        this.tenant = tenant;
+        this.sequencer = sequencer;
+        this.pace = pace;
+    }
+
+    /** Empty if the caller must ask again. Each result is given once. */
+    CompletableFuture<Optional<List<TypeCount>>> ask(Set<String> types) {
+        if (count == null || count.isAbandoned() || (count.ended.isDone() && !count.types.equals(types))) {
+            count = new Count(types);
+            count.step();
+        }
+        Count asked = count;
+        boolean isOwn = asked.types.equals(types);
+        if (isOwn) {
+            asked.askedAt = loop.millis();
+        }
+        CompletableFuture<Void> waited = Futures.sleep(loop, WAIT_MILLIS);
+        Futures.forward(asked.ended, waited);
+        return waited.thenApply(_ -> {
+            if (!isOwn || !asked.ended.isDone()) {
+                return Optional.empty();
+            }
+            count = asked.equals(count) ? null : count;
+            return Optional.of(asked.found);
+        });
+    }
+
+    void close() {
+        count = null;
+    }
+
+    private final class Count {
+        private static final long RETRY_MILLIS = 100;
+
+        private final Set<String> types;
+        private final UndatedSearch search;
+        private final CompletableFuture<Void> ended = new CompletableFuture<>();
+        private List<TypeCount> found = List.of();
+        private long askedAt = loop.millis();
+
+        Count(Set<String> types) {
+            this.types = types;
+            search = new UndatedSearch(tenant.ownership().require().rules().policy(), types);
+        }
+
+        boolean isAbandoned() {
+            return loop.millis() - askedAt > ABANDONED_MILLIS;
+        }
+
+        void step() {
+            if (!equals(count) || isAbandoned()) {
+                return;
+            }
+            var next = pace.nextTurn()
+                    .thenCompose(_ -> tenant.homeAtLeast(0))
+                    .thenCompose(home -> sequencer.inquire(home, search::nextStep));
+            Futures.whenDone(next, (soFar, thrown) -> {
+                if (soFar != null && search.isDone()) {
+                    found = soFar;
+                    ended.complete(null);
+                } else {
+                    loop.schedule(thrown == null ? 0 : RETRY_MILLIS, this::step);
+                }
+            });
+        }
+    }
+}
