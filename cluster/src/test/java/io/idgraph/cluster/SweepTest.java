@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,6 +83,7 @@ class SweepTest {
     }
 
     @Test
+    @Tag("long")
     void whatFallsDueLaterGoesWithinHours() {
         TenantEntry shop = fixture.tenant("shop", 1);
         cluster.write("n0", shop, link(now - DAY + 60_000, "cookie:a"), link(now, "cookie:b"));

@@ -10,6 +10,10 @@ import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.slice.InquiryRunner;
+import io.idgraph.cluster.slice.ReadPoint;
+import io.idgraph.cluster.slice.SliceQuestions;
+import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
@@ -191,7 +195,12 @@ public final class Sequencer {
     }
 
     public <R> CompletableFuture<R> inquire(HomeReplica home, Function<ReadPlanner, ScatterGather<R>> opener) {
-        return context.inquire(shard, tenant, home, opener);
+        var point = ReadPoint.awaiting(home.publish(home.view()));
+        var asker = home.isWhole()
+                ? SliceQuestions.inPlace(tenant, home)
+                : context.questions()
+                        .forReader(new Address(shard.id(), tenant.ref().id()), point, false, context.deadline());
+        return InquiryRunner.run(opener.apply(point.planner(tenant.keys())), asker);
     }
 
     public long deliveredEpoch() {

@@ -11,11 +11,8 @@ import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.state.View;
-import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.policy.Edition;
-import io.idgraph.graph.state.Horizons;
-import io.idgraph.graph.sweep.SweepSearch;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -43,29 +40,16 @@ public final class Replayer {
     /** By stand-in. A new sender would deliver the last epoch again at each call. */
     private final Map<Integer, LoneEpochs> epochs = new HashMap<>();
 
-    /** By stand-in, between two calls. One that fails is not put back, so the next call starts again and misses nothing. */
-    private final Map<Integer, SweepSearch> sweeps = new HashMap<>();
-
     public Replayer(LeaderContext context, Shards shards) {
         this.context = context;
         this.shards = shards;
     }
 
     public void serve(Calls calls) {
+        new StandInSweeps(context, shards).serve(calls);
         calls.serve(Method.REPLAY_RECORDS, (_, in) -> {
             var call = new Call(shards.leader(in.smallVarint()), TenantRef.read(in), in.list(ByteReader::smallVarint));
             return call.run(in.list(HistoryRecord::read)).thenApply(reached -> reached.writeTo(new ByteWriter()));
-        });
-        calls.serve(Method.SWEEP_STAND_IN, (_, in) -> {
-            var call = new Call(shards.leader(in.smallVarint()), TenantRef.read(in), List.of());
-            sweeps.keySet().removeIf(id -> context.directory().cachedTenant(id) == null);
-            SweepSearch begun = sweeps.remove(call.standIn.id());
-            var horizons = Horizons.read(in);
-            return call.shard
-                    .latest(call.standIn.id())
-                    .thenApply(tenant -> tenant.ownership().require().rules().policy())
-                    .thenCompose(policy -> call.sweep(begun == null ? new SweepSearch(policy, horizons, 0) : begun))
-                    .thenApply(isDone -> new ByteWriter().bool(isDone));
         });
         calls.serve(Method.REPLAY_REPAIRS, (_, in) -> {
             Shard shard = shards.leader(in.smallVarint());
@@ -130,48 +114,6 @@ public final class Replayer {
                         .orElseGet(() -> begin(left.getFirst()))
                         .thenCompose(_ -> run(left));
             });
-        }
-
-        /** Says whether the sweep is done. */
-        CompletableFuture<Boolean> sweep(SweepSearch search) {
-            if (search.isDone()) {
-                return CompletableFuture.completedFuture(true);
-            }
-            if (context.loop().millis() >= pauseAt) {
-                sweeps.put(standIn.id(), search);
-                return CompletableFuture.completedFuture(false);
-            }
-            return shard.latest(standIn.id())
-                    .thenCompose(tenant -> {
-                        HomeReplica home = tenant.ownership().require();
-                        return loneEpochs()
-                                .sender()
-                                .deliver(home)
-                                .thenCompose(_ -> context.inquire(shard, tenant, home, search::nextStep))
-                                .thenCompose(entries -> append(home, entries));
-                    })
-                    .thenCompose(_ -> sweep(search));
-        }
-
-        private CompletableFuture<Void> append(HomeReplica home, EventBatch entries) {
-            if (entries.count() == 0) {
-                return CompletableFuture.completedFuture(null);
-            }
-            long last = home.view().position() + entries.count();
-            var record = new HistoryRecord(
-                    standIn.id(),
-                    last,
-                    entries.count(),
-                    LogEntry.encode(entries).reader());
-            return (home.isWhole()
-                            ? propose(home.view().position(), List.of(record))
-                            : loneEpochs().replay(home, home.view(), List.of(record)))
-                    .thenCompose(_ -> homeOf(shard, standIn))
-                    .thenAccept(after -> {
-                        if (Reached.of(after).position() != last) {
-                            throw new ServiceException(Failure.UNAVAILABLE, "another call has overtaken the sweep");
-                        }
-                    });
         }
 
         private static void requireUnbroken(long digestBefore, List<HistoryRecord> records) {

@@ -1,0 +1,160 @@
+package io.idgraph.cluster.replay;
+
+import io.idgraph.cluster.epoch.EpochSender;
+import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.epoch.LoneEpochs;
+import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.slice.InquiryRunner;
+import io.idgraph.cluster.slice.ReadPoint;
+import io.idgraph.cluster.slice.SliceQuestions;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.state.Horizons;
+import io.idgraph.graph.sweep.SweepSearch;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Expires what later horizons cover in a restored tenant, before it opens. A sweep goes on between the calls that ask for
+ * it. One that fails is forgotten, so that the next call starts again and misses nothing.
+ */
+final class StandInSweeps {
+    private static final long MILLIS_PER_CALL = 2_000;
+
+    private final LeaderContext context;
+    private final Shards shards;
+    private final Map<Integer, Sweep> byStandIn = new HashMap<>();
+
+    StandInSweeps(LeaderContext context, Shards shards) {
+        this.context = context;
+        this.shards = shards;
+    }
+
+    /** The answer says whether the sweep is done. */
+    void serve(Calls calls) {
+        calls.serve(Method.SWEEP_STAND_IN, (_, in) -> {
+            Shard shard = shards.leader(in.smallVarint());
+            var standIn = TenantRef.read(in);
+            var horizons = Horizons.read(in);
+            return latest(shard, standIn).thenCompose(tenant -> {
+                byStandIn.keySet().removeIf(id -> context.directory().cachedTenant(id) == null);
+                Sweep sweep = byStandIn.get(standIn.id());
+                if (sweep == null) {
+                    var search =
+                            new SweepSearch(tenant.ownership().require().rules().policy(), horizons, 0);
+                    sweep = new Sweep(shard, standIn, search);
+                    byStandIn.put(standIn.id(), sweep);
+                    sweep.step();
+                }
+                return await(sweep);
+            });
+        });
+    }
+
+    private CompletableFuture<ByteWriter> await(Sweep sweep) {
+        CompletableFuture<Void> waited = Futures.sleep(context.loop(), MILLIS_PER_CALL);
+        Futures.forward(sweep.ended, waited);
+        return waited.whenComplete((_, _) -> {
+                    if (sweep.ended.isDone()) {
+                        byStandIn.remove(sweep.standIn.id(), sweep);
+                    }
+                })
+                .thenApply(_ -> new ByteWriter().bool(sweep.ended.isDone()));
+    }
+
+    private static CompletableFuture<TenantReplica> latest(Shard shard, TenantRef standIn) {
+        return shard.latestIfAny(standIn.id()).thenApply(found -> found.orElseThrow(ServiceException::tryOtherNode));
+    }
+
+    private final class Sweep {
+        private final Shard shard;
+        private final TenantRef standIn;
+        private final SweepSearch search;
+        private final LoneEpochs epochs;
+        private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+        Sweep(Shard shard, TenantRef standIn, SweepSearch search) {
+            this.shard = shard;
+            this.standIn = standIn;
+            this.search = search;
+            epochs = new LoneEpochs(context, shard, standIn, new EpochSender(context, shard, standIn));
+        }
+
+        void step() {
+            Futures.whenDone(whenStill(this::find).thenCompose(this::append), (_, thrown) -> {
+                if (thrown != null) {
+                    ended.completeExceptionally(thrown);
+                } else if (search.isDone()) {
+                    ended.complete(null);
+                } else {
+                    context.loop().execute(this::step);
+                }
+            });
+        }
+
+        /** Once the slices have every epoch. */
+        private <T> CompletableFuture<T> whenStill(Function<TenantReplica, CompletableFuture<T>> work) {
+            return Futures.attempt(() -> latest(shard, standIn))
+                    .thenCompose(
+                            tenant -> epochs.sender().deliver(tenant.ownership().require()))
+                    .thenCompose(_ -> latest(shard, standIn))
+                    .thenCompose(work);
+        }
+
+        /** The home's shard takes no questions about an unfinished tenant, so its part is read in place. */
+        private CompletableFuture<EventBatch> find(TenantReplica tenant) {
+            HomeReplica home = tenant.ownership().require();
+            var point = ReadPoint.awaiting(home.publish(home.view()));
+            var here = SliceQuestions.inPlace(tenant, home);
+            var elsewhere = context.questions()
+                    .forReader(new Address(shard.id(), standIn.id()), point, false, context.deadline());
+            return InquiryRunner.run(
+                    search.nextStep(point.planner(tenant.keys())),
+                    (to, question) -> (to == Placement.HOME || to == shard.id() ? here : elsewhere).ask(to, question));
+        }
+
+        /** An epoch may take only the first of the entries. */
+        private CompletableFuture<Void> append(EventBatch entries) {
+            if (entries.count() == 0) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return whenStill(tenant -> {
+                HomeReplica home = tenant.ownership().require();
+                long after = home.view().position();
+                var record = new HistoryRecord(
+                        standIn.id(),
+                        after + entries.count(),
+                        entries.count(),
+                        LogEntry.encode(entries).reader());
+                CompletableFuture<?> saved = home.isWhole()
+                        ? shard.propose(Command.of(
+                                Command.Kind.REPLAY,
+                                standIn,
+                                new ByteWriter().varint(after).add(record::writeTo)))
+                        : epochs.replay(home, home.view(), List.of(record));
+                return saved.thenCompose(_ -> whenStill(later -> {
+                    int taken = (int) (later.ownership().require().view().position() - after);
+                    return taken == entries.count()
+                            ? CompletableFuture.completedFuture(null)
+                            : append(entries.slice(taken, entries.count()));
+                }));
+            });
+        }
+    }
+}
