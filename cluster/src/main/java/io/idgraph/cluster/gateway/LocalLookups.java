@@ -63,7 +63,7 @@ final class LocalLookups {
 
     /**
      * From a spread tenant's lookup table. A copy is true from its version up to its replica's reach, and so is the
-     * lack of an entry from the start, since identifiers never vanish. The answer is for the first position they share.
+     * lack of an entry from the start, unless the tenant removes identifiers. The answer is for the first position they share.
      */
     @Nullable
     Resolution inSlices(ReadPoint point, List<Identifier> identifiers) {
@@ -80,9 +80,13 @@ final class LocalLookups {
             if (slice == null) {
                 return null;
             }
-            reach = Math.min(reach, Math.max(view.position(), slice.position()));
+            long exactAt = Math.max(view.position(), slice.position());
+            reach = Math.min(reach, exactAt);
             switch (LookupEntry.find(slice.records(), key)) {
-                case null -> profiles.add(null);
+                case null -> {
+ asOf = Math.max(asOf, point.publication().mayRemove() ? exactAt : 0);
+ profiles.add(null);
+}
                 case LookupEntry.Copy copy -> {
                     asOf = Math.max(asOf, copy.version());
                     profiles.add(copy.view(ids));

@@ -210,7 +210,9 @@ public final class Splitter {
     }
 
     private boolean mayBeTwins(Draft draft, int leavingSize) {
+        // The copy that a packed profile needs would close the holes of a removal, and so renumber the members.
         return Slice.isGiant(draft.handle)
+                && home.counters().lastRemoval != home.position()
                 && home.giantLine().allowsTwinOf(Math.min(leavingSize, draft.profile.size() - leavingSize));
     }
 

@@ -1,5 +1,11 @@
 package io.idgraph.graph.epoch;
 
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.sweep.SweepSearch;
+import java.util.concurrent.TimeUnit;
+
+import java.util.EnumSet;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Event;
@@ -37,7 +43,7 @@ import org.junit.jupiter.api.Test;
 class EpochTest {
     private static final int SEEDS = Integer.getInteger("idgraph.seeds", 60);
     private static final String[] TYPES = {"login", "email", "phone", "crm", "device", "cookie", "cookie"};
-    private static final Op[] OPS = Op.values();
+    private static final Op[] OPS = EnumSet.range(Op.LINK, Op.PART).toArray(Op[]::new);
 
     /** What release 0.1.0 saved after the first two events of {@link #anEpochThatVersion1SavedHalfRunIsFinished}. */
     private static final String HALF_RUN_IN_VERSION_1 = """
@@ -85,6 +91,42 @@ class EpochTest {
         }
         assertThat(List.of(settledRepeats, repeatsUnsettled, plansTooLarge, runsRestored))
                 .allMatch(count -> count > SEEDS);
+    }
+
+    /** Horizons rise within epochs and between a draft and its run, so settled repeats lose identifiers too. */
+    @Test
+    void tinyWorldsThatExpire() {
+        int settledRepeats = 0;
+        long removed = 0;
+        for (int seed = 0; seed < SEEDS * 2; seed++) {
+            start(seed, seed % 3 == 0 ? Keys.colliding(seed, 2 + seed % 5) : new Keys(seed));
+            setPolicy(2 + random.nextInt(40), Map.of("login", 1 + random.nextInt(2)));
+            int giantLine = seed % 4 == 1 ? 1 + random.nextInt(4) : Profile.GIANT_ABOVE;
+            List.of(home, spread.home).forEach(each -> each.giantLine().moveTo(giantLine));
+            int identifiers = 6 + random.nextInt(seed % 2 == 0 ? 10 : 80);
+            List<Event> sent = new ArrayList<>();
+            for (int epoch = 0; epoch < 60; epoch++) {
+                submit(Stream.generate(() ->
+                                random.nextInt(8) == 0 ? expiry(sent.size() / 4L, identifiers) : nextEvent(sent, identifiers))
+                        .limit(1 + random.nextInt(1 << random.nextInt(6)))
+                        .toList());
+                if (epoch % 10 == 9) {
+                    sweep(sent.size() / 4L + 12);
+                }
+                submit(Stream.generate(() -> sent.isEmpty() || random.nextInt(4) == 0 ? expiry(sent.size() / 4L + 4, identifiers) : recentAsLink(sent)).limit(1 + random.nextInt(8)).toList());
+                disturb();
+            }
+            assertSameAsOneSlice("seed " + seed);
+            assertThat(spread.home.chunksBesideGiants())
+                    .as("seed %d", seed)
+                    .containsExactlyElementsOf(home.chunksBesideGiants());
+            settledRepeats += spread.settledRepeats;
+            removed += home.counters().removedIdentifiers;
+            spread.close();
+            assertThat(spread.memory.usedBytes()).isZero();
+        }
+        assertThat(settledRepeats).isGreaterThan(SEEDS * 5);
+        assertThat(removed).isGreaterThan(SEEDS * 10L);
     }
 
     /** Half of the tenants come from the third edition. Links are confirmed by their flag, and by coming another day. */
@@ -373,6 +415,31 @@ class EpochTest {
         }
         sent.add(event);
         return event;
+    }
+
+    /** Few random expiries name all the held partners. */
+    private void sweep(long horizon) {
+        Policy policy = PolicyChange.NONE.withExpiry(Map.of("cookie", 1, "phone", 1)).applyTo(home.policy());
+        SweepSearch search = new SweepSearch(policy, horizon + TimeUnit.DAYS.toMillis(1));
+        while (!search.isDone()) {
+            submit(spread.read(search::nextStep).events());
+        }
+    }
+
+    /** Its time is near the horizons. */
+    private Event recentAsLink(List<Event> sent) {
+        Event old = sent.get(sent.size() - 1 - random.nextInt(Math.min(20, sent.size())));
+        return new Event(Op.LINK, null, sent.size() / 4L + random.nextInt(30), old.identifiers());
+    }
+
+    private Event expiry(long now, int identifiers) {
+        return new Event(
+                Op.EXPIRE,
+                TYPES[2 + random.nextInt(TYPES.length - 2)],
+                now + random.nextInt(12),
+                random.ints(random.nextInt(Event.IDENTIFIERS_MAX), 0, identifiers)
+                        .mapToObj(number -> LocalTenant.identifier(spell(number)))
+                        .toList());
     }
 
     private Event again(List<Event> links) {

@@ -30,6 +30,15 @@ class LookupTableTest {
 
     @Test
     void everyEntryIsRightAndACompleteTableLacksNone() {
+        checkEntries(false);
+    }
+
+    @Test
+    void aRemovedIdentifierLosesItsEntry() {
+        checkEntries(true);
+    }
+
+    private void checkEntries(boolean expires) {
         for (int seed = 0; seed < SEEDS; seed++) {
             Random random = new Random(seed);
             var tenant = new SpreadTenant(seed % 3 == 0 ? Keys.colliding(seed, 4) : new Keys(seed), random);
@@ -38,7 +47,7 @@ class LookupTableTest {
             for (int step = 0; step < 50; step++) {
                 tenant.home.giantLine().moveTo(seed % 2 == 0 ? 1 + random.nextInt(12) : Profile.GIANT_ABOVE);
                 long ts = step;
-                tenant.submitOverlapping(Stream.generate(() -> randomEvent(random, ts, all))
+                tenant.submitOverlapping(Stream.generate(() -> expires && random.nextInt(6) == 0 ? expiry(random, ts, all) : randomEvent(random, ts, all))
                         .limit(1 + random.nextInt(8))
                         .gather(Gatherers.windowFixed(3))
                         .map(events -> List.of(EventBatch.of(events)))
@@ -48,6 +57,11 @@ class LookupTableTest {
                 }
                 tenant.moveTowards(random.ints(3, 1, 6).boxed().distinct().toList(), 1 << random.nextInt(12));
                 assertEntriesAreRight(tenant, all, "seed " + seed + ", step " + step);
+                if (seed % 3 > 0) { // An identifier that shares a stored one's key may get a pointer.
+                    assertThat(all)
+                            .filteredOn(each -> tenant.lookupEntry(each) != null)
+                            .allMatch(each -> tenant.resolve(List.of(each), false).profiles().getFirst() != null);
+                }
             }
             assertThat(tenant.home.lookupCoverage().isComplete()).isTrue();
             tenant.close();
@@ -99,6 +113,11 @@ class LookupTableTest {
         return IntStream.range(0, count)
                 .mapToObj(n -> Identifier.of("cookie:" + n))
                 .toList();
+    }
+
+    private static Event expiry(Random random, long ts, List<Identifier> all) {
+        int first = random.nextInt(all.size() - 3);
+        return new Event(Op.EXPIRE, "cookie", ts, all.subList(first, first + 1 + random.nextInt(4)));
     }
 
     /** Neighbours, so that chains grow and cuts find their pairs. */

@@ -1,5 +1,7 @@
 package io.idgraph.graph.epoch;
 
+import java.util.function.Function;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.answer.Resolution;
@@ -187,8 +189,14 @@ final class SpreadTenant {
     }
 
     Resolution resolve(List<Identifier> identifiers, boolean byLookupTable) {
-        var read = new ReadPlanner(keys, placement, home.position(), byLookupTable, home.mayRemove())
-                .resolve(identifiers, false);
+        return answer(new ReadPlanner(keys, placement, home.position(), byLookupTable, home.mayRemove()).resolve(identifiers, false));
+    }
+
+    <R> R read(Function<ReadPlanner, ScatterGather<R>> read) {
+        return answer(read.apply(new ReadPlanner(keys, placement, home.position())));
+    }
+
+    private <R> R answer(ScatterGather<R> read) {
         lastRounds = 0;
         for (var round = read.nextRound(); !round.isEmpty(); round = read.nextRound(), lastRounds++) {
             round.forEach((shard, question) -> read.answer(

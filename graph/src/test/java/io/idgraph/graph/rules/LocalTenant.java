@@ -1,5 +1,7 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.sweep.SweepSearch;
+
 import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
@@ -190,6 +192,20 @@ public final class LocalTenant {
             appended.addAll(step.events().events());
         }
         return appended;
+    }
+
+    /** Does one pass of the policy's expiry, and returns the number of steps. */
+    public int sweep(long nowMillis) {
+        SweepSearch search = new SweepSearch(home.policy(), nowMillis);
+        int steps = 0;
+        for (; !search.isDone(); steps++) {
+            EventBatch events = read(search::nextStep);
+            if (events.count() > 0) {
+                events.check();
+                apply(events);
+            }
+        }
+        return steps;
     }
 
     /** Sends what {@code unblock --rejoin} sends after its unblock, in the same order. */

@@ -174,7 +174,7 @@ final class ModelComparison {
         idsByModelId.forEach((number, id) -> {
             ProfileAnswer answer = tenant.read(reads -> reads.profile(id, false));
             if (model.profile(number) == null) {
-                assertThat(answer.profile()).as("%s is gone", id).isNull();
+                assertThat(answer).as("%s is gone", id).isEqualTo(new ProfileAnswer(answer.asOf(), null, null, true));
                 return;
             }
             long leadsTo = model.profile(number).id();
@@ -225,6 +225,9 @@ final class ModelComparison {
         assertThat(outcomes.status(i) + " " + describe(outcomes.held(i)) + outcomes.stillConnected(i))
                 .as("%s at %d", event, position)
                 .isEqualTo(expected.status() + " " + describe(expected.held()) + expected.stillConnected());
+        assertThat(outcomes.leftOut(i))
+.as("left out of %s at %d", event, position)
+.containsExactlyInAnyOrderElementsOf(expected.ignored().stream().map(this::identifier).toList());
         note(outcomes.status(i));
         boolean sees = event.op().name().matches("LINK|RELEASE") && outcomes.status(i) != Status.DUPLICATE;
         if (sees && model.policy().hashedEmails()) {

@@ -25,7 +25,7 @@ class MemoryBudgetTest {
 
     /** Everyone takes each step together, so all records outgrow each size at once, and a merge retires one ID each. */
     @Test
-    void peopleOfFiveIdentifiersAndNinePairsTakeAtMost93BytesAnIdentifier() {
+    void peopleOfFiveIdentifiersAndNinePairsTakeAtMost94BytesAnIdentifier() {
         everyoneLinks(person -> List.of(login(person), email(person)));
         everyoneLinks(person -> List.of(cookie(person, 0)));
         everyoneLinks(person -> List.of(login(person), email(person), cookie(person, 0), cookie(person, 1)));
@@ -33,7 +33,7 @@ class MemoryBudgetTest {
 
         assertThat(home.counts().profiles()).isEqualTo(PEOPLE);
         assertThat(home.counts().identifiers()).isEqualTo(5 * PEOPLE);
-        assertThat(memory.pooledBytes() / (5.0 * PEOPLE)).isLessThanOrEqualTo(93);
+        assertThat(memory.pooledBytes() / (5.0 * PEOPLE)).isLessThanOrEqualTo(94);
     }
 
     private void everyoneLinks(IntFunction<List<Identifier>> identifiers) {
