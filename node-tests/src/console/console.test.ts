@@ -242,6 +242,12 @@ test("the overview gives the remedy when most of a type's pairs are held as shar
   assert.match(await tab.card("Policy").innerText(), /Weak joins\s+first/);
 });
 
+test("the overview says what expires", async (context) => {
+  const { tab } = await withLinks(context, "read", [["login:ada"]], { expire_after_days: { cookie: 180 } });
+  await tab.sees("Days until expiry");
+  assert.match(await tab.card("Policy").innerText(), /Days until expiry\s+cookie 180/);
+});
+
 test("a link's Path ends with that link", async (context) => {
   const { tab } = await withLinks(context, "read", [...ADA, ["login:ada", "cookie:c1"]]);
   await tab.lookUp("login:ada");

@@ -23,6 +23,9 @@ record ExpiryGuard(List<TypeCount> counts) {
             "this would remove identifiers that have no usable time (%s), however new they"
                     + " are. Send them again with a time, or ask for their removal with undated=expire";
 
+    /** A tenant that is being created has nothing yet, and these need no warning then. */
+    private static final List<String> USUAL_TYPES = List.of("cookie", "device", "phone");
+
     /** Types that expire already need no count, since links without a time leave them out. */
     static CompletableFuture<ExpiryGuard> count(IdentityService service, String tenant, PolicyChange change) {
         Map<String, @Nullable Integer> days = change.expireAfterDays();
@@ -35,7 +38,7 @@ record ExpiryGuard(List<TypeCount> counts) {
         return service.tenant(tenant)
                 .thenCompose(entry -> countNew(service, entry, named))
                 .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.UNKNOWN_TENANT
-                        ? completedFuture(List.of())
+                        ? completedFuture(named.stream().map(type -> new TypeCount(type, 0, USUAL_TYPES.contains(type))).toList())
                         : CompletableFuture.failedFuture(thrown))
                 .thenApply(ExpiryGuard::new);
     }

@@ -121,6 +121,13 @@ class ExpiryCallsTest {
     }
 
     @Test
+    void aNewTenantIsWarnedOnlyOfUnusualTypes() {
+        JsonNode put = admin.send("PUT", tenant + "-new", "{expire_after_days:{cooky:90,cookie:90}}").ok();
+
+        assertThat(put.get("notices").findValuesAsText("type")).containsExactly("cooky");
+    }
+
+    @Test
     void nobodyCanSendAnExpiry() {
         JsonNode results = send(admin, "{op:'expire',id:'cookie',ts:" + old + ",identifiers:['cookie:a']}");
 
