@@ -19,10 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a tenant has of the types that a change of policy would begin to expire. */
 record ExpiryGuard(List<TypeCount> counts) {
-    private static final String UNDATED =
-            "this would remove identifiers that have no usable time (%s), however new they"
-                    + " are. Send them again with a time, or ask for their removal with undated=expire";
-
     /** A tenant that is being created has nothing yet, and these need no warning then. */
     private static final List<String> USUAL_TYPES = List.of("cookie", "device", "phone");
 
@@ -65,7 +61,7 @@ record ExpiryGuard(List<TypeCount> counts) {
                 .filter(count -> count.undated() > 0)
                 .map(count -> String.format(Locale.ROOT, "%s: %,d", count.type(), count.undated()))
                 .collect(Collectors.joining("; "));
-        return new HttpError(409, "undated", UNDATED.formatted(byType))
+        return new HttpError(409, "undated", "this would remove identifiers that have no usable time (" + byType + "), however new they are. Send them again with a time, or ask for their removal with undated=expire (--expire-undated)")
                 .toResponse(json -> json.writeNumberField("undated", undated()));
     }
 
