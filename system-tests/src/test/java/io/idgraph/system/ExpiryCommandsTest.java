@@ -25,14 +25,19 @@ class ExpiryCommandsTest {
         run("import -t undated " + file).succeeded();
         long imported = tenant.info().position();
 
-        assertThat(run("tenant policy undated --expire-after-days phone=730").err()).contains("phone: 1");
+        assertThat(run("tenant policy undated --expire-after-days phone=730").err())
+                .contains("phone: 1");
         assertThatThrownBy(() -> tenant.expireAfter("phone", 730, false))
-                .isInstanceOfSatisfying(IdgraphException.class, e -> assertThat(e.code()).isEqualTo("undated"));
-        Run asked = run("tenant policy undated --expire-after-days phone=730,cooky=9 --expire-undated").succeeded();
+                .isInstanceOfSatisfying(
+                        IdgraphException.class, e -> assertThat(e.code()).isEqualTo("undated"));
+        Run asked = run("tenant policy undated --expire-after-days phone=730,cooky=9 --expire-undated")
+                .succeeded();
 
         assertThat(asked.err()).contains("Warning", "cooky");
         List<Change> changes = tenant.changes(imported, Duration.ofSeconds(30));
-        assertThat(changes).map(change -> change.kind() + change.removed()).containsExactly("shrunk[phone:+14155550163]");
+        assertThat(changes)
+                .map(change -> change.kind() + change.removed())
+                .containsExactly("shrunk[phone:+14155550163]");
         assertThat(run("import -t undated " + file).succeeded().err()).contains("left out as expired: 1");
         assertThat(tenant.stopExpiring("cooky").expireAfterDays()).isEqualTo(Map.of("phone", 730));
         assertThat(tenant.info().horizons()).containsKey("phone");

@@ -84,9 +84,9 @@ final class LocalLookups {
             reach = Math.min(reach, exactAt);
             switch (LookupEntry.find(slice.records(), key)) {
                 case null -> {
- asOf = Math.max(asOf, point.publication().mayRemove() ? exactAt : 0);
- profiles.add(null);
-}
+                    asOf = Math.max(asOf, point.publication().mayRemove() ? exactAt : 0);
+                    profiles.add(null);
+                }
                 case LookupEntry.Copy copy -> {
                     asOf = Math.max(asOf, copy.version());
                     profiles.add(copy.view(ids));

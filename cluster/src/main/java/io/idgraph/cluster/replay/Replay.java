@@ -57,7 +57,7 @@ public record Replay(Loop loop, GroupCalls groups) {
                     1,
                     LogEntry.encode(last.policy(), false).reader());
             return sendLast(standIn, record, reached.position())
-.thenCompose(_ -> sweep(standIn, horizons))
+                    .thenCompose(_ -> sweep(standIn, horizons))
                     .thenCompose(_ -> call(standIn, Method.FINISH_STAND_IN, out -> out.varint(last.position())))
                     .thenApply(_ -> last);
         });

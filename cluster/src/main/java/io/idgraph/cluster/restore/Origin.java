@@ -26,7 +26,13 @@ import java.util.concurrent.CompletableFuture;
  * @param furthest the position of its newest snapshot
  * @param horizons the highest that the latest tenant and its forebears have had
  */
-record Origin(SnapshotManifest snapshot, Registers.Source latest, boolean hasLog, long eraOnRecord, long furthest, Horizons horizons) {
+record Origin(
+        SnapshotManifest snapshot,
+        Registers.Source latest,
+        boolean hasLog,
+        long eraOnRecord,
+        long furthest,
+        Horizons horizons) {
     private record Candidate(Registers.Source source, SavedSnapshot snapshot) {}
 
     /**
@@ -73,7 +79,7 @@ record Origin(SnapshotManifest snapshot, Registers.Source latest, boolean hasLog
                             latest,
                             !best.source().isLone(),
                             Math.max(manifest.head().era(), Leap.eraOf(positions.getMax())),
-positions.getMax(),
+                            positions.getMax(),
                             horizons.stream().reduce(Horizons.NONE, Horizons::raisedTo)));
         });
     }

@@ -1,17 +1,12 @@
 package io.idgraph.graph.epoch;
 
-import io.idgraph.graph.policy.Policy;
-import io.idgraph.graph.sweep.SweepSearch;
-import java.util.concurrent.TimeUnit;
-
-import java.util.EnumSet;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.result.Changes;
@@ -24,6 +19,7 @@ import io.idgraph.graph.slice.SliceContent;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.sweep.SweepSearch;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.testkit.model.Identifiers;
@@ -31,9 +27,11 @@ import io.idgraph.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -106,14 +104,19 @@ class EpochTest {
             int identifiers = 6 + random.nextInt(seed % 2 == 0 ? 10 : 80);
             List<Event> sent = new ArrayList<>();
             for (int epoch = 0; epoch < 60; epoch++) {
-                submit(Stream.generate(() ->
-                                random.nextInt(8) == 0 ? expiry(sent.size() / 4L, identifiers) : nextEvent(sent, identifiers))
+                submit(Stream.generate(() -> random.nextInt(8) == 0
+                                ? expiry(sent.size() / 4L, identifiers)
+                                : nextEvent(sent, identifiers))
                         .limit(1 + random.nextInt(1 << random.nextInt(6)))
                         .toList());
                 if (epoch % 10 == 9) {
                     sweep(sent.size() / 4L + 12);
                 }
-                submit(Stream.generate(() -> sent.isEmpty() || random.nextInt(4) == 0 ? expiry(sent.size() / 4L + 4, identifiers) : recentAsLink(sent)).limit(1 + random.nextInt(8)).toList());
+                submit(Stream.generate(() -> sent.isEmpty() || random.nextInt(4) == 0
+                                ? expiry(sent.size() / 4L + 4, identifiers)
+                                : recentAsLink(sent))
+                        .limit(1 + random.nextInt(8))
+                        .toList());
                 disturb();
             }
             assertSameAsOneSlice("seed " + seed);
@@ -419,7 +422,8 @@ class EpochTest {
 
     /** Few random expiries name all the held partners. */
     private void sweep(long horizon) {
-        Policy policy = PolicyChange.NONE.withExpiry(Map.of("cookie", 1, "phone", 1)).applyTo(home.policy());
+        Policy policy =
+                PolicyChange.NONE.withExpiry(Map.of("cookie", 1, "phone", 1)).applyTo(home.policy());
         SweepSearch search = new SweepSearch(policy, horizon + TimeUnit.DAYS.toMillis(1));
         while (!search.isDone()) {
             submit(spread.read(search::nextStep).events());

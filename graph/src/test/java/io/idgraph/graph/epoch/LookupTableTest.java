@@ -47,7 +47,9 @@ class LookupTableTest {
             for (int step = 0; step < 50; step++) {
                 tenant.home.giantLine().moveTo(seed % 2 == 0 ? 1 + random.nextInt(12) : Profile.GIANT_ABOVE);
                 long ts = step;
-                tenant.submitOverlapping(Stream.generate(() -> expires && random.nextInt(6) == 0 ? expiry(random, ts, all) : randomEvent(random, ts, all))
+                tenant.submitOverlapping(Stream.generate(() -> expires && random.nextInt(6) == 0
+                                ? expiry(random, ts, all)
+                                : randomEvent(random, ts, all))
                         .limit(1 + random.nextInt(8))
                         .gather(Gatherers.windowFixed(3))
                         .map(events -> List.of(EventBatch.of(events)))
@@ -60,7 +62,10 @@ class LookupTableTest {
                 if (seed % 3 > 0) { // An identifier that shares a stored one's key may get a pointer.
                     assertThat(all)
                             .filteredOn(each -> tenant.lookupEntry(each) != null)
-                            .allMatch(each -> tenant.resolve(List.of(each), false).profiles().getFirst() != null);
+                            .allMatch(each -> tenant.resolve(List.of(each), false)
+                                            .profiles()
+                                            .getFirst()
+                                    != null);
                 }
             }
             assertThat(tenant.home.lookupCoverage().isComplete()).isTrue();

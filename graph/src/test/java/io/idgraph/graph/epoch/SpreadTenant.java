@@ -1,7 +1,5 @@
 package io.idgraph.graph.epoch;
 
-import java.util.function.Function;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.answer.Resolution;
@@ -36,6 +34,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -189,7 +188,8 @@ final class SpreadTenant {
     }
 
     Resolution resolve(List<Identifier> identifiers, boolean byLookupTable) {
-        return answer(new ReadPlanner(keys, placement, home.position(), byLookupTable, home.mayRemove()).resolve(identifiers, false));
+        return answer(new ReadPlanner(keys, placement, home.position(), byLookupTable, home.mayRemove())
+                .resolve(identifiers, false));
     }
 
     <R> R read(Function<ReadPlanner, ScatterGather<R>> read) {

@@ -1,7 +1,5 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.sweep.SweepSearch;
-
 import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
@@ -32,6 +30,7 @@ import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.SliceContent;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.sweep.SweepSearch;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteWriter;

@@ -226,8 +226,9 @@ final class ModelComparison {
                 .as("%s at %d", event, position)
                 .isEqualTo(expected.status() + " " + describe(expected.held()) + expected.stillConnected());
         assertThat(outcomes.leftOut(i))
-.as("left out of %s at %d", event, position)
-.containsExactlyInAnyOrderElementsOf(expected.ignored().stream().map(this::identifier).toList());
+                .as("left out of %s at %d", event, position)
+                .containsExactlyInAnyOrderElementsOf(
+                        expected.ignored().stream().map(this::identifier).toList());
         note(outcomes.status(i));
         boolean sees = event.op().name().matches("LINK|RELEASE") && outcomes.status(i) != Status.DUPLICATE;
         if (sees && model.policy().hashedEmails()) {

@@ -1,5 +1,12 @@
 package io.idgraph.graph.sweep;
 
+import static io.idgraph.graph.rules.LocalTenant.event;
+import static io.idgraph.graph.rules.LocalTenant.flagged;
+import static io.idgraph.graph.rules.LocalTenant.identifier;
+import static io.idgraph.graph.rules.LocalTenant.link;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
@@ -9,6 +16,7 @@ import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.result.Counts;
 import io.idgraph.graph.result.Status;
+import io.idgraph.graph.rules.LocalTenant;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -20,15 +28,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-
-import static io.idgraph.graph.rules.LocalTenant.event;
-import static io.idgraph.graph.rules.LocalTenant.flagged;
-import static io.idgraph.graph.rules.LocalTenant.identifier;
-import static io.idgraph.graph.rules.LocalTenant.link;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import io.idgraph.graph.rules.LocalTenant;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -64,7 +63,8 @@ class ExpiryTest {
         tenant.sweep(START + 40 * DAY);
 
         assertThat(tenant.home.counts()).isEqualTo(new Counts(1000, 1000, 0));
-        assertThat(Stream.of(Table.INDEX, Table.PROFILES, Table.IDS, Table.PAIRS).map(tenant.slice::size))
+        assertThat(Stream.of(Table.INDEX, Table.PROFILES, Table.IDS, Table.PAIRS)
+                        .map(tenant.slice::size))
                 .containsExactly(1000L, 1000L, 1000L, 0L);
     }
 
@@ -84,7 +84,8 @@ class ExpiryTest {
         assertThat(Stream.of(Table.PAIRS, Table.HELD).map(tenant.slice::size)).containsOnly(0L);
         assertThat(tenant.home.busiestHubs().all()).isEmpty();
         assertThat(tenant.home.needsRepair()).isFalse();
-        assertThat(tenant.status(link(START + 2 * DAY, "login:1", "device:kiosk"))).isEqualTo(Status.HELD);
+        assertThat(tenant.status(link(START + 2 * DAY, "login:1", "device:kiosk")))
+                .isEqualTo(Status.HELD);
     }
 
     @Test
@@ -97,7 +98,9 @@ class ExpiryTest {
         assertThat(tenant.sweep(START + 2 * DAY)).isBetween(25, 100);
 
         assertThat(tenant.home.counts()).isEqualTo(new Counts(0, 0, 0));
-        assertThat(Stream.of(Table.values()).map(table -> tenant.slice.size(table) + tenant.home.giants().size(table)))
+        assertThat(Stream.of(Table.values())
+                        .map(table ->
+                                tenant.slice.size(table) + tenant.home.giants().size(table)))
                 .containsOnly(0L);
         assertThat(tenant.home.largestProfiles().all()).isEmpty();
         assertThat(tenant.read(reads -> reads.profile(id, false)).ended()).isTrue();
@@ -191,7 +194,8 @@ class ExpiryTest {
         days.put("device", null);
         PolicyChange change = PolicyChange.NONE.withExpiry(days).withWeakJoins(WeakJoins.ANY);
 
-        tenant.home.changePolicy(PolicyChange.read(new ByteWriter().add(change::writeTo).reader()));
+        tenant.home.changePolicy(
+                PolicyChange.read(new ByteWriter().add(change::writeTo).reader()));
 
         Policy restored = tenant.restoredCopy().home.policy();
         assertThat(restored.expireAfterDays()).isEqualTo(Map.of("cookie", 180, "phone", 730));

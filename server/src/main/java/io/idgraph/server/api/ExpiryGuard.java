@@ -34,7 +34,9 @@ record ExpiryGuard(List<TypeCount> counts) {
         return service.tenant(tenant)
                 .thenCompose(entry -> countNew(service, entry, named))
                 .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.UNKNOWN_TENANT
-                        ? completedFuture(named.stream().map(type -> new TypeCount(type, 0, USUAL_TYPES.contains(type))).toList())
+                        ? completedFuture(named.stream()
+                                .map(type -> new TypeCount(type, 0, USUAL_TYPES.contains(type)))
+                                .toList())
                         : CompletableFuture.failedFuture(thrown))
                 .thenApply(ExpiryGuard::new);
     }
@@ -61,7 +63,11 @@ record ExpiryGuard(List<TypeCount> counts) {
                 .filter(count -> count.undated() > 0)
                 .map(count -> String.format(Locale.ROOT, "%s: %,d", count.type(), count.undated()))
                 .collect(Collectors.joining("; "));
-        return new HttpError(409, "undated", "this would remove identifiers that have no usable time (" + byType + "), however new they are. Send them again with a time, or ask for their removal with undated=expire (--expire-undated)")
+        return new HttpError(
+                        409,
+                        "undated",
+                        "this would remove identifiers that have no usable time (" + byType
+                                + "), however new they are. Send them again with a time, or ask for their removal with undated=expire (--expire-undated)")
                 .toResponse(json -> json.writeNumberField("undated", undated()));
     }
 

@@ -16,12 +16,18 @@ import java.util.function.Supplier;
 record TenantCalls(Tenants tenants) {
     private record Notice(String kind, String type, String message) {
         static Notice mostlyShared(String type) {
-            return new Notice("mostly_shared", type, "Most new pairs that would join a " + type
-                    + " to a profile are held as shared. Name it in one link with the person's login or email, or set the policy weak_joins to any.");
+            return new Notice(
+                    "mostly_shared",
+                    type,
+                    "Most new pairs that would join a " + type
+                            + " to a profile are held as shared. Name it in one link with the person's login or email, or set the policy weak_joins to any.");
         }
 
         static Notice absentType(String type) {
-            return new Notice("absent_type", type, "The tenant has no identifier of the type " + type + " to expire. Check its spelling.");
+            return new Notice(
+                    "absent_type",
+                    type,
+                    "The tenant has no identifier of the type " + type + " to expire. Check its spelling.");
         }
     }
 
@@ -73,8 +79,7 @@ record TenantCalls(Tenants tenants) {
 
     private static Response tenant(Call call, TenantInfo info, List<String> absentTypes) {
         List<Notice> notices = new ArrayList<>();
-        info.typesKeptApart()
-                .forEach(type -> notices.add(Notice.mostlyShared(type)));
+        info.typesKeptApart().forEach(type -> notices.add(Notice.mostlyShared(type)));
         absentTypes.forEach(type -> notices.add(Notice.absentType(type)));
         return Response.json(json -> {
             json.writeStringField("tenant", call.tenant());

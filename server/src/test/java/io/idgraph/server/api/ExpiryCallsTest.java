@@ -122,7 +122,8 @@ class ExpiryCallsTest {
 
     @Test
     void aNewTenantIsWarnedOnlyOfUnusualTypes() {
-        JsonNode put = admin.send("PUT", tenant + "-new", "{expire_after_days:{cooky:90,cookie:90}}").ok();
+        JsonNode put = admin.send("PUT", tenant + "-new", "{expire_after_days:{cooky:90,cookie:90}}")
+                .ok();
 
         assertThat(put.get("notices").findValuesAsText("type")).containsExactly("cooky");
     }
