@@ -19,6 +19,7 @@ import io.idgraph.graph.slice.SliceContent;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.sweep.SweepSearch;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
@@ -422,9 +423,8 @@ class EpochTest {
 
     /** Few random expiries name all the held partners. */
     private void sweep(long horizon) {
-        Policy policy =
-                PolicyChange.NONE.withExpiry(Map.of("cookie", 1, "phone", 1)).applyTo(home.policy());
-        SweepSearch search = new SweepSearch(policy, horizon + TimeUnit.DAYS.toMillis(1));
+        Horizons horizons = Horizons.NONE.raised("cookie", horizon).raised("phone", horizon);
+        SweepSearch search = new SweepSearch(home.policy(), horizons, random.nextLong(Keys.END));
         while (!search.isDone()) {
             submit(spread.read(search::nextStep).events());
         }

@@ -195,7 +195,8 @@ public final class LocalTenant {
 
     /** Does one pass of the policy's expiry, and returns the number of steps. */
     public int sweep(long nowMillis) {
-        SweepSearch search = new SweepSearch(home.policy(), nowMillis);
+        SweepSearch search =
+                new SweepSearch(home.policy(), SweepSearch.horizonsAt(home.policy(), nowMillis), Keys.END / 3);
         int steps = 0;
         for (; !search.isDone(); steps++) {
             EventBatch events = read(search::nextStep);

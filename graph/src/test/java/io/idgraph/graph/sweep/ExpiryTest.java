@@ -216,7 +216,7 @@ class ExpiryTest {
         UndatedSearch search = new UndatedSearch(tenant.home.policy(), Set.of(type));
         long count = 0;
         while (!search.isDone()) {
-            count = tenant.read(search::nextStep);
+            count = tenant.read(search::nextStep).getFirst().undated();
         }
         return count;
     }
