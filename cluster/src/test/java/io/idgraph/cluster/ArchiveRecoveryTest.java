@@ -201,7 +201,7 @@ class ArchiveRecoveryTest extends LossFixture {
                 operator(Op.UNLINK, "u", 5, "login:a", "device:sold"),
                 operator(Op.UNLINK, "v", 5, "cookie:a", "device:sold"),
                 operator(Op.BLOCK, "b", 5, "device:kiosk"),
- link(6, "login:a", "device:kiosk"));
+                link(6, "login:a", "device:kiosk"));
         Set<Set<Identifier>> before = membersOf(tenant);
         assertThat(cluster.failureOf("n0", service -> service.remains(tenant))).isEqualTo(Failure.CONFLICT);
         stop(tenant);
