@@ -153,7 +153,7 @@ class SweepTest {
 
         RestoreFixture target = fixture.elsewhere(new TestCluster(NodeSettings.defaults()));
         TenantEntry copy =
-                target.restore(new RestoreRequest(RestoreFixture.URL, "shop", before, null, partitionsOfCopy, 0));
+                target.restore(RestoreRequest.ofOne(RestoreFixture.URL, "shop", before, null, partitionsOfCopy));
 
         TenantInfo restored = target.describe(copy);
         assertThat(restored.policy().expireAfterDays()).isEmpty();

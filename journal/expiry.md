@@ -1,0 +1,53 @@
+# Removing identifiers
+
+## The problem
+
+Nothing ever left a tenant, and the engine leaned on that in more places than the rules suggest. An event reads only the profiles of the identifiers that it names. Slices settle repeats without asking the home.
+A reader took a missing identifier to have always been missing. An ID's record names its owner, and nothing led back. [Sweeps](sweeps.md) has what is around the engine.
+
+## Held pairs
+
+A held pair is counted at both ends, and those counts decide doubts, intact cuts and spared hubs. So removing one end must write the other's profile.
+
+| Option | Why not |
+|---|---|
+| Remove at once and tidy the partners later, as an earlier, shelved form did | Until then the counts are wrong, so results would depend on when the tidying ran |
+| Let an epoch fetch the held partners' profiles too | A blocked hub has no bound on those, and an epoch that was drafted earlier would lack the newest |
+
+Instead the `expire` entry names the held partners. A held pair goes if both ends are named and one is due, and an identifier goes once it has none left. A hub takes many entries.
+This departs from the plan, in which naming the identifier is enough. The difference shows only between two entries for one hub: a link that comes just then keeps it alive without some of its held pairs, which it was about to lose anyway.
+An erasure is sent by a user, so it cannot work this way without a search before it.
+
+Partners beyond a member's list are found by the walk of the pair table that old retractions need anyway. That also covers those which earlier editions never listed.
+
+## Retractions
+
+A retraction below a horizon is ignored when it is read, so the moment at which a sweep frees its record changes no result. One that is above must outlive its identifier. The ends used to tell whether a pair can have a
+record, but an identifier that has come back knows nothing. So a new pair of a type with a horizon is always looked up.
+
+Removed pairs no longer count towards the block for too many partners. Counting them would have put a record of holds on every login whose cookie has expired. The counts of logins, emails and phones never fall.
+
+## Repeats below a horizon
+
+A slice settles a repeat before the home knows which horizon applies to it. Sending such links back through the rules would have needed their profiles. But what is left of a repeat is a repeat, so the home only
+takes the left-out members off the marks that it sends. An epoch keeps the horizons with which it began, since a restored one makes its write sets again.
+
+## IDs
+
+Each member lists the IDs that redirect to it, and its removal frees their records. The other option was a daily walk of the ID table, with two more reads for each ID and a new kind of entry.
+A list stops at 32, so that a storm of cuts and joins cannot swell a profile. The records beyond that, and those from before the upgrade, stay, and answer 410 because their owner is gone.
+An ID without a record has ended if its number was given out and the tenant has removed something. So in such a tenant an ID from a history that a restore lost may get 410 in place of 404.
+
+## Reads
+
+A slice may be ahead of a read's position, and its lack of an identifier now proves nothing about earlier positions. For a tenant that expires, the answer is as of where the slice is. If slices differ, the home is asked when
+the last removal was. During a sweep such a read is therefore overtaken more often. Other tenants' reads are as they were.
+
+## Unsure links
+
+These counted as seen 30 days before their time, so that a fast clock cannot make a hub look slow. With an expiry of 7 days, today's cookie would have gone at once, and a redelivery would have brought it back. Only logins and emails,
+which never expire, still count that way. For older records the marks of a member's links count as sightings too. An identifier from before the upgrade that has no link, and was last named by an unsure one, can still go up to 30 days early.
+
+## What went wrong
+
+Splitting a small giant into twins copies it first, which closed the holes that a removal had just left and renumbered the members under the search. Both the comparison with the naive model and the simulator found it. A removal now makes no twins.
