@@ -50,4 +50,4 @@ Three in ten came with one of 20,000 logins, and a tenth of those with a second 
 No request was refused. In the first 20 seconds, with code still being compiled, those p99s were 84 and 15 ms. The disk grew to about 820 MB a node, and fell to 115 MB once the log had been cut.
 So it is bounded by the log's own limit, which this run was too short to show as a level.
 
-The naive model agreed with the rules' executable statement on 150,000 entries of random logs, 13,000 of them expiries. The simulator's first run with expiry found a removal that split a giant into the wrong pieces.
+The naive model agreed with the rules' executable statement on 150,000 entries of random logs, 13,000 of them expiries. The simulator's first run with expiry found a removal that split a profile into the wrong pieces.
