@@ -35,6 +35,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.state.Horizons;
 import io.idgraph.platform.Beat;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Method;
@@ -245,6 +246,13 @@ class CallFuzzTest {
                 new TenantRef(901, 7)
                         .writeTo(new ByteWriter().varint(tenant.home()))
                         .varint(1));
+
+        add(Method.COUNT_TYPES, home.request().strings(List.of("cookie", "cooky")));
+        add(
+                Method.SWEEP_STAND_IN,
+                new TenantRef(901, 7)
+                        .writeTo(new ByteWriter().varint(tenant.home()))
+                        .add(Horizons.NONE.raised("cookie", 5)::writeTo));
 
         add(Method.SURVEY_SLICE, home.request());
         add(Method.COPY_SLICE, new TenantRef(904, 7).writeTo(home.request()).bool(true));

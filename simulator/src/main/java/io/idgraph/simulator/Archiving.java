@@ -69,7 +69,7 @@ final class Archiving {
      * Half the copies are of the log's end, which must be in reach. An earlier position may lie in a gap that a fault
      * has left. The copy then gets old events and new ones, whose outcomes show its marks and the event IDs that it knows.
      */
-    Tenant restoreCopyOf(Tenant source) {
+    Tenant restoreCopyOf(Tenant source, boolean expires) {
         operator.insist("backup set", Archiving::set);
         long end = source.history().logEnd();
         long oldest = oldestOnceArchived(source.plan().name(), end);
@@ -87,7 +87,7 @@ final class Archiving {
 
         Tenant copy = source.copyAt(wanted, COPY);
         List<Event> old = source.eventsSaved();
-        var client = new Client(world, cluster, copy, CLIENT_OF_COPY, 1);
+        var client = new Client(world, cluster, copy, CLIENT_OF_COPY, 1, expires);
         for (int i = 0; i < WRITES_TO_COPY; i++) {
             List<Event> again = Stream.generate(() -> world.pick(old)).limit(4).toList();
             recovery.patience().answered("a write", () -> copy.write(world.pick(cluster.members()), again));

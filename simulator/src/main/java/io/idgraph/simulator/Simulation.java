@@ -99,12 +99,16 @@ public final class Simulation {
         recovery.demand(tenants, clients);
         for (Tenant tenant : tenants) {
             judge(tenant);
+            if (tenant.expiries().firstUnasked() != null) {
+                throw new AssertionError("a promise was broken: no policy asked for "
+                        + tenant.expiries().firstUnasked());
+            }
             observer.count(
                     "publications checked",
                     publications.check(tenant.id(), tenant.history().log()));
         }
         if (scenario.hasArchive()) {
-            judge(archive.restoreCopyOf(world.pick(tenants)));
+            judge(archive.restoreCopyOf(world.pick(tenants), expires));
         }
     }
 
@@ -124,10 +128,6 @@ public final class Simulation {
         }
         if (!verdict.passed()) {
             throw new AssertionError("a promise was broken: " + tenant.plan().name() + ", " + verdict.violations());
-        }
-        if (tenant.expiries().firstUnasked() != null) {
-            throw new AssertionError("a promise was broken: no policy asked for "
-                    + tenant.expiries().firstUnasked());
         }
     }
 }

@@ -21,6 +21,7 @@ import io.idgraph.testkit.history.Span;
 import io.idgraph.testkit.history.Write;
 import io.idgraph.testkit.model.Change;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Op;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -126,9 +127,10 @@ public final class Tenant {
 
     private static List<Event> eventsSent(List<LogEntry> log) {
         return log.stream()
-                .flatMap(logged -> logged.entry() instanceof Event event && !event.isAutomatic()
-                        ? Stream.of(event)
-                        : Stream.empty())
+                .flatMap(logged ->
+                        logged.entry() instanceof Event event && !event.isAutomatic() && event.op() != Op.EXPIRE
+                                ? Stream.of(event)
+                                : Stream.empty())
                 .toList();
     }
 
