@@ -71,6 +71,14 @@ record Recovery(World world, Observer observer, Cluster cluster, Patience patien
         });
     }
 
+    /** Jumps can leave no majority that agrees on the time, and then rightly nothing expires. */
+    private void setClocks() {
+        long present = cluster.members().getFirst().machine().wallMillis();
+        cluster.nodes()
+                .forEach(node ->
+                        node.machine().jumpWallClock(present - node.machine().wallMillis()));
+    }
+
     /** A sweep of a quiet tenant misses nothing. Each type gets a day less, which starts one. */
     private void demandSweep(Tenant tenant) {
         Map<String, @Nullable Integer> days = new TreeMap<>();
@@ -81,6 +89,7 @@ record Recovery(World world, Observer observer, Cluster cluster, Patience patien
         if (days.isEmpty()) {
             return;
         }
+        setClocks();
         patience.answered("a change of expiry", () -> tenant.expire(anyNode(), days));
         patience.eventually(() -> {
             readToEnd(tenant, tenant.history());
