@@ -43,6 +43,9 @@ An ID without a record has ended if its number was given out and the tenant has 
 A slice may be ahead of a read's position, and its lack of an identifier now proves nothing about earlier positions. For a tenant that expires, the answer is as of where the slice is. If slices differ, the home is asked when
 the last removal was. During a sweep such a read is therefore overtaken more often. Other tenants' reads are as they were.
 
+A reader learns that a tenant expires from the home's publications. I first assumed that the time between the policy and the first removal would be enough for that. The simulator showed a reader with a publication 300 ms old
+that dated a removal back. Now the epoch that raises the first horizon goes to every slice, and each turns older views away, as it does after losing a range.
+
 ## Unsure links
 
 These counted as seen 30 days before their time, so that a fast clock cannot make a hub look slow. With an expiry of 7 days, today's cookie would have gone at once, and a redelivery would have brought it back. Only logins and emails,

@@ -187,7 +187,7 @@ public final class HomeReplica {
     public void finishEpoch(EpochHeader header, EpochRun run, SliceReplica own) {
         Outbox outbox = Outbox.empty(view.epoch() + 1);
         run.overflows().forEach((target, overflow) -> outbox.overflows().put(target, overflow.share()));
-        addEpoch(outbox, header, run.placement(), run.writeSets(), own);
+        addEpoch(outbox, header, run.placement(), run.writeSets(), run.beginsExpiry(), own);
     }
 
     /**
@@ -213,7 +213,7 @@ public final class HomeReplica {
     private void addEmptyEpoch(long epoch, SliceReplica own) {
         Map<Integer, ByteReader> nothing = new TreeMap<>();
         view.placement().shards().forEach(slice -> nothing.put(slice, noMutations()));
-        addEpoch(Outbox.empty(epoch), EpochHeader.after(view()), view.placement(), nothing, own);
+        addEpoch(Outbox.empty(epoch), EpochHeader.after(view()), view.placement(), nothing, false, own);
     }
 
     /** The same, when the commands that follow were proposed before the loss. They keep their effect. */
@@ -300,12 +300,18 @@ public final class HomeReplica {
         idGap.leaveIfDue(rules);
     }
 
-    /** This shard's own part is applied at once, and the others wait in the outbox. */
+    /**
+     * This shard's own part is applied at once, and the others wait in the outbox.
+     *
+     * @param beginsExpiry if so, every slice turns away readers with older views, as if it had lost a range. They
+     *     would take a missing identifier to have been missing at their own position
+     */
     private void addEpoch(
             Outbox outbox,
             EpochHeader header,
             Placement placement,
             Map<Integer, ByteReader> mutations,
+            boolean beginsExpiry,
             SliceReplica own) {
         long epoch = outbox.epoch();
         boolean movesRange = header.losing() != EpochHeader.NO_SHARD;
@@ -313,6 +319,9 @@ public final class HomeReplica {
         if (movesRange) {
             written.putIfAbsent(header.losing(), noMutations());
             written.putIfAbsent(header.gaining(), noMutations());
+        }
+        if (beginsExpiry) {
+            placement.shards().forEach(slice -> written.putIfAbsent(slice, noMutations()));
         }
         var sliceEpochs = new TreeMap<>(view.sliceEpochs());
         recent.ended(outbox);
@@ -323,7 +332,7 @@ public final class HomeReplica {
                             target,
                             new WriteSet(
                                             rules.position(),
-                                            target == header.losing(),
+                                            target == header.losing() || beginsExpiry,
                                             target == header.gaining() && !hasRangeOn(target),
                                             view.epochOf(target),
                                             bytes)
@@ -344,6 +353,7 @@ public final class HomeReplica {
                 EpochHeader.after(view()),
                 view.placement(),
                 Map.of(shard, noMutations()),
+                false,
                 own);
         recent.forgetThrough(view.epoch());
         formerHomes.add(new FormerHome(shard, rules.position()));

@@ -61,7 +61,7 @@ public final class SliceReplica {
         return position;
     }
 
-    /** False if a range has left since then, when a missing record would prove nothing. */
+    /** False if a range has left or expiry has begun since then, when a missing record would prove nothing. */
     public boolean holdsAllItHadAt(long viewEpoch) {
         return lostRangeEpoch <= viewEpoch;
     }

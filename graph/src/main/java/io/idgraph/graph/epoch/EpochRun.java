@@ -121,6 +121,11 @@ public final class EpochRun implements AutoCloseable {
         return scratch.outgrewHeap();
     }
 
+    /** Whether this epoch has given the tenant its first horizon. */
+    public boolean beginsExpiry() {
+        return horizonsBefore.isEmpty() && !home.horizons().isEmpty();
+    }
+
     /** The placement after this epoch. */
     public Placement placement() {
         return plan.move == null ? before : before.after(plan.move);

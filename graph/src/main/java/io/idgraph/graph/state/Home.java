@@ -128,9 +128,9 @@ public final class Home implements AutoCloseable {
         horizons = horizons.raised(type, ts);
     }
 
-    /** Whether identifiers have been removed, or may be soon. */
+    /** Whether identifiers may have been removed. */
     public boolean mayRemove() {
-        return !horizons.isEmpty() || !policy.expireAfterDays().isEmpty();
+        return !horizons.isEmpty();
     }
 
     public Edition edition() {

@@ -93,7 +93,7 @@ public final class Checker {
     /** The system could agree with the model, and both break this promise. */
     private void verifyRedelivery(LogEntry logged, Model model, int heldBefore) {
         if (logged.entry() instanceof Event event
-                && !delivered.add(event.op() == Op.LINK ? event : event.withoutTs())
+                && !delivered.add(event.op() == Op.LINK || event.op() == Op.EXPIRE ? event : event.withoutTs())
                 && (!model.lastChanges().isEmpty() || model.heldCount() != heldBefore)) {
             violations.add(Promise.ONCE, logged + " was a redelivery, and changed holds or " + model.lastChanges());
         }
