@@ -25,6 +25,10 @@ Neither number was tuned.
 No count of them is stored, so a first expiry walks the tenant. That cannot fit a call's 7 seconds beyond about a million profiles. The walk therefore runs at the home's leader, between
 calls, and a repeated `PUT` joins it. Refusing large tenants outright, or sampling, would each have broken the promise for those with the most to lose.
 
+The first form had a race. An undated link that came behind the walk, or in the second before the first sweep, was acknowledged and then removed. Now a count of none
+is followed by an entry that sets the horizon to the first usable date, which removes nothing, and by a second count. The sequencer puts the same entry ahead of all writes when a policy's type has no horizon, as in a new tenant.
+The price is a horizon that outlives a `PUT` which fails after it. A flag in the policy and in each entry would avoid that, and is the better form if the formats are opened again.
+
 Nothing records which types a tenant has ever had either. The warning is for a type of which it has none now.
 
 ## Restores
@@ -34,6 +38,15 @@ are needed. Each lineage has an object of its own, merged with what the archive 
 
 Raising the horizons and leaving the rest to the sweeper fails twice: the restored policy may be from before the expiry, and the tenant would serve what had expired meanwhile. So the stand-in is swept before it
 opens. That comes after the leap, since the entries and the IDs of split profiles must be new ones. The first attempt read the stand-in as any reader does, and timed out, because its home's shard refuses questions until it is finished.
+
+## Not done
+
+- `tenant recover` with a loss, and `mark-restored`, apply no archived horizons. A policy that survives sweeps again, but one that was set in the lost part is gone, and its identifiers are back.
+  For `recover`, pass `ArchivedHorizons.fetch` to `Replay.finish`, where `Horizons.NONE` stands now.
+- `backup verify` does not read the archived horizons, and nothing prunes them. A damaged object fails that tenant's restore, and later saves, until it is deleted.
+- The 429 of a long count has no test, and no tenant large enough for it was tried. Neither was a tenant at its memory limit.
+- Sweeps have no metric, and the simulator has no planted bugs for them. The drills, the fault runner and the promise check send no expiry. Nobody but its authors has tested it.
+- The naive model knows nothing of `unsure` links.
 
 ## Measured
 
@@ -49,5 +62,7 @@ Three in ten came with one of 20,000 logins, and a tenth of those with a second 
 
 No request was refused. In the first 20 seconds, with code still being compiled, those p99s were 84 and 15 ms. The disk grew to about 820 MB a node, and fell to 115 MB once the log had been cut.
 So it is bounded by the log's own limit, which this run was too short to show as a level.
+
+In a second run of 80 seconds, one node was killed and started again. The counts stayed in the same range, the replicas compared equal, and a copy was restored from the archive.
 
 The naive model agreed with the rules' executable statement on 150,000 entries of random logs, 13,000 of them expiries. The simulator's first run with expiry found a removal that split a profile into the wrong pieces.

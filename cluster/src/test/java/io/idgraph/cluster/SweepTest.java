@@ -11,6 +11,7 @@ import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.result.Counts;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -115,7 +116,8 @@ class SweepTest {
         cluster.world.machine(cluster.lastingLeaderOfHome(shop)).jumpWallClock(20 * DAY);
 
         expireCookiesAfter(30);
-        TenantInfo info = await("n0", shop, START_MILLIS, it -> !it.horizons().isEmpty());
+        TenantInfo info = await(
+                "n0", shop, START_MILLIS, it -> it.horizons().byType().getOrDefault("cookie", 0L) > Marks.FIRST_DATE);
         cluster.world.runFor(START_MILLIS);
 
         assertThat(info.horizons().byType().get("cookie")).isBetween(now - 30 * DAY, now - 29 * DAY);
@@ -166,6 +168,41 @@ class SweepTest {
                         .write("n0", copy, link(now - 40 * DAY, "cookie:old1"))
                         .status(0))
                 .isEqualTo(Status.EXPIRED);
+    }
+
+    @Test
+    void aTenantThatIsCreatedWithExpiryTakesNoUndatedLinkToRemoveLater() {
+        expireCookiesAfter(30);
+
+        Outcomes result = cluster.write("n0", fixture.find("shop"), link(0, "cookie:a"));
+
+        assertThat(result.status(0)).isEqualTo(Status.EXPIRED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void afterACountOfNoneNoUndatedLinkComesIn(int partitions) {
+        TenantEntry shop = fixture.tenant("shop", partitions);
+        cluster.write("n0", shop, visits(0, PEOPLE, now));
+
+        List<TypeCount> counts = cluster.call("n1", service -> service.countTypes(shop, List.of("cookie")));
+        assertThat(counts).containsExactly(new TypeCount("cookie", 0, true));
+
+        assertThat(cluster.write("n0", shop, link(0, "cookie:late")).status(0)).isEqualTo(Status.EXPIRED);
+    }
+
+    @Test
+    void anUndatedLinkThatComesBehindTheCountIsCounted() {
+        TenantEntry shop = fixture.tenant("shop", 1);
+        cluster.write("n0", shop, visits(0, PEOPLE, now));
+        var counted = cluster.service("n1").countTypes(shop, List.of("cookie"));
+        cluster.world.runFor(25);
+
+        Outcomes late = cluster.write("n0", shop, link(0, "login:0", "cookie:late"));
+
+        assertThat(late.leftOut(0)).as("it came before the bar").isEmpty();
+        List<TypeCount> counts = cluster.world.await(counted, START_MILLIS);
+        assertThat(counts).containsExactly(new TypeCount("cookie", 1, true));
     }
 
     private static Event[] visits(int from, int to, long ts) {

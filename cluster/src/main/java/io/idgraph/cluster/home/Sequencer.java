@@ -149,12 +149,25 @@ public final class Sequencer {
 
     /** For a sweep's entries, which give room back and so need none. */
     Write append(HomeReplica home, EventBatch events) {
-        var unrequested = new RequestPart(null, 0, events.count());
-        var write =
-                new Write(events, unrequested, home.spelling(), context.loop().millis());
+        Write write = unrequested(home, events);
         queue.add(write);
         advance();
         return write;
+    }
+
+    /** The same ahead of every write that waits, for a caller that lets the writes go on itself. */
+    Write prepend(HomeReplica home, EventBatch events) {
+        Write write = unrequested(home, events);
+        queue.addFirst(write);
+        return write;
+    }
+
+    private Write unrequested(HomeReplica home, EventBatch events) {
+        return new Write(
+                events,
+                new RequestPart(null, 0, events.count()),
+                home.spelling(),
+                context.loop().millis());
     }
 
     TypeCounter typeCounter() {
@@ -304,6 +317,7 @@ public final class Sequencer {
             step(this::upgrade);
             return;
         }
+        sweeper.barUndated(home);
         boolean choresDue = !exclusiveTasks.isEmpty() || repairer.isDue() || mayRelocate();
         if (writesTurn || !choresDue) {
             lastWritesAt = context.loop().millis();

@@ -13,6 +13,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class Sweeper {
 
     private Map<String, Integer> daysByType = Map.of();
     private @Nullable Sweep sweep;
+    private CompletableFuture<?> barring = CompletableFuture.completedFuture(null);
     private long nextAtMillis;
     private long nextAtIdentifiers;
 
@@ -68,7 +70,21 @@ final class Sweeper {
         }
     }
 
+    /** Must be called before writes are ordered. A link without a time that came before the first sweep would be removed unasked. */
+    void barUndated(HomeReplica home) {
+        Set<String> types = home.rules().policy().expireAfterDays().keySet();
+        if (!types.isEmpty()
+                && barring.isDone()
+                && !home.rules().horizons().byType().keySet().containsAll(types)) {
+            followPolicy();
+            barring = sequencer
+                    .prepend(home, SweepSearch.barUndated(types, home.rules().horizons()))
+                    .result();
+        }
+    }
+
     void close() {
+        barring.completeExceptionally(outdated());
         Sweep ended = sweep;
         sweep = null;
         if (ended != null) {

@@ -1,6 +1,9 @@
 package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.sweep.SweepSearch;
 import io.idgraph.graph.sweep.TypeCount;
 import io.idgraph.graph.sweep.UndatedSearch;
 import io.idgraph.platform.Loop;
@@ -62,14 +65,43 @@ final class TypeCounter {
         private static final long RETRY_MILLIS = 100;
 
         private final Set<String> types;
-        private final UndatedSearch search;
+        private UndatedSearch search;
         private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+        /** What was still needed to keep undated links out when the search began. */
+        private EventBatch bar = EventBatch.of(List.of());
+
         private List<TypeCount> found = List.of();
         private long askedAt = loop.millis();
 
         Count(Set<String> types) {
             this.types = types;
-            search = new UndatedSearch(tenant.ownership().require().rules().policy(), types);
+            search = newSearch();
+        }
+
+        private UndatedSearch newSearch() {
+            Home rules = tenant.ownership().require().rules();
+            bar = SweepSearch.barUndated(types, rules.horizons());
+            return new UndatedSearch(rules.policy(), types);
+        }
+
+        /** A count of none holds only if no more could come in behind it. */
+        private void endOrCountAgain() {
+            if (bar.count() == 0 || found.stream().anyMatch(each -> each.undated() > 0)) {
+                ended.complete(null);
+                return;
+            }
+            var barred = Futures.attempt(() ->
+                            sequencer.append(tenant.ownership().require(), bar).result())
+                    .thenCompose(_ -> tenant.homeAtLeast(0))
+                    .thenRun(() -> search = newSearch());
+            Futures.whenDone(barred, (_, thrown) -> {
+                if (thrown == null) {
+                    step();
+                } else if (equals(count)) {
+                    count = null;
+                }
+            });
         }
 
         boolean isAbandoned() {
@@ -86,7 +118,7 @@ final class TypeCounter {
             Futures.whenDone(next, (soFar, thrown) -> {
                 if (soFar != null && search.isDone()) {
                     found = soFar;
-                    ended.complete(null);
+                    endOrCountAgain();
                 } else {
                     loop.schedule(thrown == null ? 0 : RETRY_MILLIS, this::step);
                 }

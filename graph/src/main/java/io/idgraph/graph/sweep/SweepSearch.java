@@ -13,6 +13,7 @@ import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.query.Rounds;
 import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.table.Keys;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,16 @@ public final class SweepSearch {
     public SweepSearch(Policy policy, Horizons horizons, long firstKey) {
         this.horizons = horizons;
         profiles = new ProfileWalk(policy, horizons, firstKey);
+    }
+
+    /** Entries after which no link without a usable time can bring an identifier of these types. They remove nothing. */
+    public static EventBatch barUndated(Collection<String> types, Horizons horizons) {
+        EventBatch.Builder events = new EventBatch.Builder();
+        types.stream()
+                .filter(type -> !horizons.byType().containsKey(type))
+                .sorted()
+                .forEach(type -> events.add(Op.EXPIRE, type, Marks.FIRST_DATE, List.of()));
+        return events.build();
     }
 
     public static Horizons horizonsAt(Policy policy, long nowMillis) {

@@ -137,7 +137,7 @@ class ExpiryCallsTest {
 
     private void expireCookies() {
         admin.send("PUT", tenant, COOKIES).ok();
-        TestCluster.await(() -> get("").get("horizons").has("cookie"));
+        TestCluster.await(() -> get("").at("/horizons/cookie").asLong() > old);
     }
 
     private static String link(long ts, String identifiers) {

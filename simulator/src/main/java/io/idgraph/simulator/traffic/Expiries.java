@@ -2,6 +2,7 @@ package io.idgraph.simulator.traffic;
 
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.profile.Marks;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -39,7 +40,9 @@ public final class Expiries {
         Map<String, Long> horizons = new TreeMap<>();
         for (LogEntry entry : entries.values()) {
             if (entry instanceof LogEntry.OfEvent(var _, var expiry)) {
-                horizons.merge(String.valueOf(expiry.id()), expiry.ts(), Math::min);
+                if (expiry.ts() > Marks.FIRST_DATE) {
+                    horizons.merge(String.valueOf(expiry.id()), expiry.ts(), Math::min);
+                }
             } else if (entry instanceof LogEntry.OfPolicy change
                     && !days.equals(change.policy().expireAfterDays())) {
                 days = change.policy().expireAfterDays();
