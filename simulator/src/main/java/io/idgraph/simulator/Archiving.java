@@ -113,13 +113,14 @@ final class Archiving {
         });
     }
 
+    /** A new leader's sweep may have taken the log further. */
     private long oldestOnceArchived(String name, long end) {
         return operator.insist(
                         "backup status",
                         node -> node.backups().status(TimeLimit.NONE).thenApply(status -> {
                             BackupStatus.Tenant saved = status.tenants().stream()
                                     .filter(tenant ->
-                                            tenant.name().equals(name) && Objects.equals(tenant.archivedTo(), end))
+                                            tenant.name().equals(name) && Objects.requireNonNullElse(tenant.archivedTo(), 0L) >= end)
                                     .findFirst()
                                     .orElse(null);
                             Operator.require(saved != null, "not archived through " + end + ": " + status);
