@@ -119,8 +119,8 @@ final class Archiving {
                         "backup status",
                         node -> node.backups().status(TimeLimit.NONE).thenApply(status -> {
                             BackupStatus.Tenant saved = status.tenants().stream()
-                                    .filter(tenant ->
-                                            tenant.name().equals(name) && Objects.requireNonNullElse(tenant.archivedTo(), 0L) >= end)
+                                    .filter(tenant -> tenant.name().equals(name)
+                                            && Objects.requireNonNullElse(tenant.archivedTo(), 0L) >= end)
                                     .findFirst()
                                     .orElse(null);
                             Operator.require(saved != null, "not archived through " + end + ": " + status);

@@ -99,6 +99,9 @@ final class Remover {
             edges.isolate(leaver.member);
             partnerRate.unlist(leaver);
             home.blocklist().acquit(leaver.identifier());
+            if (!home.blocklist().mayBeBlocked(leaver.identifier())) { // Few have ever been blocked or unblocked.
+                home.repairs().retries().withdrawUnblocksOf(leaver.identifier());
+            }
             splitter.remove(leaver);
         });
     }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Something that automatic repair has yet to look at.
  *
- * @param member null only for a sweep
+ * @param member null only for a sweep, or once it is withdrawn
  * @param position of the event that caused it
  */
 public record RepairTask(Cause cause, @Nullable Identifier member, long position) {
@@ -20,7 +20,9 @@ public record RepairTask(Cause cause, @Nullable Identifier member, long position
         /** The member's profile is a piece of a split. */
         SPLIT,
         /** An earlier edition had no room to name the pieces of the splits since the position. */
-        SWEEP
+        SWEEP,
+        /** Nothing is left to do, since its member has been removed. It only keeps the tasks' numbers. */
+        WITHDRAWN
     }
 
     private static final int OBJECT_BYTES = 80;

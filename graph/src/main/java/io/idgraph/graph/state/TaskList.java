@@ -1,5 +1,6 @@
 package io.idgraph.graph.state;
 
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -33,6 +34,17 @@ public final class TaskList {
         tasks.add(task);
         earliest = Math.min(earliest, task.position());
         bytes += task.bytes();
+    }
+
+    /** For a member that has been removed. If it came back, its new pairs would be retried. */
+    public void withdrawUnblocksOf(Identifier member) {
+        for (int i = 0; i < tasks.size(); i++) {
+            RepairTask task = tasks.get(i);
+            if (task.cause() == RepairTask.Cause.UNBLOCK && member.equals(task.member())) {
+                tasks.set(i, new RepairTask(RepairTask.Cause.WITHDRAWN, null, task.position()));
+                bytes += tasks.get(i).bytes() - task.bytes();
+            }
+        }
     }
 
     /** Those with these numbers that still wait. */

@@ -177,6 +177,18 @@ class ExpiryTest {
     }
 
     @Test
+    void anUnblockThatWaitsForRepairGoesWithItsIdentifier() {
+        expireAfter(Map.of("cookie", 1));
+        tenant.apply(link(START, "cookie:c"), event(Op.UNBLOCK, "u", START, "cookie:c"));
+        tenant.sweep(START + 2 * DAY);
+
+        tenant.apply(link(START + 2 * DAY, "login:a", "cookie:c"), link(START + 2 * DAY, "login:b", "cookie:c"));
+
+        assertThat(tenant.home.counts().held()).isOne();
+        assertThat(tenant.restoredCopy().repair()).isEmpty();
+    }
+
+    @Test
     void aLookupDoesNotDateARemovalBackToItsOwnPosition() {
         expireAfter(Map.of("cookie", 1));
         tenant.apply(link(START, "login:a", "cookie:c"));
