@@ -41,8 +41,8 @@ opens. That comes after the leap, since the entries and the IDs of split profile
 
 ## Not done
 
-- `tenant recover` with a loss, and `mark-restored`, apply no archived horizons. A policy that survives sweeps again, but one that was set in the lost part is gone, and its identifiers are back.
-  For `recover`, pass `ArchivedHorizons.fetch` to `Replay.finish`, where `Horizons.NONE` stands now.
+- `mark-restored` and `accept-loss` apply no archived horizons, and `tenant recover --discard` drops them. A policy that survives sweeps again, but one that was set in the lost part is gone, and its identifiers are back.
+  The census reads the archive's revocations, and could read `ArchivedHorizons` there too. The sweeper would then have to sweep to horizons that no policy names.
 - `backup verify` does not read the archived horizons, and nothing prunes them. A damaged object fails that tenant's restore, and later saves, until it is deleted.
 - The 429 of a long count has no test, and no tenant large enough for it was tried. Neither was a tenant at its memory limit.
 - Sweeps have no metric, and the simulator has no planted bugs for them. The drills, the fault runner and the promise check send no expiry. Nobody but its authors has tested it.

@@ -17,6 +17,7 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
+import io.idgraph.graph.state.Horizons;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Machine;
@@ -70,6 +71,33 @@ class ArchiveRecoveryTest extends LossFixture {
         assertThat(changesDigestAt(recovered, end)).as("a mirror goes on").isEqualTo(digest);
         assertThat(write(recovered, "cookie:later")).isGreaterThan(end + 1);
         cluster.awaitSetAside(false);
+    }
+
+    @Test
+    void aRecoveryWithALossAppliesTheArchivesLaterHorizons() {
+        archive.archive();
+        outgrowTheLog();
+        starve(true);
+        write(3);
+        cluster.world.runFor(6_000);
+        archive.store().setUnreachable(true);
+        write(3);
+        cluster.world.runFor(1_000);
+        cluster.nodeMachines().forEach(Machine::kill);
+        archive.store().setUnreachable(false);
+        goBack();
+
+        Horizons later =
+                Horizons.NONE.raised("cookie", cluster.world.machine("n0").wallMillis());
+        archive.saveHorizons(tenant, later);
+
+        cluster.recover(tenant, RecoveryRequest.WITH_LOSS);
+
+        TenantEntry recovered = archive.find("t");
+        assertThat(archive.describe(recovered).horizons()).isEqualTo(later);
+        assertThat(archive.export(recovered))
+                .flatMap(ProfileView::members)
+                .noneMatch(member -> member.toString().startsWith("cookie:"));
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivedHorizons;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.control.api.BackupSetting;
@@ -21,6 +22,7 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.TimeLimit;
@@ -132,6 +134,16 @@ final class RestoreFixture {
                                 all.getLast(), tenant.lineage().id()))
                         .thenCompose(listing ->
                                 SnapshotManifest.fetch(archive, listing.saved().getLast())),
+                60_000);
+    }
+
+    void saveHorizons(TenantEntry tenant, Horizons horizons) {
+        Archive archive = outsider.open(URL);
+        cluster.world.await(
+                archive.clusters()
+                        .thenCompose(all -> new ArchivedHorizons(
+                                        archive, all.getLast(), tenant.lineage().id())
+                                .save(horizons, cluster.world.random())),
                 60_000);
     }
 

@@ -2,6 +2,7 @@ package io.idgraph.cluster.recovery;
 
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.cluster.archive.ArchivedHorizons;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.LogSource;
@@ -246,13 +247,24 @@ final class Recovery {
     private CompletableFuture<RecoveryProgress> open(
             TenantEntry made, long furthest, Function<@Nullable Policy, Policy> policy, boolean keepsOld) {
         return eraPast(Math.max(furthest, end))
-                .thenCompose(era -> replay.finish(made, era, Horizons.NONE, policy))
+                .thenCompose(era ->
+                        laterHorizons(keepsOld).thenCompose(horizons -> replay.finish(made, era, horizons, policy)))
                 .thenCompose(last -> patience.with(() -> standIns.replace(
                                 made, tenant.id(), last.policy().partitions(), keepsOld, context.deadline()))
                         .thenApply(_ -> {
                             TenantEntry kept = context.directory().cachedTenant(tenant.id());
                             return new RecoveryProgress(true, last.position(), end, kept == null ? null : kept.name());
                         }));
+    }
+
+    /** What has expired in the lost positions must not come back. */
+    private CompletableFuture<Horizons> laterHorizons(boolean losesPositions) {
+        if (!losesPositions || archived == null) {
+            return CompletableFuture.completedFuture(Horizons.NONE);
+        }
+        long cluster = archived.snapshot().id().cluster();
+        return patience.with(new ArchivedHorizons(
+                archived.archive(), cluster, tenant.lineage().id())::fetch);
     }
 
     /** What came from the archive may lack positions that no shard knows of, so it leaps as a restore does. */
