@@ -54,3 +54,26 @@ which never expire, still count that way. For older records the marks of a membe
 ## What went wrong
 
 Splitting a small giant into twins copies it first, which closed the holes that a removal had just left and renumbered the members under the search. Both the comparison with the naive model and the simulator found it. A removal now makes no twins.
+
+An unblock that still waited for repair outlived its identifier, and retried the pairs of the same value when that came back. A removal now withdraws it.
+
+## Measured
+
+| For a tenant without expiry | Before | After |
+|---|---|---|
+| `RulesBenchmark traffic 100000`, bytes an identifier | 75 | 75 |
+| The same, steady traffic, ns an event | 628 (496 to 652) | 622 (518 to 760) |
+| The same, backfill, ns an event | 1,720 (1,563 to 1,961) | 1,940 (1,728 to 2,478) |
+
+The times are medians of six passes of the rules alone, in two alternating runs on a machine that was heavily overloaded. "After" also has the other changes to the rules of the same day. They do not show that the cost is under 3%, and a backfill may be dearer.
+Where every person has one former ID, `MemoryBudgetTest` gives 93.06 bytes an identifier, so its limit rose from 93 to 94. A former ID takes about 4 bytes.
+
+## Open
+
+- `simulate --expiry replay 11` failed with a retry that "was not due", in a restored copy. A removal had made room in a profile whose earlier split seems to have been still waiting for repair. The plan allows that retry, and the checker allows it only for
+  10 seconds after the split. It is not known whether the restore or the checker is wrong. Later changes may have moved it to another seed.
+- A waiting split names one member of its piece. If that member is removed and comes back before repair runs, the held pairs of its new profile are retried if they could link. No run has shown this.
+- Nothing tests lookups of many identifiers, some unknown, in a spread tenant under load during a sweep. They may often fall back to pausing the tenant's writes.
+- The barrier at the first horizon has no test of its own. `simulate --expiry` found the need for it in one seed of 40.
+- The remembered times of links from fast clocks are never freed.
+- Erasure can use `Splitter.remove`, `ProfileStore.remove` and `Claims.drop`. But `Claims.drop` forgets a pair's earlier retraction, and so needs a floor that covers the pair's mark.
