@@ -5,6 +5,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Tasks of automatic repair, numbered from 0 in the order in which they came. */
 public final class TaskList {
@@ -40,7 +41,7 @@ public final class TaskList {
     public void withdrawUnblocksOf(Identifier member) {
         for (int i = 0; i < tasks.size(); i++) {
             RepairTask task = tasks.get(i);
-            if (task.cause() == RepairTask.Cause.UNBLOCK && member.equals(task.member())) {
+            if (task.cause() == RepairTask.Cause.UNBLOCK && Objects.equals(member, task.member())) {
                 tasks.set(i, new RepairTask(RepairTask.Cause.WITHDRAWN, null, task.position()));
                 bytes += tasks.get(i).bytes() - task.bytes();
             }
