@@ -35,9 +35,12 @@ class PieceIdsTest {
         String[] names = random.ints(0, IDENTIFIERS)
                 .distinct()
                 .limit(3)
-                .mapToObj(i -> "crm:" + i)
+                .mapToObj(i -> (i % 4 == 0 ? "crm:" : "cookie:") + i)
                 .toArray(String[]::new);
-        int dice = random.nextInt(10);
+        int dice = random.nextInt(11);
+        if (dice == 10) {
+            return LocalTenant.event(Op.EXPIRE, random.nextBoolean() ? "crm" : "cookie", number, names);
+        }
         return dice < 4
                 ? LocalTenant.link(number, names[0], names[1])
                 : LocalTenant.event(
