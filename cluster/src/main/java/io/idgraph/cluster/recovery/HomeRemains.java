@@ -27,6 +27,8 @@ record HomeRemains(
         long certainPosition,
         int moves,
         long repairedBefore,
+        long lastId,
+        boolean hasGiantLine,
         List<FormerHome> logParts,
         Map<Integer, List<Long>> epochs) {
     static HomeRemains of(Shard shard, int tenant, HomeReplica home) {
@@ -41,6 +43,8 @@ record HomeRemains(
                 home.certainPosition(),
                 home.moves(),
                 home.rules().repairs().earliestSplit(),
+                home.rules().lastId(),
+                home.rules().giantLine().isSet(),
                 logParts,
                 home.epochsAccepted());
     }
@@ -54,6 +58,8 @@ record HomeRemains(
                 in.varint(),
                 in.smallVarint(),
                 in.varint(),
+                in.varint(),
+                in.bool(),
                 in.list(FormerHome::read),
                 new TreeMap<>());
         in.list(item -> home.epochs.put(item.smallVarint(), item.list(ByteReader::zigzag)) == null);
@@ -67,7 +73,9 @@ record HomeRemains(
                 .varint(unearned)
                 .varint(certainPosition)
                 .varint(moves)
-                .varint(repairedBefore);
+                .varint(repairedBefore)
+                .varint(lastId)
+                .bool(hasGiantLine);
         out.list(logParts, FormerHome::writeTo);
         out.list(
                 epochs.entrySet(),

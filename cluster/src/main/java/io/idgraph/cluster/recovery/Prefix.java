@@ -14,8 +14,13 @@ sealed interface Prefix {
     /** By which it is longer than another. Entries from before a loss count as they were given out. */
     long rank();
 
-    /** The log is best, since the tenant then keeps it, and has none of a failed command's causes in its records. */
-    record OfLog(HomeLog log) implements Prefix {
+    /**
+     * The log is best, since the tenant then keeps it, and has none of a failed command's causes in its records.
+     *
+     * @param keepsIds false if it begins before the fourth edition and the tenant has set its giant line. The IDs of a
+     *     split's pieces then depended on that line, which is not logged
+     */
+    record OfLog(HomeLog log, boolean keepsIds) implements Prefix {
         @Override
         public long end() {
             return log.home().logEnd();

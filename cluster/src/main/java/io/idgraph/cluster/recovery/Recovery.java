@@ -184,8 +184,9 @@ final class Recovery {
         int partitions =
                 Optional.ofNullable(remains.policy()).map(Policy::partitions).orElse(1);
         return switch (prefix) {
-            case Prefix.OfLog(HomeLog log) ->
-                makeStandIn(partitions, remains.bytes()).thenCompose(made -> replay(made, log));
+            case Prefix.OfLog(HomeLog log, boolean keepsIds) ->
+                makeStandIn(partitions, remains.bytes())
+                        .thenCompose(made -> replay(made, keepsIds ? log : new RenumberedLog(log)));
             case Prefix.OfRecords(HomeRemains home) ->
                 patience.with(() -> standIns.makeBeside(tenant, home.shard(), context.deadline()))
                         .thenApply(this::noteStandIn)

@@ -55,8 +55,9 @@ record RecoveryPlan(
                                     || home.epochs().size() == 1
                                     || remains.bytes() <= SMALL_BYTES
                                     || !remains.recordsAgree());
-                    if (fitsReplay) {
-                        prefixes.add(new Prefix.OfLog(log));
+                    boolean keepsIds = fitsReplay && !(first.get().link().isNone() && home.hasGiantLine());
+                    if (keepsIds) {
+                        prefixes.add(new Prefix.OfLog(log, true));
                     }
                     if (remains.recordsAgree()) {
                         prefixes.add(new Prefix.OfRecords(home));
@@ -64,6 +65,9 @@ record RecoveryPlan(
                     // The archive's entries were committed, so they win a tie with uncertain ones.
                     ofArchive.ifPresent(prefix -> prefixes.add(
                             home.unearned() > 0 && prefix.end() != home.logEnd() ? 0 : prefixes.size(), prefix));
+                    if (fitsReplay && !keepsIds) {
+                        prefixes.add(new Prefix.OfLog(log, false));
+                    }
                     return prefixes.stream()
                             .reduce((best, next) -> next.rank() > best.rank() ? next : best)
                             .orElse(null);
@@ -101,7 +105,11 @@ record RecoveryPlan(
 
     /** Whether no position is lost. */
     boolean isWhole() {
-        return prefix != null && prefix.rank() >= furthest && doubt == null;
+        return prefix != null && prefix.rank() >= furthest && doubt == null && !renumbers();
+    }
+
+    private boolean renumbers() {
+        return prefix instanceof Prefix.OfLog of && !of.keepsIds();
     }
 
     /** Throws, with what the operator can do, unless the request allows the plan. */
@@ -119,7 +127,10 @@ record RecoveryPlan(
             throw new ServiceException(
                     Failure.CONFLICT,
                     "the tenant can come back up to position " + prefix.rank()
-                            + (prefix.rank() < furthest ? ", but had reached " + furthest : ", but " + doubt)
+                            + (prefix.rank() < furthest
+                                    ? ", but had reached " + furthest
+                                    : doubt == null ? "" : ", but " + doubt)
+                            + (renumbers() ? "; its log is from before 0.5.0, so every profile gets a new ID" : "")
                             + (flaw == null ? "" : "; " + flaw)
                             + ". Accept that loss with --yes, or over HTTP with accept_loss. The old records are then kept");
         }

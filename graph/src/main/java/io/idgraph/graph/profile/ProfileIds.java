@@ -35,6 +35,11 @@ public final class ProfileIds {
         return (1 + leapSeconds % SERIES_COUNT) << NUMBER_BITS | number;
     }
 
+    /** A counter past this one, and past what lost entries can have added. Its series is the last, so it is above any earlier. */
+    public static long farPast(long counter) {
+        return SERIES_COUNT << NUMBER_BITS | (numberOf(counter) + (1L << Integer.SIZE));
+    }
+
     /** 0 until the tenant has leapt. */
     public static long seriesOf(long counter) {
         return counter >>> NUMBER_BITS;
