@@ -10,7 +10,7 @@ It was known that the order of a profile's members could differ for that reason,
 Entries of the first three editions keep their order, since their results may not change. An archive has no such entries, but `tenant recover` can replay them.
 
 **Old logs.** The giant line's moves were never in a tenant's log, so no replay can find the old order. If the line was ever set, a log that begins in an earlier edition now comes after the records and the archive.
-When only that log is left, the operator must agree, and the replay begins with a gap past all the old IDs. An old ID then gets 404, and never a stranger. `OldSplitsRecoveryTest` has both cases.
+When only that log is left, the operator must agree, and the replay begins with a gap past all the old IDs. An old ID then gets 404, and never a stranger. `OldSplitsRecoveryTest` has both cases. It checks which source is taken: eight random logs of the second edition gave no swap, so the fault there is known only by reasoning.
 
 | Rejected | Why |
 |---|---|

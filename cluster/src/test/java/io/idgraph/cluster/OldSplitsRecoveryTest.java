@@ -52,7 +52,11 @@ class OldSplitsRecoveryTest extends LossFixture {
                         new Address(tenant.home(), tenant.id()).request().i64(tenant.seed()));
         cluster.awaitSetAside(true);
 
-        assertThat(profilesOf(recover(RecoveryRequest.EXACT)))
+        TenantEntry recovered = recover(RecoveryRequest.EXACT);
+
+        // Only a replay would have brought the log along.
+        assertFeedsAreGone(recovered, 1);
+        assertThat(profilesOf(recovered))
                 .extracting(ProfileView::id)
                 .isEqualTo(before.stream().map(ProfileView::id).toList());
     }
