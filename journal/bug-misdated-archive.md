@@ -15,3 +15,13 @@ Dates still add objects, since a shard that has gone back gives some numbers out
 | Reading every object | A week's log, where a day's is needed |
 
 Pruning still goes by dates, but only by an agreed clock, and never inside `--keep`. `MisdatedArchiveTest` has the cases.
+
+**Settled later: numbers are never given out twice, and dates select nothing.** A shard that may have gone back marks its count as in doubt, and its leader lists the
+shard's objects once before it writes the next. When pruning would take a shard's last object, it leaves an empty one with the same number.
+
+| Rejected | Why |
+|---|---|
+| The shard's generation or era in the number | A generation also rises with every 16 million entries, and a leap's era starts from a clock. Every jump would also have to be told from a missing object |
+| Listing at every change of leader | A week has 120,000 objects, and the archive would wait for the list after each failover |
+
+The first test passed without the fix, since every tenant gets a new snapshot soon after a loss. The harm shows while that snapshot is not yet whole, so the test takes it away.

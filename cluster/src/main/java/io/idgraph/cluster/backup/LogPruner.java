@@ -55,28 +55,30 @@ final class LogPruner {
 
     private void prune(long oldestSnapshot, Retention retention) {
         nextAt = Long.MAX_VALUE;
-        Futures.whenDone(pruneLogs(oldestSnapshot).thenCompose(_ -> pruneGone(retention)), (_, failure) -> {
+        Futures.whenDone(pruneLogs(oldestSnapshot, retention).thenCompose(_ -> pruneGone(retention)), (_, failure) -> {
             nextAt = context.loop().millis() + RETRY_MILLIS;
             prunedFor = failure == null ? oldestSnapshot : prunedFor;
         });
     }
 
-    private CompletableFuture<Void> pruneLogs(long oldestSnapshot) {
+    private CompletableFuture<Void> pruneLogs(long oldestSnapshot, Retention retention) {
         long before = oldestSnapshot - LogObjectName.CLOCK_MARGIN_MILLIS;
         return LogObjectName.shards(archive, cluster)
-                .thenCompose(shards -> Sweep.over(shards, SHARDS_AT_ONCE, shard -> pruneLog(shard, before)));
+                .thenCompose(shards ->
+                        Sweep.over(shards, SHARDS_AT_ONCE, shard -> pruneLog(shard, before, retention.nowMillis())));
     }
 
     /** Strictly from the start, since a hole that an interrupted pass left would pass for damage. */
-    private CompletableFuture<Void> pruneLog(int shard, long beforeMillis) {
-        return LogObjectName.list(archive, cluster, shard)
-                .thenCompose(names -> Sweep.over(
-                        names.stream()
-                                .sorted(Comparator.comparingLong(LogObjectName::sequence))
-                                .takeWhile(name -> name.millis() < beforeMillis)
-                                .toList(),
-                        1,
-                        name -> archive.delete(name.text())));
+    private CompletableFuture<Void> pruneLog(int shard, long beforeMillis, long nowMillis) {
+        return LogObjectName.list(archive, cluster, shard).thenCompose(names -> {
+            List<LogObjectName> old = names.stream()
+                    .sorted(Comparator.comparingLong(LogObjectName::sequence))
+                    .takeWhile(name -> name.millis() < beforeMillis)
+                    .toList();
+            boolean takesLast = !old.isEmpty() && old.size() == names.size();
+            return (takesLast ? old.getLast().keepNumber(archive, nowMillis) : CompletableFuture.completedFuture(null))
+                    .thenCompose(_ -> Sweep.over(old, 1, name -> archive.delete(name.text())));
+        });
     }
 
     private CompletableFuture<Void> pruneGone(Retention retention) {

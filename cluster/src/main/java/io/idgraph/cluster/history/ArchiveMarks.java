@@ -27,20 +27,22 @@ public final class ArchiveMarks {
      * What one upload has added. One for another cluster ID voids all that came before.
      *
      * @param objects how many the shard has written under that ID
+     * @param isCounted whether that number goes back to a listing of the archive
      */
-    public record Update(long cluster, long objects, Collection<Span> spans) {
+    public record Update(long cluster, long objects, boolean isCounted, Collection<Span> spans) {
         public static Update read(ByteReader in) {
-            return new Update(in.i64(), in.varint(), in.list(Span::read));
+            return new Update(in.i64(), in.varint(), in.bool(), in.list(Span::read));
         }
 
         public ByteWriter writeTo(ByteWriter out) {
-            return out.i64(cluster).varint(objects).list(spans, Span::writeTo);
+            return out.i64(cluster).varint(objects).bool(isCounted).list(spans, Span::writeTo);
         }
     }
 
     private final SortedMap<Integer, Span> spans = new TreeMap<>();
     private long cluster = NO_ARCHIVE;
     private long objects;
+    private boolean isCounted;
     private int resets;
 
     public long cluster() {
@@ -49,6 +51,16 @@ public final class ArchiveMarks {
 
     public long objectsUnder(long clusterId) {
         return clusterId == cluster ? objects : 0;
+    }
+
+    /** If not, the archive may have objects that the shard has forgotten, whose numbers must not be given out again. */
+    public boolean isCounted() {
+        return isCounted;
+    }
+
+    /** For a shard that may have gone back. */
+    public void doubtCount() {
+        isCounted = false;
     }
 
     public Collection<Span> spans() {
@@ -68,16 +80,18 @@ public final class ArchiveMarks {
         if (update.cluster() != cluster) {
             cluster = update.cluster();
             objects = 0;
+            isCounted = false;
             spans.clear();
             resets++;
         }
         objects = Math.max(objects, update.objects());
+        isCounted |= update.isCounted();
         for (Span span : update.spans()) {
             spans.merge(span.tenant(), span, (known, next) -> next.through() > known.through() ? next : known);
         }
     }
 
     public Update all() {
-        return new Update(cluster, objects, spans.values());
+        return new Update(cluster, objects, isCounted, spans.values());
     }
 }

@@ -131,16 +131,13 @@ public final class ArchivedLog {
                         .toList());
     }
 
-    /** The numbers say which may follow a snapshot. The dates add those that a shard has numbered again after a loss. */
+    /** Only the numbers say which may follow a snapshot, since any clock can be wrong. */
     private static List<LogObjectName> after(Collection<Start> starts, int shard, List<LogObjectName> names) {
         long first = starts.stream()
                 .mapToLong(start -> start.logBefore().objectsOf(shard))
                 .min()
                 .orElse(Long.MAX_VALUE);
-        long oldest = starts.stream().mapToLong(Start::millis).min().orElse(Long.MAX_VALUE);
-        return names.stream()
-                .filter(name -> name.sequence() >= first || name.millis() >= oldest - LogObjectName.CLOCK_MARGIN_MILLIS)
-                .toList();
+        return names.stream().filter(name -> name.sequence() >= first).toList();
     }
 
     private void noteMissing(List<LogObjectName> ofShard) {

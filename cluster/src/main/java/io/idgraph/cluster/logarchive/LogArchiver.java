@@ -138,13 +138,26 @@ public final class LogArchiver {
         /** The replicas hold the log for the archive only once the shard's marks name it. */
         private CompletableFuture<Boolean> ship() {
             if (shard.histories().archived().cluster() != wantedCluster()) {
-                return shard.propose(new ArchiveMarks.Update(wantedCluster(), 0, List.of()))
+                return shard.propose(new ArchiveMarks.Update(wantedCluster(), 0, false, List.of()))
                         .thenApply(_ -> true);
             }
             Archives.Destination destination = archives.destination();
-            return destination == null
-                    ? CompletableFuture.completedFuture(false)
-                    : new Shipment(context, shard, destination, arrivals).send();
+            if (destination == null) {
+                return CompletableFuture.completedFuture(false);
+            }
+            return shard.histories().archived().isCounted()
+                    ? new Shipment(context, shard, destination, arrivals).send()
+                    : countObjects(destination).thenApply(_ -> true);
+        }
+
+        private CompletableFuture<Void> countObjects(Archives.Destination destination) {
+            return LogObjectName.list(destination.archive(), destination.cluster(), shard.id())
+                    .thenApply(names -> names.stream()
+                            .mapToLong(name -> name.sequence() + 1)
+                            .max()
+                            .orElse(0))
+                    .thenCompose(objects ->
+                            shard.propose(new ArchiveMarks.Update(destination.cluster(), objects, true, List.of())));
         }
 
         String describe() {

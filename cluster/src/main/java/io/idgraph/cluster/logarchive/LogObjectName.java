@@ -2,8 +2,10 @@ package io.idgraph.cluster.logarchive;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Layout;
+import io.idgraph.wire.ByteWriter;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -14,7 +16,7 @@ import java.util.stream.Collectors;
  * Names one of a shard's objects in the archived log. Names sort by time.
  *
  * @param millis by the cluster's clock, when it was written
- * @param sequence how many objects the shard had written before, so that a missing one shows
+ * @param sequence how many objects the shard had written before, so that a missing one shows. It never goes back
  * @param nonce keeps apart the objects of two leaders
  */
 public record LogObjectName(long cluster, int shard, long millis, long sequence, int nonce) {
@@ -53,6 +55,13 @@ public record LogObjectName(long cluster, int shard, long millis, long sequence,
         return ofShard.stream()
                 .filter(name -> name.sequence() > first && !sequences.contains(name.sequence() - 1))
                 .toList();
+    }
+
+    /** Writes an object without records, so that the number stays taken once this one is deleted. */
+    public CompletableFuture<Void> keepNumber(Archive archive, long nowMillis) {
+        return archive.put(
+                new LogObjectName(cluster, shard, nowMillis, sequence, nonce).text(),
+                new LogObject(Map.of(), new ByteWriter().reader()).encode());
     }
 
     public String lackOfPredecessorIn(Archive archive) {

@@ -10,6 +10,7 @@ import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashMap;
@@ -51,12 +52,10 @@ final class Shipment {
 
     /** Gives whether the object was full, so that more may be waiting. */
     CompletableFuture<Boolean> send() {
-        long sequence = marks.objectsUnder(destination.cluster());
-        return gather().thenCompose(_ -> upload(sequence))
-                .thenCompose(_ -> spans.isEmpty()
+        return gather().thenCompose(_ -> upload())
+                .thenCompose(objects -> spans.isEmpty()
                         ? CompletableFuture.completedFuture(null)
-                        : shard.propose(new ArchiveMarks.Update(
-                                destination.cluster(), owners.isEmpty() ? sequence : sequence + 1, spans.values())))
+                        : shard.propose(new ArchiveMarks.Update(destination.cluster(), objects, false, spans.values())))
                 .thenApply(_ -> records.size() >= BYTES_WANTED);
     }
 
@@ -74,9 +73,14 @@ final class Shipment {
         });
     }
 
-    private CompletableFuture<Void> upload(long sequence) {
+    /** Gives how many objects the shard has then written. */
+    private CompletableFuture<Long> upload() {
+        if (!marks.isCounted()) {
+            throw ServiceException.tryOtherNode();
+        }
+        long sequence = marks.objectsUnder(destination.cluster());
         if (owners.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
+            return CompletableFuture.completedFuture(sequence);
         }
         var name = new LogObjectName(
                 destination.cluster(),
@@ -84,7 +88,10 @@ final class Shipment {
                 context.directory().roughMillis(),
                 sequence,
                 context.loop().random().nextInt());
-        return destination.archive().put(name.text(), new LogObject(owners, records.reader()).encode());
+        return destination
+                .archive()
+                .put(name.text(), new LogObject(owners, records.reader()).encode())
+                .thenApply(_ -> sequence + 1);
     }
 
     private void add(HistoryRecord record) {

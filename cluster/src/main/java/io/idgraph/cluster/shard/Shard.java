@@ -350,11 +350,13 @@ public final class Shard implements StateMachine {
             leapPast(seconds);
         }
         closure = Objects.requireNonNull(leap).seconds();
+        histories.archived().doubtCount();
     }
 
     @Override
     public void resumeAfterDoubt(int seconds, long random) {
         leapPast(seconds);
+        histories.archived().doubtCount();
     }
 
     @Override

@@ -44,12 +44,12 @@ class HistoryTest {
     @Test
     void recordsStayUntilTheyAreArchivedOrPassTheCap() {
         History history = history();
-        marks.apply(new ArchiveMarks.Update(7, 0, List.of()));
+        marks.apply(new ArchiveMarks.Update(7, 0, true, List.of()));
         append(history, 1, 1, 25);
         history = restored(history);
         assertThat(history.keeps(1, 0)).isTrue();
 
-        marks.apply(new ArchiveMarks.Update(7, 1, List.of(new ArchiveMarks.Span(1, 0, 10))));
+        marks.apply(new ArchiveMarks.Update(7, 1, true, List.of(new ArchiveMarks.Span(1, 0, 10))));
         append(history, 1, 26, 30);
         assertThat(history.droppedThrough().get(1)).isBetween(1L, 10L);
 
