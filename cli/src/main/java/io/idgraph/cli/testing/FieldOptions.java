@@ -40,6 +40,14 @@ final class FieldOptions {
     private FieldLoad.Shape shape = FieldLoad.Shape.MIXED;
 
     @Option(
+            names = "--mix",
+            paramLabel = "MIX",
+            description =
+                    "plain (the default): links of cookies and logins. varied: also emails, national phone numbers,"
+                            + " unlinks, holds, one very busy cookie, and long visits. Give the backfill the same.")
+    private FieldTraffic.Mix mix = FieldTraffic.Mix.PLAIN;
+
+    @Option(
             names = "--lookup-rate",
             paramLabel = "N",
             description = "Single lookups a second, from all drivers. Default: 2 for every 15 events.")
@@ -106,7 +114,7 @@ final class FieldOptions {
                 load.schedule().drivers() == 1 || (start != null && traffic.round() > 0),
                 "several drivers need one --start, and a --round after a backfill with --seconds 0");
         return target.run(terminal, (api, _, _) -> {
-            var bench = new FieldBench(api, population, terminal::remark);
+            var bench = new FieldBench(api, population, mix, terminal::remark);
             if (traffic.round() == 0) {
                 bench.backfill(spread);
             }
@@ -164,7 +172,7 @@ final class FieldOptions {
         return report(FieldFigures.ofWholeRun(tally), terminal) ? Exit.OK : Exit.FAILED;
     }
 
-    private static void dump(Population population, FieldLoad load, int round, Path file) throws IOException {
+    private void dump(Population population, FieldLoad load, int round, Path file) throws IOException {
         FieldLoad.Schedule schedule = load.schedule();
         try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
             var people = new KnownVisitors(population);
@@ -172,7 +180,7 @@ final class FieldOptions {
                 out.write(people.batch(batch).events());
             }
             long seconds = schedule.warmUp().plus(schedule.timed()).toSeconds();
-            new FieldTraffic(population, round, schedule.driver())
+            new FieldTraffic(population, mix, round, schedule.driver())
                     .writeTo(out, Math.round(seconds * load.writes().perSecond() / schedule.drivers()));
         }
     }

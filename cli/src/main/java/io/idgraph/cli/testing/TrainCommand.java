@@ -7,6 +7,7 @@ import io.idgraph.testkit.field.FieldBench;
 import io.idgraph.testkit.field.FieldLoad;
 import io.idgraph.testkit.history.Violations;
 import io.idgraph.testkit.http.Api;
+import io.idgraph.testkit.traffic.FieldTraffic;
 import io.idgraph.testkit.traffic.Population;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,7 +48,7 @@ public final class TrainCommand implements Callable<Integer> {
             cluster.growTo(LocalCluster.FOUNDERS);
             var violations = new Violations();
             try (Api api = cluster.connect()) {
-                var bench = new FieldBench(api, POPULATION, terminal::remark);
+                var bench = new FieldBench(api, POPULATION, FieldTraffic.Mix.VARIED, terminal::remark);
                 bench.backfill(SPREAD_TENANTS);
                 bench.run(load(), 0, violations);
             }

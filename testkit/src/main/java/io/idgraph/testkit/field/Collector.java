@@ -147,12 +147,13 @@ final class Collector {
     }
 
     private void acknowledged(Event event, Result result, long now) {
-        // Requests overtake each other, but no link of this traffic is ever retracted or held, so none is stale.
-        if (!result.status().equals("applied") || result.position() <= 0) {
+        if (!event.visit().allows(result.status()) || result.position() <= 0) {
             run.violated(Promise.EXPLICIT, event.visit().visitor() + " got " + result);
             return;
         }
-        event.visit().acknowledged(result.position(), event.signedIn());
+        if (result.status().equals("applied")) {
+            event.visit().applied(result.position(), event.step());
+        }
         Run.Positions positions = run.positionsOf(event.tenant());
         if (result.position() > positions.acknowledged) {
             positions.acknowledged = result.position();

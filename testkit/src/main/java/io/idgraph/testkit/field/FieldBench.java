@@ -19,6 +19,7 @@ import io.idgraph.testkit.traffic.FieldTraffic;
 import io.idgraph.testkit.traffic.KnownVisitors;
 import io.idgraph.testkit.traffic.Population;
 import io.idgraph.testkit.traffic.Tenant;
+import io.idgraph.testkit.traffic.Visitor;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -42,11 +43,13 @@ public final class FieldBench {
 
     private final Api api;
     private final Population population;
+    private final FieldTraffic.Mix mix;
     private final Consumer<String> progress;
 
-    public FieldBench(Api api, Population population, Consumer<String> progress) {
+    public FieldBench(Api api, Population population, FieldTraffic.Mix mix, Consumer<String> progress) {
         this.api = api;
         this.population = population;
+        this.mix = mix;
         this.progress = progress;
     }
 
@@ -59,6 +62,9 @@ public final class FieldBench {
         Workers.forEach(IntStream.range(0, tenants.size()).boxed().toList(), CALLS_AT_ONCE, rank -> {
             Tenant tenant = tenants.get(rank);
             int slices = (int) Math.ceil(SLICES_PER_NODE * tenant.people() / peoplePerNode);
+            if (mix == FieldTraffic.Mix.VARIED) {
+                api.require(Request.phoneRegion(tenant.name(), Visitor.PHONE_REGION));
+            }
             api.require(Request.partitions(tenant.name(), rank < spread ? Math.max(SLICES_PER_NODE, slices) : 1));
         });
         var people = new KnownVisitors(population);
@@ -74,7 +80,7 @@ public final class FieldBench {
 
     public Tally run(FieldLoad load, int round, Violations violations, WaitLog waits) throws IOException {
         FieldLoad.Schedule schedule = load.schedule();
-        var traffic = new FieldTraffic(population, round, schedule.driver());
+        var traffic = new FieldTraffic(population, mix, round, schedule.driver());
         var positions = new ConcurrentHashMap<String, Run.Positions>();
         var router = new Router(api);
         Workers.forEach(population.tenants(), CALLS_AT_ONCE, tenant -> {

@@ -158,7 +158,8 @@ final class LookupSender {
         int sizeMax = switch (visit.kind()) {
             case UNKNOWN -> 0;
             case ANONYMOUS -> 1;
-            case SIGNS_IN -> Integer.MAX_VALUE;
+            case RETRACTED -> asOf >= visit.unlinkedAt() ? 1 : Integer.MAX_VALUE;
+            case SIGNS_IN, GIVES_EMAIL, GIVES_PHONE, HAS_GUEST -> Integer.MAX_VALUE;
         };
         if (asOf < lookup.floor()) {
             run.violated(Promise.FRESH, describe(lookup, answer));

@@ -33,7 +33,7 @@ final class ReadBack {
             response.json().path("identifiers").forEach(member -> members.add(member.asText()));
             if (!members.containsAll(List.of(visitor.cookie(), visitor.login()))) {
                 run.violated(Promise.SAVED, visitor.cookie() + " was linked, yet resolves to " + response);
-            } else if (members.stream().anyMatch(member -> Visitor.personOf(member) != visitor.person())) {
+            } else if (!members.stream().allMatch(visitor::owns)) {
                 run.violated(Promise.PREFIX, members + " mixes people whom no event linked");
             }
         });

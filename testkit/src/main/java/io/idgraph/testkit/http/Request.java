@@ -31,6 +31,10 @@ public record Request(String method, String target, byte[] body) {
         return new Request("PUT", path(tenant), Json.bytes(Map.of("partitions", partitions)));
     }
 
+    public static Request phoneRegion(String tenant, String region) {
+        return new Request("PUT", path(tenant), Json.bytes(Map.of("phone_region", region)));
+    }
+
     public static Request decommission(String node) {
         return new Request("POST", "/v1/nodes/" + node + "/decommission", new byte[0]);
     }

@@ -17,48 +17,85 @@ public final class FieldTraffic {
     public static final int ROUNDS = 250;
     public static final double LOOKUPS_PER_EVENT = 2 / 15.0;
 
-    private static final int VISITS_AT_ONCE = 20_000;
     private static final int EVENTS_PER_VISIT = 10;
     private static final int NEWCOMER_PERCENT = 40;
     private static final int ANONYMOUS_PERCENT = 15;
     private static final int LATE_SIGN_IN_PERCENT = 5;
     private static final int EVENTS_BEFORE_LATE_SIGN_IN = 2;
+    private static final int EMAIL_PERCENT = 20;
+    private static final int PHONE_PERCENT = 10;
+    private static final int ROBOT_PERCENT = 10;
     private static final int UNKNOWN_PERCENT = 20;
     private static final long MILLIS_PER_ROUND = 1_000_000_000;
 
+    /** Which kinds of visit there are. */
+    public enum Mix {
+        /** Only links of cookies and logins. */
+        PLAIN(20_000),
+        /**
+         * Visits last 15 times as long. Of 100 that sign in, 20 also name an email, 10 a national phone number, one has a
+         * guest sign in later, and one is retracted. One robot sends a tenth of all events.
+         */
+        VARIED(300_000);
+
+        private final int visitsAtOnce;
+
+        Mix(int visitsAtOnce) {
+            this.visitsAtOnce = visitsAtOnce;
+        }
+    }
+
     /** An event of a visit, as a line of JSON. */
-    public record Event(Visit visit, boolean signedIn, byte[] line) {
+    public record Event(Visit visit, Visit.Step step, byte[] line) {
         public String tenant() {
             return visit.visitor().tenant().name();
         }
     }
 
     private final Population population;
-    private final AtomicReferenceArray<@Nullable Visit> visits = new AtomicReferenceArray<>(VISITS_AT_ONCE);
+    private final AtomicReferenceArray<@Nullable Visit> visits;
+    private final Mix mix;
+    private final Visit robot;
     private final SplittableRandom eventDice;
     private final SplittableRandom lookupDice;
     private long ts;
 
     /** Each round and each driver has visits of its own, and a later round has later times. */
-    public FieldTraffic(Population population, int round, int driver) {
+    public FieldTraffic(Population population, Mix mix, int round, int driver) {
         if (round < 0 || round >= ROUNDS) {
             throw new IllegalArgumentException("the round must be below " + ROUNDS);
         }
         this.population = population;
+        this.mix = mix;
+        this.visits = new AtomicReferenceArray<>(mix.visitsAtOnce);
+        long seed = population.seed();
+        this.robot = new Visit(
+                new Visitor(population.tenants().getFirst(), Scramble.mix(seed, -1), Scramble.mix(seed, -2)),
+                Visit.Kind.SIGNS_IN,
+                0);
         this.eventDice = new SplittableRandom(Scramble.mix(Scramble.mix(population.seed(), round), driver));
         this.lookupDice = eventDice.split();
         this.ts = Backfill.FIRST_TS + round * MILLIS_PER_ROUND;
     }
 
     public Event nextEvent() {
-        int slot = eventDice.nextInt(VISITS_AT_ONCE);
+        Visit visit = isRobots(eventDice) ? robot : nextVisit();
+        Visit.Step step = visit.nextStep();
+        return new Event(visit, step, visit.visitor().event(++ts, step));
+    }
+
+    private boolean isRobots(SplittableRandom dice) {
+        return mix == Mix.VARIED && dice.nextInt(100) < ROBOT_PERCENT;
+    }
+
+    private Visit nextVisit() {
+        int slot = eventDice.nextInt(visits.length());
         Visit visit = visits.get(slot);
-        if (visit == null || eventDice.nextInt(EVENTS_PER_VISIT) == 0) {
+        if (visit == null || eventDice.nextInt(EVENTS_PER_VISIT) == 0 || visit.isOver()) {
             visit = newVisit();
             visits.set(slot, visit);
         }
-        boolean signedIn = visit.nextIsSignedIn();
-        return new Event(visit, signedIn, visit.visitor().event(++ts, signedIn));
+        return visit;
     }
 
     /** Whose cookie to look up: a current visitor's, or one of the backfill where no events flow, or nobody's. */
@@ -67,12 +104,12 @@ public final class FieldTraffic {
             Tenant tenant = population.pick(lookupDice.nextLong());
             return new Visit(new Visitor(tenant, lookupDice.nextLong(), lookupDice.nextLong()), Visit.Kind.UNKNOWN, 0);
         }
-        Visit current = visits.get(lookupDice.nextInt(VISITS_AT_ONCE));
+        Visit current = isRobots(lookupDice) ? robot : visits.get(lookupDice.nextInt(visits.length()));
         if (current != null) {
             return current;
         }
         var earlier = new Visit(KnownVisitors.any(population, lookupDice), Visit.Kind.SIGNS_IN, 0);
-        earlier.acknowledged(0, true);
+        earlier.applied(0, Visit.Step.LOGIN);
         return earlier;
     }
 
@@ -98,6 +135,19 @@ public final class FieldTraffic {
             return new Visit(visitor, Visit.Kind.ANONYMOUS, 0);
         }
         boolean late = dice < ANONYMOUS_PERCENT + LATE_SIGN_IN_PERCENT;
-        return new Visit(visitor, Visit.Kind.SIGNS_IN, late ? EVENTS_BEFORE_LATE_SIGN_IN : 0);
+        return new Visit(
+                visitor, mix == Mix.PLAIN ? Visit.Kind.SIGNS_IN : variedKind(), late ? EVENTS_BEFORE_LATE_SIGN_IN : 0);
+    }
+
+    private Visit.Kind variedKind() {
+        int dice = eventDice.nextInt(100);
+        if (dice < EMAIL_PERCENT + PHONE_PERCENT) {
+            return dice < EMAIL_PERCENT ? Visit.Kind.GIVES_EMAIL : Visit.Kind.GIVES_PHONE;
+        }
+        return switch (dice - EMAIL_PERCENT - PHONE_PERCENT) {
+            case 0 -> Visit.Kind.HAS_GUEST;
+            case 1 -> Visit.Kind.RETRACTED;
+            default -> Visit.Kind.SIGNS_IN;
+        };
     }
 }

@@ -42,7 +42,8 @@ public final class KnownVisitors implements Traffic {
         var lines = new ByteArrayOutputStream();
         for (int person = slice.first(); person < slice.end(); person++) {
             for (int browser = 0; browser < BROWSERS_EACH; browser++) {
-                lines.writeBytes(Visitor.known(slice.tenant(), person, browser).event(Backfill.FIRST_TS, true));
+                lines.writeBytes(
+                        Visitor.known(slice.tenant(), person, browser).event(Backfill.FIRST_TS, Visit.Step.LOGIN));
             }
         }
         int events = (slice.end() - slice.first()) * BROWSERS_EACH;

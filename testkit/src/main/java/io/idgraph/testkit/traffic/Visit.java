@@ -5,12 +5,30 @@ public final class Visit {
     /** A position or a count that is never reached. */
     public static final long NEVER = Long.MAX_VALUE;
 
+    private static final int LINKS_BEFORE_CHANGE = 3;
+
     /** What a lookup of the cookie could ever show. */
     public enum Kind {
         /** No event names it. */
         UNKNOWN,
         ANONYMOUS,
-        SIGNS_IN
+        SIGNS_IN,
+        GIVES_EMAIL,
+        GIVES_PHONE,
+        /** Somebody else signs in on the same browser. */
+        HAS_GUEST,
+        /** It ends with an unlink of its cookie and login. */
+        RETRACTED
+    }
+
+    /** What one event says of the visit's cookie. */
+    public enum Step {
+        ANONYMOUS,
+        LOGIN,
+        LOGIN_AND_EMAIL,
+        LOGIN_AND_PHONE,
+        GUEST,
+        UNLINK
     }
 
     private final Visitor visitor;
@@ -18,6 +36,8 @@ public final class Visit {
     private int eventsBeforeSignIn;
     private volatile long savedAt = NEVER;
     private volatile long linkedAt = NEVER;
+    private volatile long unlinkedAt = NEVER;
+    private volatile boolean isOver;
 
     Visit(Visitor visitor, Kind kind, int eventsBeforeSignIn) {
         this.visitor = visitor;
@@ -40,20 +60,54 @@ public final class Visit {
 
     /** From this position on, the cookie is with its login. */
     public long linkedAt() {
-        return linkedAt;
+        return isOver ? NEVER : linkedAt;
+    }
+
+    /** From this position on, the cookie is alone again. */
+    public long unlinkedAt() {
+        return unlinkedAt;
+    }
+
+    /** Requests overtake each other, so a guest may come first and a link after its unlink. Two people may draw one phone. */
+    public boolean allows(String status) {
+        return switch (status) {
+            case "applied" -> true;
+            case "held" -> kind == Kind.HAS_GUEST || kind == Kind.GIVES_PHONE;
+            case "stale", "duplicate" -> kind == Kind.RETRACTED;
+            default -> false;
+        };
     }
 
     /** Only one thread may call this. */
     @SuppressWarnings("NonAtomicVolatileUpdate")
-    public void acknowledged(long position, boolean signedIn) {
+    public void applied(long position, Step step) {
+        if (step == Step.UNLINK) {
+            unlinkedAt = position;
+            return;
+        }
         savedAt = Math.min(savedAt, position);
-        if (signedIn) {
+        if (step != Step.ANONYMOUS && kind != Kind.HAS_GUEST) {
             linkedAt = Math.min(linkedAt, position);
         }
     }
 
-    /** Moves on to the visit's next event, and tells whether that has the login. */
-    boolean nextIsSignedIn() {
-        return kind == Kind.SIGNS_IN && eventsBeforeSignIn-- <= 0;
+    boolean isOver() {
+        return isOver;
+    }
+
+    Step nextStep() {
+        int linksSoFar = -eventsBeforeSignIn--;
+        if (linksSoFar < 0) {
+            return Step.ANONYMOUS;
+        }
+        isOver = kind == Kind.RETRACTED && linksSoFar == LINKS_BEFORE_CHANGE;
+        return switch (kind) {
+            case UNKNOWN, ANONYMOUS -> Step.ANONYMOUS;
+            case SIGNS_IN -> Step.LOGIN;
+            case GIVES_EMAIL -> Step.LOGIN_AND_EMAIL;
+            case GIVES_PHONE -> Step.LOGIN_AND_PHONE;
+            case HAS_GUEST -> linksSoFar < LINKS_BEFORE_CHANGE ? Step.LOGIN : Step.GUEST;
+            case RETRACTED -> isOver ? Step.UNLINK : Step.LOGIN;
+        };
     }
 }

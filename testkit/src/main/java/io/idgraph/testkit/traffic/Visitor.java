@@ -7,14 +7,20 @@ import java.util.HexFormat;
  * each carries its person's code, so any profile shows whether it mixes people.
  */
 public record Visitor(Tenant tenant, long person, long browser) {
+    public static final String PHONE_REGION = "GB";
+
     private static final byte[] TENANT = Text.bytes("{\"tenant\":\"");
-    private static final byte[] ID = Text.bytes("\",\"op\":\"link\",\"id\":\"");
+    private static final byte[] LINK = Text.bytes("\",\"op\":\"link\",\"id\":\"");
+    private static final byte[] UNLINK = Text.bytes("\",\"op\":\"unlink\",\"id\":\"");
     private static final byte[] TS = Text.bytes("\",\"ts\":");
     private static final byte[] IDENTIFIERS = Text.bytes(",\"identifiers\":[\"");
     private static final byte[] BETWEEN = Text.bytes("\",\"");
     private static final byte[] END = Text.bytes("\"]}\n");
     private static final byte[] COOKIE = Text.bytes("cookie:");
     private static final byte[] LOGIN = Text.bytes("login:");
+    private static final byte[] EMAIL = Text.bytes("email:");
+    private static final byte[] DOMAIN = Text.bytes("@example.com");
+    private static final byte[] MOBILE = Text.bytes("phone:07");
     private static final int TS_DIGITS = 13;
     private static final int LONG_DIGITS = 16;
     private static final int LOGIN_LONGS = 4;
@@ -26,8 +32,18 @@ public record Visitor(Tenant tenant, long person, long browser) {
         return new Visitor(tenant, person, Scramble.mix(person, browser));
     }
 
+    /** Whether the identifier, as the cluster lists it, is this visitor's person's. */
+    public boolean owns(String identifier) {
+        return switch (identifier.substring(0, identifier.indexOf(':'))) {
+            case "email" ->
+                identifier.equals(spellEmail(new Text(EVENT_BYTES / 4)).toString());
+            case "phone" -> identifier.equals("phone:+447" + mobileDigits());
+            default -> personOf(identifier) == person;
+        };
+    }
+
     /** The code of the person behind a login or cookie. */
-    public static long personOf(String identifier) {
+    private static long personOf(String identifier) {
         String digits = identifier.substring(identifier.indexOf(':') + 1).replace("-", "");
         long first = HexFormat.fromHexDigitsToLong(digits, 0, LONG_DIGITS);
         return identifier.startsWith("login:")
@@ -44,13 +60,20 @@ public record Visitor(Tenant tenant, long person, long browser) {
     }
 
     /** One line of JSON, which names its tenant. */
-    byte[] event(long ts, boolean signedIn) {
+    byte[] event(long ts, Visit.Step step) {
         var out = new Text(EVENT_BYTES);
         long id = Scramble.mix(browser, ts);
-        spellUuid(out.add(TENANT).add(Text.bytes(tenant.name())).add(ID), id, Scramble.mix(id));
+        spellUuid(
+                out.add(TENANT).add(Text.bytes(tenant.name())).add(step == Visit.Step.UNLINK ? UNLINK : LINK),
+                id,
+                Scramble.mix(id));
         spellCookie(out.add(TS).decimal(ts, TS_DIGITS).add(IDENTIFIERS));
-        if (signedIn) {
-            spellLogin(out.add(BETWEEN));
+        switch (step) {
+            case ANONYMOUS -> {}
+            case LOGIN, UNLINK -> spellLogin(out.add(BETWEEN));
+            case LOGIN_AND_EMAIL -> spellEmail(spellLogin(out.add(BETWEEN)).add(BETWEEN));
+            case LOGIN_AND_PHONE -> spellPhone(spellLogin(out.add(BETWEEN)).add(BETWEEN));
+            case GUEST -> new Visitor(tenant, Scramble.mix(person, browser), browser).spellLogin(out.add(BETWEEN));
         }
         return out.add(END).toBytes();
     }
@@ -65,6 +88,24 @@ public record Visitor(Tenant tenant, long person, long browser) {
             out.hex(Scramble.mix(person, -i), LONG_DIGITS);
         }
         return out;
+    }
+
+    private Text spellEmail(Text out) {
+        return out.add(EMAIL)
+                .base32(person >>> 30, 7)
+                .add('.')
+                .base32(person, 6)
+                .add(DOMAIN);
+    }
+
+    private void spellPhone(Text out) {
+        long digits = mobileDigits();
+        out.add(MOBILE).decimal(digits / 1_000_000, 3).add(' ').decimal(digits, 6);
+    }
+
+    /** The nine that follow 07. */
+    private long mobileDigits() {
+        return 700_000_000 + Math.floorMod(Scramble.mix(person), 300_000_000);
     }
 
     private static Text spellUuid(Text out, long high, long low) {

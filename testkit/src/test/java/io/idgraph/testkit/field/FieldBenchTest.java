@@ -10,6 +10,7 @@ import io.idgraph.testkit.history.Promise;
 import io.idgraph.testkit.history.Violations;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.traffic.FieldTraffic;
 import io.idgraph.testkit.traffic.Population;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -44,7 +45,7 @@ class FieldBenchTest {
     void backfill() throws IOException {
         cluster = new ModelCluster();
         api = new Api(List.of(cluster.url()), "key", null);
-        bench = new FieldBench(api, new Population(1, "t", 2, 20), _ -> {});
+        bench = new FieldBench(api, new Population(1, "t", 2, 20), FieldTraffic.Mix.PLAIN, _ -> {});
         bench.backfill(0);
         backfilled = cluster.saved();
     }
