@@ -11,9 +11,15 @@ final class Bucket {
     private Bucket() {}
 
     static byte @Nullable [] get(ByteReader bucket, byte[] name) {
+        ByteReader value = find(bucket, name);
+        return value == null ? null : value.raw(value.remaining());
+    }
+
+    /** The same, read in place. */
+    static @Nullable ByteReader find(ByteReader bucket, byte[] name) {
         while (bucket.hasMore()) {
             if (compareName(bucket, name) == 0) {
-                return bucket.blob();
+                return bucket.nested();
             }
             bucket.skip(bucket.count());
         }

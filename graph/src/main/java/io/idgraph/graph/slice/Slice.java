@@ -6,8 +6,10 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.LargeRecord;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.graph.table.OpHash;
+import io.idgraph.graph.table.PagedTable;
 import io.idgraph.graph.table.Prefetch;
 import io.idgraph.graph.table.RecordTable;
+import io.idgraph.graph.table.SharedRead;
 import io.idgraph.graph.table.SlotTable;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -189,6 +191,32 @@ public class Slice implements AutoCloseable {
 
     public byte @Nullable [] lookupEntry(long key, byte[] name) {
         return Bucket.get(store.read(Table.LOOKUP, key), name);
+    }
+
+    /** Lets other threads read the index and the profiles, until either next changes in more than its marks. */
+    public long stampProfiles() {
+        return store.profilesLock.stamp();
+    }
+
+    /** The same for the lookup table. */
+    public long stampLookupTable() {
+        return store.lookupTableLock.stamp();
+    }
+
+    /** {@link #indexEntries} for any thread. False if the stamp no longer holds. */
+    public boolean indexEntriesShared(long key, LongArrayList handles, SharedRead read) {
+        return store.index.getAllShared(key, handles, read);
+    }
+
+    /** For any thread. The record's marks may be torn. */
+    public SharedRead.Result readProfileShared(long handle, SharedRead read) {
+        return profiles.readShared(keys.profile(handle), read);
+    }
+
+    /** For any thread. */
+    public SharedRead.Result readLookupEntryShared(long key, byte[] name, SharedRead read) {
+        SharedRead.Result bucket = ((PagedTable) store.records(Table.LOOKUP)).readShared(key, read);
+        return bucket == SharedRead.Result.FOUND ? read.narrowTo(Bucket.find(read.record(), name)) : bucket;
     }
 
     public boolean hasOp(OpHash op) {

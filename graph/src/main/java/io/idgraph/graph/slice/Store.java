@@ -10,6 +10,7 @@ import io.idgraph.graph.table.PagedTable;
 import io.idgraph.graph.table.Prefetch;
 import io.idgraph.graph.table.RecordTable;
 import io.idgraph.graph.table.Records;
+import io.idgraph.graph.table.SequenceLock;
 import io.idgraph.graph.table.SlotTable;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -26,6 +27,10 @@ final class Store {
     private static final int KEYS_PER_STEP = 1 << 14;
     private static final int ALWAYS_CACHED_KEYS = 256;
 
+    // A spread tenant's lookups read only the lookup table, so they can go on while the profiles are written.
+    final SequenceLock profilesLock = new SequenceLock();
+    final SequenceLock lookupTableLock = new SequenceLock();
+
     final SlotTable index;
     final List<WriteWatcher> watchers = new ArrayList<>(0);
 
@@ -40,8 +45,12 @@ final class Store {
 
     Store(Keys keys, Memory memory) {
         this.keys = keys;
-        index = new SlotTable(memory);
-        Arrays.setAll(records, i -> i + 1 == Table.LOOKUP.ordinal() ? new PagedTable(memory) : new RecordTable(memory));
+        index = new SlotTable(memory, profilesLock);
+        Arrays.setAll(records, i -> switch (Table.values()[i + 1]) {
+            case PROFILES -> new RecordTable(memory, profilesLock);
+            case LOOKUP -> new PagedTable(memory, lookupTableLock);
+            default -> new RecordTable(memory);
+        });
     }
 
     RecordTable profiles() {

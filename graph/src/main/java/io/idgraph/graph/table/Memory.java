@@ -9,7 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * A node's pool of pages, shared by all its tables and used by one thread.
  *
  * <p>Besides whole pages it hands out halves, quarters and so on, so that a nearly empty table costs little. The pool
- * goes back to the system once nothing refers to it, which means that no table can outlive its pages.
+ * goes back to the system once nothing refers to it, which means that no table can outlive its pages. A {@link SharedRead}
+ * relies on that: a page that is freed under it can still be read, whatever it then holds.
  */
 public final class Memory {
     static final int SMALLEST_BLOCK_BYTES = 256;
@@ -24,6 +25,9 @@ public final class Memory {
     private static final Cleaner CLEANER = Cleaner.create();
 
     final Prefetch prefetch = new Prefetch();
+
+    /** For the tables that no other thread reads. */
+    final SequenceLock unshared = new SequenceLock();
 
     private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
     private final long spareBelowBytes;

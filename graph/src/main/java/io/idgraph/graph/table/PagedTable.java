@@ -25,6 +25,7 @@ public final class PagedTable implements Records {
     private static final int PAGES_PER_SPLIT = 64;
     private static final int ABSENT = -1;
 
+    private final SequenceLock lock;
     private final RecordTable pages;
     private final RecordTable singles;
     private final ByteWriter page = new ByteWriter(0);
@@ -36,8 +37,13 @@ public final class PagedTable implements Records {
     private int widthBits = WIDEST_BITS;
 
     public PagedTable(Memory memory) {
-        pages = new RecordTable(memory);
-        singles = new RecordTable(memory);
+        this(memory, memory.unshared);
+    }
+
+    public PagedTable(Memory memory, SequenceLock lock) {
+        this.lock = lock;
+        pages = new RecordTable(memory, lock);
+        singles = new RecordTable(memory, lock);
     }
 
     @Override
@@ -70,8 +76,22 @@ public final class PagedTable implements Records {
         return true;
     }
 
+    /** {@link #read} for any thread. */
+    public SharedRead.Result readShared(long key, SharedRead read) {
+        SharedRead.Result ofPage = pages.readShared(pageKey(key), read);
+        byte[] bytes = read.copy.array();
+        int at = ofPage == SharedRead.Result.FOUND ? find(key, bytes, read.length) : ABSENT;
+        if (at == ABSENT) {
+            return singles.readShared(key, read);
+        }
+        read.start = at + HEADER_BYTES;
+        read.length = end(bytes, at) - read.start;
+        return ofPage;
+    }
+
     @Override
     public void put(long key, byte[] source, int offset, int length) {
+        lock.beforeWrite();
         takeOut(key);
         if (length <= RECORD_BYTES_MAX && page.size() + HEADER_BYTES + length <= PAGE_BYTES_MAX) {
             page.i32((int) key).u8(length).raw(source, offset, length);
@@ -190,8 +210,12 @@ public final class PagedTable implements Records {
     /** Loads the key's page, and gives where its record starts there. */
     private int find(long key) {
         load(pageKey(key));
-        for (int at = 0; at < page.size(); at = end(at)) {
-            if (LittleEndian.getInt(page.array(), at) == (int) key) {
+        return find(key, page.array(), page.size());
+    }
+
+    private static int find(long key, byte[] page, int pageBytes) {
+        for (int at = 0; at < pageBytes; at = end(page, at)) {
+            if (LittleEndian.getInt(page, at) == (int) key) {
                 return at;
             }
         }
@@ -212,7 +236,11 @@ public final class PagedTable implements Records {
     }
 
     private int end(int recordStart) {
-        return recordStart + HEADER_BYTES + (page.array()[recordStart + Integer.BYTES] & 0xFF);
+        return end(page.array(), recordStart);
+    }
+
+    private static int end(byte[] page, int recordStart) {
+        return recordStart + HEADER_BYTES + (page[recordStart + Integer.BYTES] & 0xFF);
     }
 
     private long keyAt(int recordStart, long pageKey) {

@@ -2,6 +2,7 @@ package io.idgraph.graph.table;
 
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.lang.ref.Reference;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -40,6 +41,7 @@ public final class RecordTable implements Records {
     private record Counted(LargeRecord record, long bytes) {}
 
     private final Memory memory;
+    private final SequenceLock lock;
     private final SlotTable slots;
     private final Long2ObjectOpenHashMap<Counted> large = new Long2ObjectOpenHashMap<>(0);
     private final Cells.MoveListener onMove = this::followMove;
@@ -50,8 +52,13 @@ public final class RecordTable implements Records {
     private long heapBytes;
 
     public RecordTable(Memory memory) {
+        this(memory, memory.unshared);
+    }
+
+    public RecordTable(Memory memory, SequenceLock lock) {
         this.memory = memory;
-        slots = new SlotTable(memory);
+        this.lock = lock;
+        slots = new SlotTable(memory, lock);
         forgetAll(1);
     }
 
@@ -99,6 +106,33 @@ public final class RecordTable implements Records {
         return value != SlotTable.ABSENT;
     }
 
+    /** {@link #read} for any thread. The stamp is checked before each use of an address or a length. */
+    public SharedRead.Result readShared(long key, SharedRead read) {
+        // An address takes three stores, so a torn one can point anywhere.
+        if (!slots.getAllShared(key, read.slotValues, read)) {
+            return SharedRead.Result.CHANGED;
+        }
+        if (read.slotValues.isEmpty()) {
+            return SharedRead.Result.ABSENT;
+        }
+        long value = read.slotValues.getLong(0);
+        if (value == ON_HEAP) {
+            return SharedRead.Result.ON_HEAP;
+        }
+        long cell = value << ALIGNMENT_BITS;
+        int length = lengthAt(cell);
+        // The length in a cell that has been freed can reach past the end of its chunk.
+        if (!read.holds(lock)) {
+            return SharedRead.Result.CHANGED;
+        }
+        read.copy.reserve(length);
+        Native.read(cell + HEADER_BYTES, read.copy.array(), 0, length);
+        Reference.reachabilityFence(memory);
+        read.start = 0;
+        read.length = length;
+        return read.holds(lock) ? SharedRead.Result.FOUND : SharedRead.Result.CHANGED;
+    }
+
     /** The object that was put under this key, or null if the record is absent or is plain bytes. */
     public @Nullable LargeRecord live(long key) {
         Counted counted = large.isEmpty() ? null : large.get(key);
@@ -121,6 +155,7 @@ public final class RecordTable implements Records {
         Cells cells = cellsFor(recordBytes);
         boolean fits = old > ON_HEAP && cellsAt(old << ALIGNMENT_BITS) == cells;
         long cell = fits ? old << ALIGNMENT_BITS : cells.take();
+        lock.beforeWrite();
         Native.putLong(cell, key << LENGTH_BITS | length);
         Native.write(cell + HEADER_BYTES, source, offset, length);
         if (!fits) {
@@ -135,7 +170,10 @@ public final class RecordTable implements Records {
         countHeapBytes(counted.bytes);
     }
 
-    /** Overwrites part of a record that exists and is not {@link #live}. */
+    /**
+     * Overwrites part of a record that exists and is not {@link #live}. Stamps still hold afterwards, so it must change no byte
+     * that other threads use.
+     */
     public void patch(long key, int at, byte[] source, int offset, int length) {
         long value = valueOf(key);
         if (value > ON_HEAP) {

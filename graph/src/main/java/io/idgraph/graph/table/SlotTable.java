@@ -1,6 +1,7 @@
 package io.idgraph.graph.table;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.ref.Reference;
 import java.util.Arrays;
 
 /**
@@ -19,13 +20,19 @@ public final class SlotTable {
     private static final Segment[] NO_SEGMENTS = {};
 
     private final Memory memory;
+    private final SequenceLock lock;
     private Segment[] directory = NO_SEGMENTS;
     private int shift = Keys.BITS;
     private long size;
     private long bytes;
 
     public SlotTable(Memory memory) {
+        this(memory, memory.unshared);
+    }
+
+    public SlotTable(Memory memory, SequenceLock lock) {
         this.memory = memory;
+        this.lock = lock;
     }
 
     public long size() {
@@ -50,8 +57,24 @@ public final class SlotTable {
         }
     }
 
+    /** {@link #getAll} for any thread. If it returns false, the table has changed and the values may be anything. */
+    public boolean getAllShared(long key, LongArrayList out, SharedRead read) {
+        out.clear();
+        // The shift is worked out from the directory, since the two fields change apart.
+        Segment[] segments = directory;
+        Segment segment = segments.length == 0
+                ? null
+                : segments[(int) (key >>> (Keys.BITS - Integer.numberOfTrailingZeros(segments.length)))];
+        if (segment != null) {
+            segment.addValuesTo(out, key);
+        }
+        Reference.reachabilityFence(memory);
+        return read.holds(lock);
+    }
+
     public void add(long key, long value) {
         checkValue(value);
+        lock.beforeWrite();
         open();
         if (!segmentOf(key).hasRoomFor(1)) {
             grow(key);
@@ -62,6 +85,7 @@ public final class SlotTable {
 
     /** Makes room at once for this many more entries, spread evenly from {@code from} up to {@code to}. */
     public void expect(long from, long to, int count) {
+        lock.beforeWrite();
         open();
         double density = (double) count / (to - from);
         for (long key = from; key < to; ) {
@@ -85,6 +109,7 @@ public final class SlotTable {
         checkValue(newValue);
         long place = find(key, oldValue);
         if (place != Segment.NOT_FOUND) {
+            lock.beforeWrite();
             Group.set(place, key, newValue);
         }
         return place != Segment.NOT_FOUND;
@@ -95,6 +120,7 @@ public final class SlotTable {
         long place = find(key, value);
         if (place != Segment.NOT_FOUND) {
             Segment segment = segmentOf(key);
+            lock.beforeWrite();
             segment.remove(place);
             size--;
             if (segment.isSparse()) {
@@ -167,6 +193,7 @@ public final class SlotTable {
     }
 
     public void clear() {
+        lock.beforeWrite();
         for (long key = 0; key < Keys.END && directory.length > 0; key += width(segmentOf(key))) {
             segmentOf(key).free(memory);
         }
