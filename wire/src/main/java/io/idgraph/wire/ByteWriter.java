@@ -71,6 +71,10 @@ public final class ByteWriter {
     }
 
     /** The bytes alone, with no length. */
+    public static int varintSize(long value) {
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
+    }
+
     public ByteWriter raw(byte[] source, int offset, int length) {
         reserve(length);
         System.arraycopy(source, offset, bytes, size, length);

@@ -4,6 +4,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
@@ -14,45 +15,70 @@ final class Block {
     private static final int BYTES_WANTED = 4 * ScratchFile.SLOT_BYTES;
 
     private final ScratchFile scratch;
-    private final Int2LongOpenHashMap lastPositions = new Int2LongOpenHashMap(2);
-    private final Int2LongOpenHashMap weights = new Int2LongOpenHashMap(2);
+    private final Int2LongOpenHashMap lastPositions;
+    private final Int2LongOpenHashMap weights;
+    /**
+     * Three numbers for each record that the maps lack: its tenant, last position and weight. Between two appends the
+     * rules push the maps out of the cache, so they are brought up to date only when asked.
+     */
+    private final LongArrayList unindexed;
+
     private @Nullable ByteWriter inMemory;
     private ScratchFile.@Nullable Extent onDisk;
     private long weight;
     private int bytes;
+    private int records;
 
     /** See {@link ArchiveHold#hasAllOf}. */
     int archivedSinceReset = -1;
 
-    /** Its history, and each read under way. */
+    /** Its history, and each read or snapshot under way. */
     private int users = 1;
 
-    Block(ScratchFile scratch, boolean isFirst) {
-        // A history that has filled one block will fill the next.
-        inMemory = isFirst ? new ByteWriter() : new ByteWriter(BYTES_WANTED);
+    /** A block is likely to be like the one before it. */
+    Block(ScratchFile scratch, @Nullable Block previous) {
         this.scratch = scratch;
+        inMemory = previous == null ? new ByteWriter() : new ByteWriter(BYTES_WANTED);
+        int tenants = previous == null ? 2 : previous.weights().size();
+        lastPositions = new Int2LongOpenHashMap(tenants);
+        weights = new Int2LongOpenHashMap(tenants);
+        unindexed = new LongArrayList(previous == null ? 0 : 4 * previous.records);
     }
 
-    boolean hasRoomFor(HistoryRecord record) {
-        return inMemory != null && inMemory.size() + record.content().remaining() < BYTES_WANTED - 64;
+    boolean hasRoomFor(int contentBytes) {
+        return Objects.requireNonNull(inMemory).size() + contentBytes < BYTES_WANTED - 64;
     }
 
-    void add(HistoryRecord record) {
-        record.writeTo(Objects.requireNonNull(inMemory));
-        lastPositions.put(record.tenant(), record.lastPosition());
-        weights.addTo(record.tenant(), record.weight());
-        weight += record.weight();
-        bytes += record.content().remaining();
+    /** The caller writes the content to the result. */
+    ByteWriter add(int tenant, long lastPosition, int recordWeight, ChainLink link, int contentBytes) {
+        unindexed.add(tenant);
+        unindexed.add(lastPosition);
+        unindexed.add(recordWeight);
+        records++;
+        weight += recordWeight;
+        bytes += contentBytes;
         archivedSinceReset = -1;
+        return HistoryRecord.writeHead(
+                Objects.requireNonNull(inMemory), tenant, lastPosition, recordWeight, link, contentBytes);
     }
 
     /** The newest position of each tenant with a record here, and 0 for the others. */
     Int2LongMap lastPositions() {
+        index();
         return lastPositions;
     }
 
+    private void index() {
+        for (int i = 0; i < unindexed.size(); i += 3) {
+            int tenant = (int) unindexed.getLong(i);
+            lastPositions.put(tenant, unindexed.getLong(i + 1));
+            weights.addTo(tenant, unindexed.getLong(i + 2));
+        }
+        unindexed.clear();
+    }
+
     boolean hasRecordPast(IntToLongFunction positionOfTenant) {
-        return lastPositions.int2LongEntrySet().stream()
+        return lastPositions().int2LongEntrySet().stream()
                 .anyMatch(last -> last.getLongValue() > positionOfTenant.applyAsLong(last.getIntKey()));
     }
 
@@ -63,12 +89,12 @@ final class Block {
 
     /** By tenant. */
     Int2LongMap weights() {
+        index();
         return weights;
     }
 
-    /** Only while it takes records. */
-    int bytesInMemory() {
-        return Objects.requireNonNull(inMemory).size();
+    boolean isInMemory() {
+        return inMemory != null;
     }
 
     long weight() {
@@ -80,10 +106,14 @@ final class Block {
         if (inMemory != null) {
             return CompletableFuture.completedFuture(inMemory.reader());
         }
-        users++;
+        retain();
         return scratch.read(Objects.requireNonNull(onDisk))
                 .whenComplete((_, _) -> release())
                 .thenApply(ByteReader::new);
+    }
+
+    void retain() {
+        users++;
     }
 
     /** Each user calls it once. The last frees the slots. */
@@ -95,6 +125,8 @@ final class Block {
 
     /** For a block that takes no more records. It stays in memory until the disk has it, or if that fails. */
     void moveToDisk() {
+        index();
+        unindexed.trim();
         ByteWriter buffer = Objects.requireNonNull(inMemory);
         scratch.write(buffer.array(), buffer.size(), extent -> {
             onDisk = extent;

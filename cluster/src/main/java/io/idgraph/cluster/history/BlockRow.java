@@ -1,15 +1,24 @@
 package io.idgraph.cluster.history;
 
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A queue of blocks, oldest first, and what each tenant's records in it weigh. */
 final class BlockRow {
     private final ScratchFile scratch;
     private final Deque<Block> blocks = new ArrayDeque<>();
+    /** The last block, which takes the records. The two maps leave it out. */
+    private @Nullable Block open;
+
     private final Int2LongOpenHashMap weights = new Int2LongOpenHashMap();
+    /** Also for the blocks that have been removed. */
+    private final Int2LongOpenHashMap lastPositions = new Int2LongOpenHashMap();
+
     private long weight;
     private long bytes;
 
@@ -25,9 +34,9 @@ final class BlockRow {
         return blocks.stream();
     }
 
-    /** Whether the record would be the first of a block that follows others. */
-    boolean wouldGrowBy(HistoryRecord record) {
-        return !blocks.isEmpty() && !blocks.getLast().hasRoomFor(record);
+    /** Whether such a record would be the first of a block that follows others. */
+    boolean wouldGrowBy(int contentBytes) {
+        return open != null && !open.hasRoomFor(contentBytes);
     }
 
     /** Whether it has this much weight without its first block. */
@@ -40,24 +49,47 @@ final class BlockRow {
     }
 
     long weightOf(int tenant) {
-        return weights.get(tenant);
+        return weights.get(tenant) + (open == null ? 0 : open.weights().get(tenant));
     }
 
-    int bytesInLastBlock() {
-        return blocks.isEmpty() ? 0 : blocks.getLast().bytesInMemory();
+    /** Of all the records that it has ever had. */
+    long lastPositionOf(int tenant) {
+        return Math.max(
+                lastPositions.get(tenant),
+                open == null ? 0 : open.lastPositions().get(tenant));
+    }
+
+    /** Those that have ever had a record in a full block. */
+    int tenantCount() {
+        return lastPositions.size();
     }
 
     void add(HistoryRecord record) {
-        if (blocks.isEmpty()) {
-            blocks.add(new Block(scratch, true));
-        } else if (wouldGrowBy(record)) {
-            blocks.getLast().moveToDisk();
-            blocks.add(new Block(scratch, false));
+        record.writeContent(add(
+                record.tenant(),
+                record.lastPosition(),
+                record.weight(),
+                record.link(),
+                record.content().remaining()));
+    }
+
+    /** The caller writes the content to the result. */
+    ByteWriter add(int tenant, long lastPosition, int recordWeight, ChainLink link, int contentBytes) {
+        Block last = open != null && open.hasRoomFor(contentBytes) ? open : beginBlock();
+        weight += recordWeight;
+        bytes += contentBytes;
+        return last.add(tenant, lastPosition, recordWeight, link, contentBytes);
+    }
+
+    private Block beginBlock() {
+        if (open != null) {
+            weigh(open, 1);
+            lastPositions.putAll(open.lastPositions());
+            open.moveToDisk();
         }
-        blocks.getLast().add(record);
-        weights.addTo(record.tenant(), record.weight());
-        weight += record.weight();
-        bytes += record.content().remaining();
+        open = new Block(scratch, open);
+        blocks.add(open);
+        return open;
     }
 
     Block first() {
@@ -66,10 +98,18 @@ final class BlockRow {
 
     Block removeFirst() {
         Block first = blocks.removeFirst();
-        first.weights().int2LongEntrySet().forEach(own -> weights.addTo(own.getIntKey(), -own.getLongValue()));
+        if (blocks.isEmpty()) {
+            open = null;
+        } else {
+            weigh(first, -1);
+        }
         weight -= first.weight();
         bytes -= first.bytes();
         return first;
+    }
+
+    private void weigh(Block block, int sign) {
+        Int2LongMaps.fastForEach(block.weights(), own -> weights.addTo(own.getIntKey(), sign * own.getLongValue()));
     }
 
     void clear() {

@@ -5,10 +5,9 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -40,11 +39,9 @@ public final class History {
     /** The oldest of all: spared records that the sifting under way has kept. */
     private BlockRow sifted;
 
-    private final Int2LongMap droppedThrough = new Int2LongAVLTreeMap();
-    private final Int2LongMap lastPositions = new Int2LongOpenHashMap();
+    private final Int2LongMap droppedThrough = new Int2LongOpenHashMap();
     private long weightSinceSifting;
     private int sparedBlocksToSift;
-    private int openSnapshots;
     private boolean awaitsBlockToSift;
     private boolean isClosed;
 
@@ -71,11 +68,20 @@ public final class History {
     }
 
     public void append(HistoryRecord record) {
-        if (newest.wouldGrowBy(record)) {
+        record.writeContent(append(
+                record.tenant(),
+                record.lastPosition(),
+                record.weight(),
+                record.link(),
+                record.content().remaining()));
+    }
+
+    /** The caller writes exactly this much content to the result, at once. */
+    public ByteWriter append(int tenant, long lastPosition, int weight, ChainLink link, int contentBytes) {
+        if (newest.wouldGrowBy(contentBytes)) {
             dropOldBlocks();
         }
-        newest.add(record);
-        lastPositions.put(record.tenant(), record.lastPosition());
+        return newest.add(tenant, lastPosition, weight, link, contentBytes);
     }
 
     /** Stops serving what the tenant has up to this position. */
@@ -85,7 +91,7 @@ public final class History {
 
     /** Where the tenant's newest record ends, or 0. */
     public long lastPosition(int tenant) {
-        return Math.max(lastPositions.get(tenant), droppedThrough.get(tenant));
+        return Math.max(newest.lastPositionOf(tenant), droppedThrough.get(tenant));
     }
 
     /** Whether everything after this position is still here. */
@@ -135,53 +141,13 @@ public final class History {
                 .orElse(null);
     }
 
-    /** Each chunk is what was dropped (in the first chunk only), then records. */
+    /** The history goes on changing meanwhile. */
     public Snapshot snapshot() {
-        openSnapshots++;
         var dropped = new ByteWriter()
                 .list(
                         droppedThrough.int2LongEntrySet(),
                         (entry, out) -> out.varint(entry.getIntKey()).varint(entry.getLongValue()));
-        boolean hasGaps = !droppedThrough.isEmpty();
-        Iterator<Block> remaining = allBlocks().toList().iterator();
-        int lastBlockBytes = newest.bytesInLastBlock();
-        return new Snapshot() {
-            private ByteWriter header = dropped;
-            private boolean isFirst = true;
-            private @Nullable CompletableFuture<ByteReader> reading;
-
-            @Override
-            public byte @Nullable [] next() {
-                if (isFirst) {
-                    isFirst = false;
-                    reading = readAhead();
-                    if (reading == null && hasGaps) { // A history without a block may still have a gap.
-                        return header.toBytes();
-                    }
-                }
-                if (reading == null) {
-                    return null;
-                }
-                if (reading.state() != Future.State.SUCCESS) {
-                    return NOT_YET; // For ever if the block is damaged, so it is never saved.
-                }
-                ByteReader records = reading.resultNow();
-                reading = readAhead();
-                int length = reading != null ? records.remaining() : lastBlockBytes;
-                byte[] chunk = header.raw(records.array(), 0, length).toBytes();
-                header = new ByteWriter().varint(0);
-                return chunk;
-            }
-
-            private @Nullable CompletableFuture<ByteReader> readAhead() {
-                return remaining.hasNext() ? read(remaining.next()) : null;
-            }
-
-            @Override
-            public void close() {
-                openSnapshots--;
-            }
-        };
+        return new HistorySnapshot(dropped.toBytes(), allBlocks().toList(), this::read);
     }
 
     public void restore(ByteReader chunk) {
@@ -214,8 +180,8 @@ public final class History {
     private void dropOldBlocks() {
         while (!awaitsBlockToSift && maySift() && (sparedBlocksToSift > 0 || mayDropFirst())) {
             BlockRow row = sparedBlocksToSift > 0 ? spared : newest;
-            if (!mayKeepAnyOfFirst(row)) {
-                siftFirst(row, null);
+            if (sharesLeftForFirst(row).isEmpty()) {
+                siftFirst(row, new ByteWriter(0).reader());
                 continue;
             }
             CompletableFuture<ByteReader> reading = read(row.first());
@@ -244,11 +210,11 @@ public final class History {
     }
 
     private boolean maySift() {
-        return openSnapshots == 0 && !isClosed;
+        return !isClosed;
     }
 
     private long share() {
-        return weightKept / 2 / lastPositions.size();
+        return weightKept / 2 / Math.max(1, newest.tenantCount());
     }
 
     /** Of the tenant's records in this row and the newer one. */
@@ -256,29 +222,36 @@ public final class History {
         return newest.weightOf(tenant) + (row.equals(spared) ? spared.weightOf(tenant) : 0);
     }
 
-    private boolean mayKeepAnyOfFirst(BlockRow row) {
-        return row.first().weights().int2LongEntrySet().stream()
-                .anyMatch(own -> keepsAllOf.test(own.getIntKey())
-                        || weightFrom(row, own.getIntKey()) - own.getLongValue() < share());
+    /** For the tenants that may keep some of the row's first block: their share, less all that they have from it on. */
+    private Int2LongOpenHashMap sharesLeftForFirst(BlockRow row) {
+        long share = share();
+        Int2LongMap weights = row.first().weights();
+        var sharesLeft = new Int2LongOpenHashMap(weights.size());
+        Int2LongMaps.fastForEach(weights, own -> {
+            long left = keepsAllOf.test(own.getIntKey()) ? Integer.MAX_VALUE : share - weightFrom(row, own.getIntKey());
+            if (left + own.getLongValue() > 0) {
+                sharesLeft.put(own.getIntKey(), left);
+            }
+        });
+        return sharesLeft;
     }
 
-    /**
-     * Frees the row's first block, after passing on as much of it as lies within its tenants' shares.
-     *
-     * @param records null if nothing does
-     */
-    private void siftFirst(BlockRow row, @Nullable ByteReader records) {
+    /** Frees the row's first block, after passing on as many of its records as lie within their tenants' shares. */
+    private void siftFirst(BlockRow row, ByteReader records) {
         boolean wasSpared = row.equals(spared);
+        Int2LongOpenHashMap sharesLeft = sharesLeftForFirst(row);
         Block block = row.removeFirst();
-        if (records == null) {
-            block.lastPositions().forEach(this::dropThrough);
-        }
-        var weightsLeft = new Int2LongOpenHashMap(block.weights());
-        while (records != null && records.hasMore()) {
+        Int2LongMaps.fastForEach(block.lastPositions(), last -> {
+            if (!sharesLeft.containsKey(last.getIntKey())) {
+                dropThrough(last.getIntKey(), last.getLongValue());
+            }
+        });
+        while (records.hasMore()) {
             var record = HistoryRecord.read(records);
-            weightsLeft.addTo(record.tenant(), -record.weight());
-            long newerWeight = weightsLeft.get(record.tenant()) + weightFrom(row, record.tenant());
-            passOn(record, share() - newerWeight, wasSpared ? sifted : spared);
+            if (sharesLeft.containsKey(record.tenant())) {
+                long shareLeft = sharesLeft.addTo(record.tenant(), record.weight()) + record.weight();
+                passOn(record, shareLeft, wasSpared ? sifted : spared);
+            }
         }
         block.release();
         planSifting(wasSpared, block.weight());
@@ -287,7 +260,7 @@ public final class History {
     private void passOn(HistoryRecord record, long shareLeft, BlockRow kept) {
         int tenant = record.tenant();
         boolean isServed = record.lastPosition() > droppedThrough.get(tenant);
-        if (keepsAllOf.test(tenant) || (isServed && record.weight() <= shareLeft)) {
+        if (isServed && record.weight() <= shareLeft) {
             kept.add(record);
             return;
         }

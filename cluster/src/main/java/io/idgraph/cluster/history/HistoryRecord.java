@@ -22,10 +22,18 @@ public record HistoryRecord(int tenant, long lastPosition, int weight, ChainLink
     }
 
     public void writeTo(ByteWriter out) {
+        writeContent(writeHead(out, tenant, lastPosition, weight, link, content.remaining()));
+    }
+
+    static ByteWriter writeHead(
+            ByteWriter out, int tenant, long lastPosition, int weight, ChainLink link, int contentBytes) {
         if (!link.isNone()) {
             link.writeTo(out.u8(LINKED));
         }
-        out.varint(tenant).varint(lastPosition).varint(weight).varint(content.remaining());
+        return out.varint(tenant).varint(lastPosition).varint(weight).varint(contentBytes);
+    }
+
+    void writeContent(ByteWriter out) {
         out.raw(content.array(), content.position(), content.remaining());
     }
 

@@ -25,7 +25,15 @@ public sealed interface LogEntry {
     }
 
     static ByteWriter encode(EventBatch batch, long endOfIdGap) {
-        var content = new ByteWriter(batch.byteSize() + 32);
+        return write(batch, endOfIdGap, new ByteWriter(sizeOf(batch, endOfIdGap)));
+    }
+
+    static int sizeOf(EventBatch batch, long endOfIdGap) {
+        int gapBytes = endOfIdGap == ProfileIds.NONE ? 0 : 1 + ByteWriter.varintSize(endOfIdGap);
+        return gapBytes + 1 + ByteWriter.varintSize(batch.byteSize()) + batch.byteSize();
+    }
+
+    static ByteWriter write(EventBatch batch, long endOfIdGap, ByteWriter content) {
         if (endOfIdGap != ProfileIds.NONE) {
             content.u8(AFTER_ID_GAP).varint(endOfIdGap);
         }

@@ -106,19 +106,25 @@ public final class ScratchFile {
         return bytes;
     }
 
+    /** Last first, so that the next write gets them in their order. */
     void free(Extent extent) {
-        for (int slot : extent.slots()) {
-            if (!badSlots.contains(slot)) {
-                freeSlots.add(slot);
+        for (int i = extent.slots().length - 1; i >= 0; i--) {
+            if (!badSlots.contains(extent.slots()[i])) {
+                freeSlots.add(extent.slots()[i]);
             }
         }
     }
 
+    /** Makes one call for each run of adjacent slots. */
     private static void transfer(Extent extent, byte[] bytes, Transfer transfer) throws IOException {
-        for (int i = 0; i < extent.slots().length; i++) {
-            int offset = i * SLOT_BYTES;
-            int length = Math.min(SLOT_BYTES, extent.length() - offset);
-            transfer.run((long) extent.slots()[i] * SLOT_BYTES, bytes, offset, length);
+        int[] slots = extent.slots();
+        for (int first = 0, end = 1; end <= slots.length; end++) {
+            if (end == slots.length || slots[end] != slots[end - 1] + 1) {
+                int offset = first * SLOT_BYTES;
+                int length = Math.min(end * SLOT_BYTES, extent.length()) - offset;
+                transfer.run((long) slots[first] * SLOT_BYTES, bytes, offset, length);
+                first = end;
+            }
         }
     }
 

@@ -84,8 +84,19 @@ public final class Histories {
                     home.rules().edition(), piece.firstPosition(), home.idGap().unloggedEnd(), batch.checksum());
         }
         long lastPosition = piece.firstPosition() + piece.eventCount() - 1;
-        // Under the position of their last change, which is all that a reader who has them knows.
-        Changes.forEachRun(piece.changes(), RECORD_BYTES_WANTED, (run, position) -> {
+        if (piece.changes().length > 0) {
+            changed(tenant, piece.changes(), chain);
+        }
+        if (firstEvent + piece.eventCount() == batch.count()) {
+            long endOfIdGap = home.idGap().takeUnloggedEnd();
+            int bytes = LogEntry.sizeOf(batch, endOfIdGap);
+            LogEntry.write(batch, endOfIdGap, log.append(tenant, lastPosition, batch.count(), chain.end(), bytes));
+        }
+    }
+
+    /** They go under the position of their last change, which is all that a reader who has them knows. */
+    private void changed(int tenant, byte[] packed, LogChain chain) {
+        Changes.forEachRun(packed, RECORD_BYTES_WANTED, (run, position) -> {
             ChainLink link = chain.linkOfChanges();
             if (run.remaining() > Changes.AT_ONCE_BYTES_MAX) {
                 changes.dropThrough(tenant, position);
@@ -93,10 +104,6 @@ public final class Histories {
                 changes.append(new HistoryRecord(tenant, position, run.remaining(), link, run));
             }
         });
-        if (firstEvent + piece.eventCount() == batch.count()) {
-            ByteWriter content = LogEntry.encode(batch, home.idGap().takeUnloggedEnd());
-            log.append(new HistoryRecord(tenant, lastPosition, batch.count(), chain.end(), content.reader()));
-        }
     }
 
     void policyChanged(int tenant, HomeReplica home, boolean isUpgrade) {

@@ -14,8 +14,10 @@ import java.util.List;
  * edition, since only that is a point at which all replicas of an upgraded tenant agree to begin.
  */
 public final class LogChain {
-    /** That of the newest record that has begun to run. */
-    private ChainLink current = ChainLink.NONE;
+    // The link of the newest record that has begun to run. As an object it would cost each batch a cache miss.
+    private long currentSkipped;
+    private long previous;
+    private long current;
 
     private boolean isMidRecord;
     private long changesDigest;
@@ -23,9 +25,11 @@ public final class LogChain {
     /** A replay keeps the digests that its records had, also where it cuts a batch in two. */
     private final Deque<ChainLink> replayed = new ArrayDeque<>(0);
 
+    private boolean hasReplayed;
+
     /** Through the last record that is in the log. */
     public long digest() {
-        return isMidRecord ? current.previous() : current.digest();
+        return isMidRecord ? previous : current;
     }
 
     /** Through the last batch that changed a profile, which is all that a reader of the changes can know. */
@@ -37,6 +41,7 @@ public final class LogChain {
     void expect(List<ChainLink> links) {
         replayed.clear();
         links.stream().filter(link -> !link.isNone()).forEach(replayed::add);
+        hasReplayed = !replayed.isEmpty();
     }
 
     void leapt(long positions) {
@@ -45,35 +50,46 @@ public final class LogChain {
 
     /** To be called once for each record, before any of its changes are kept. */
     public void begin(Edition edition, long firstPosition, long endOfIdGap, int checksum) {
-        if (!replayed.isEmpty()) {
-            current = replayed.remove();
+        if (hasReplayed) {
+            setCurrent(replayed.remove());
+            hasReplayed = !replayed.isEmpty();
         } else if (edition.compareTo(Edition.FOURTH) >= 0) {
-            long digest = mix(mix(mix(current.digest(), firstPosition), endOfIdGap), checksum);
-            current = new ChainLink(skipped, current.digest(), digest == 0 ? 1 : digest);
+            long digest = mix(mix(mix(current, firstPosition), endOfIdGap), checksum);
+            setCurrent(new ChainLink(skipped, current, digest == 0 ? 1 : digest));
         }
         skipped = 0;
         isMidRecord = true;
     }
 
     public ChainLink linkOfChanges() {
-        var link = new ChainLink(0, changesDigest, current.digest());
-        changesDigest = current.digest();
+        var link = new ChainLink(0, changesDigest, current);
+        changesDigest = current;
         return link;
     }
 
     /** Gives the link with which the record enters the log. */
     public ChainLink end() {
         isMidRecord = false;
-        return current;
+        return currentLink();
+    }
+
+    private ChainLink currentLink() {
+        return new ChainLink(currentSkipped, previous, current);
+    }
+
+    private void setCurrent(ChainLink link) {
+        currentSkipped = link.skipped();
+        previous = link.previous();
+        current = link.digest();
     }
 
     public void writeTo(ByteWriter out) {
-        out.add(current::writeTo).bool(isMidRecord).i64(changesDigest).varint(skipped);
+        out.add(currentLink()::writeTo).bool(isMidRecord).i64(changesDigest).varint(skipped);
         out.list(replayed, ChainLink::writeTo);
     }
 
     public void restore(ByteReader in) {
-        current = ChainLink.read(in);
+        setCurrent(ChainLink.read(in));
         isMidRecord = in.bool();
         changesDigest = in.i64();
         skipped = in.varint();
