@@ -187,7 +187,7 @@ public final class HomeReplica {
     public void finishEpoch(EpochHeader header, EpochRun run, SliceReplica own) {
         Outbox outbox = Outbox.empty(view.epoch() + 1);
         run.overflows().forEach((target, overflow) -> outbox.overflows().put(target, overflow.share()));
-        addEpoch(outbox, header, run.placement(), run.writeSets(), run.beginsExpiry(), own);
+        addEpoch(outbox, header, run.placement(), run.writeSets(), run.beginsRemovals(), own);
     }
 
     /**
@@ -303,7 +303,7 @@ public final class HomeReplica {
     /**
      * This shard's own part is applied at once, and the others wait in the outbox.
      *
-     * @param beginsExpiry if so, every slice turns away readers with older views, as if it had lost a range. They
+     * @param beginsRemovals if so, every slice turns away readers with older views, as if it had lost a range. They
      *     would take a missing identifier to have been missing at their own position
      */
     private void addEpoch(
@@ -311,7 +311,7 @@ public final class HomeReplica {
             EpochHeader header,
             Placement placement,
             Map<Integer, ByteReader> mutations,
-            boolean beginsExpiry,
+            boolean beginsRemovals,
             SliceReplica own) {
         long epoch = outbox.epoch();
         boolean movesRange = header.losing() != EpochHeader.NO_SHARD;
@@ -320,7 +320,7 @@ public final class HomeReplica {
             written.putIfAbsent(header.losing(), noMutations());
             written.putIfAbsent(header.gaining(), noMutations());
         }
-        if (beginsExpiry) {
+        if (beginsRemovals) {
             placement.shards().forEach(slice -> written.putIfAbsent(slice, noMutations()));
         }
         var sliceEpochs = new TreeMap<>(view.sliceEpochs());
@@ -332,7 +332,7 @@ public final class HomeReplica {
                             target,
                             new WriteSet(
                                             rules.position(),
-                                            target == header.losing() || beginsExpiry,
+                                            target == header.losing() || beginsRemovals,
                                             target == header.gaining() && !hasRangeOn(target),
                                             view.epochOf(target),
                                             bytes)

@@ -44,6 +44,11 @@ public final class End implements Party {
         draft = null;
     }
 
+    public void pointAt(Identifier identifier, Home home) {
+        byte[] packed = identifier.packed();
+        pointAt(packed, 0, packed.length, home.keys().identifier(packed), home.edition());
+    }
+
     public void pointAtMember(Draft in, int number, Edition edition) {
         IdentifierList members = in.profile.members();
         pointAt(members.array(), members.offset(number), members.length(number), members.hash(number), edition);

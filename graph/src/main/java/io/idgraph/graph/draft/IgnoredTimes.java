@@ -2,6 +2,7 @@ package io.idgraph.graph.draft;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Home;
@@ -21,17 +22,25 @@ public final class IgnoredTimes {
 
     public void note(EventCursor link, End end) {
         if (link.ignoredTs() != Event.NONE_IGNORED) {
-            kept.addOp(hashOf(link.ignoredTs(), end));
+            kept.addOp(hashOf(link.ignoredTs(), end.identifier()));
         }
     }
 
     public boolean include(long ts, End a, End b) {
-        return kept.size(Table.OPS) > 0 && kept.hasOp(hashOf(ts, a)) && kept.hasOp(hashOf(ts, b));
+        return !isEmpty() && include(ts, a.identifier()) && include(ts, b.identifier());
     }
 
-    private OpHash hashOf(long ts, End end) {
+    public boolean include(long ts, Identifier identifier) {
+        return kept.hasOp(hashOf(ts, identifier));
+    }
+
+    public boolean isEmpty() {
+        return kept.size(Table.OPS) == 0;
+    }
+
+    private OpHash hashOf(long ts, Identifier identifier) {
         ByteWriter name = new ByteWriter().i64(ts);
-        end.identifier().canonical().writeTo(name);
+        identifier.canonical().writeTo(name);
         return kept.keys().op(name.array(), 0, name.size());
     }
 }

@@ -5,6 +5,7 @@ import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.state.Home;
@@ -29,9 +30,18 @@ public final class Merger {
 
     /** What a link or release does to each identifier, whatever becomes of its pairs. */
     public void seeEnds(EventCursor event) {
+        boolean mayBeFast = event.is(Flags.UNSURE) && Marks.isDate(event.ts());
+        boolean isCurrent = home.edition().isAtLeast(Edition.FOURTH);
+        // Floors and horizons need the full time, or a redelivery would pass them. Earlier editions had neither.
+        long ts = event.ts() - (mayBeFast && !isCurrent ? Event.UNSURE_AHEAD_MILLIS_MAX : 0);
         for (int i = 0; i < workspace.endCount(); i++) {
-            see(workspace.end(i), seenTimeOf(event, workspace.end(i)));
-            ignoredTimes.note(event, workspace.end(i));
+            End end = workspace.end(i);
+            see(end, ts);
+            ignoredTimes.note(event, end);
+            if (mayBeFast && isCurrent && end.kind.isPerson()) {
+                profiles.willChange(end.draft());
+                end.profile().setHistory(end.member, end.history() | History.SEEN_UNSURE);
+            }
         }
     }
 
@@ -93,20 +103,12 @@ public final class Merger {
         }
     }
 
-    /**
-     * A fast clock must not make a hub look slow, so it counts as far back as it can be ahead. But what can expire
-     * would then go too early, and a redelivery would bring it back.
-     */
-    private long seenTimeOf(EventCursor event, End end) {
-        boolean mayBeFast = event.is(Flags.UNSURE)
-                && Marks.isDate(event.ts())
-                && (end.kind.isPerson() || !home.edition().isAtLeast(Edition.FOURTH));
-        return event.ts() - (mayBeFast ? Event.UNSURE_AHEAD_MILLIS_MAX : 0);
-    }
-
     private void see(End end, long ts) {
         if (!end.exists()) {
             workspace.create(end, home.counters().identifiers++);
+            if (home.mayRemove()) {
+                home.erasures().noteCreated(end.array, end.offset);
+            }
             if (HashedEmails.isAddress(end.array, end.offset)) {
                 home.blocklist().learnAddress(end.array, end.offset, end.length);
             }

@@ -1,6 +1,5 @@
 package io.idgraph.graph.draft;
 
-import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Pieces;
 import io.idgraph.graph.profile.Profile;
@@ -11,10 +10,8 @@ import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -40,7 +37,7 @@ public final class Splitter {
     private final Map<Draft, LooseEnds> looseEnds = new LinkedHashMap<>();
 
     /** The members that have been removed, by profile. */
-    private final Map<Draft, List<Identifier>> removed = new LinkedHashMap<>();
+    private final Map<Draft, Changes.Removed> removed = new LinkedHashMap<>();
 
     private PieceWatcher watcher = (_, _) -> {};
     private boolean endsTogether;
@@ -78,7 +75,7 @@ public final class Splitter {
 
     /** Takes an end that has lost all its edges out of its profile. */
     public void remove(End end) {
-        removed.computeIfAbsent(end.draft(), _ -> new ArrayList<>())
+        removed.computeIfAbsent(end.draft(), _ -> new Changes.Removed())
                 .add(end.profile().members().get(end.member));
         profiles.remove(end);
     }
@@ -91,7 +88,7 @@ public final class Splitter {
             Draft draft = workspace.draft(i);
             LooseEnds loose = looseEnds.remove(draft);
             IntList members = loose == null ? new IntArrayList() : loose.members;
-            List<Identifier> gone = removed.remove(draft);
+            Changes.Removed gone = removed.remove(draft);
             if (gone == null) {
                 findPieces(draft, members, pieces -> split(draft, pieces));
             } else {
@@ -117,7 +114,7 @@ public final class Splitter {
     }
 
     /** A removed owner's ID passes only to a member of its class, so that no browser inherits a person's. */
-    private void shrink(Draft draft, IntList loose, List<Identifier> gone) {
+    private void shrink(Draft draft, IntList loose, Changes.Removed gone) {
         Profile profile = draft.profile;
         profile.replaceLostOwner();
         long heir = profile.size() == 0 ? NO_HEIR : home.edition().ownerRank(profile);

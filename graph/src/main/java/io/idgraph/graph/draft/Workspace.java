@@ -1,6 +1,7 @@
 package io.idgraph.graph.draft;
 
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.IdentifierList;
@@ -44,13 +45,19 @@ public final class Workspace {
             ends[i].pointAt(
                     event.array(), event.identifierOffset(at), event.identifierLength(at), keys[at], home.edition());
             locate(ends[i]);
-            if (ends[i].exists() && ends[i].profile().twin() != null) {
-                placeInItsTwin(ends[i]);
-            }
             for (int place = i; place > 0 && ends[place].kind.compareTo(ends[place - 1].kind) < 0; place--) {
                 ObjectArrays.swap(ends, place, place - 1);
             }
         }
+    }
+
+    /** Looks up one identifier, in place of an event's. */
+    public End load(Identifier identifier) {
+        draftCount = 0;
+        endCount = 1;
+        ends[0].pointAt(identifier, home);
+        locate(ends[0]);
+        return ends[0];
     }
 
     /** {@link Slice#NO_HANDLE} unless all the identifiers are in one profile. */
@@ -134,6 +141,9 @@ public final class Workspace {
                 placeIfMember(end, draft);
                 draftCount -= end.exists() ? 0 : 1;
             }
+        }
+        if (end.exists() && end.profile().twin() != null) {
+            placeInItsTwin(end);
         }
     }
 

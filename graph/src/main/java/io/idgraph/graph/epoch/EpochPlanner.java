@@ -41,7 +41,7 @@ public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
     static final int READ_SET_BYTES_MAX = 16 << 20;
 
     /** Fits an entry of the log. The profiles that the current rules leave in slices come to less. */
-    private static final int ONE_EVENT_BYTES_MAX = 28 << 20;
+    static final int ONE_EVENT_BYTES_MAX = 28 << 20;
 
     /** One slice may send this many times its even share of the read set. */
     private static final int UNEVENNESS = 4;

@@ -1,5 +1,6 @@
 package io.idgraph.graph.epoch;
 
+import io.idgraph.graph.query.ReadResponder;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -20,6 +21,7 @@ public final class EpochResponder {
         return switch (in.constant(QUESTIONS)) {
             case PROBE -> IndexProbe.answer(slice, in);
             case FETCH -> ProfileReply.to(in, slice);
+            case READ -> ReadResponder.answer(slice, in.raw(in.remaining()));
             case COPY_RANGE -> MovePlanner.answer(slice, in);
             case COPY_PROFILES -> LookupFillPlanner.answer(slice, in);
         };

@@ -121,9 +121,10 @@ public final class EpochRun implements AutoCloseable {
         return scratch.outgrewHeap();
     }
 
-    /** Whether this epoch has given the tenant its first horizon. */
-    public boolean beginsExpiry() {
-        return horizonsBefore.isEmpty() && !home.horizons().isEmpty();
+    /** Whether this epoch has given the tenant its first horizon, or its first floor. */
+    public boolean beginsRemovals() {
+        return (horizonsBefore.isEmpty() && !home.horizons().isEmpty())
+                || home.erasures().first() > home.position() - plan.events();
     }
 
     /** The placement after this epoch. */
@@ -258,7 +259,8 @@ public final class EpochRun implements AutoCloseable {
         for (EventCursor event = batch.cursor(); event.next(); ) {
             if (plan.settled.get(eventsBefore + event.index())) {
                 long key = home.keys().profile(repeats.next());
-                repeats.writeMutation(key, event.ts(), horizons.leftOutOf(event), streamOf(key));
+                // No epoch with links changes the floor of a member.
+                repeats.writeMutation(key, event.ts(), home.leftOutOf(event, horizons), streamOf(key));
             } else if (event.op() == Op.EXPIRE) {
                 horizons = horizons.raised(Objects.requireNonNull(event.id()), event.ts());
             }

@@ -50,6 +50,7 @@ final class LookupWrites {
     private final LookupHasher hasher;
     private final Profile unpacked;
     private final List<Runnable> steps = new ArrayList<>();
+    private boolean erases;
 
     LookupWrites(Home home, int copiedSizeMax, LongFunction<ByteWriter> streamOfKey) {
         this.home = home;
@@ -68,6 +69,7 @@ final class LookupWrites {
                 anyGiant || Arrays.stream(reshaped).anyMatch(key -> scratch.profileSizeAt(key) > copiedSizeMax);
         Long2LongMap newHandles = needsPointers ? scratch.newHandles() : Long2LongMaps.EMPTY_MAP;
         long positionBefore = home.position() - plan.events();
+        erases = home.erasures().latest() > positionBefore;
         ProfileReader reader = new ProfileReader();
         LongFunction<@Nullable Profile> written = key -> reader.peek(scratch, key) ? reader.unpack(unpacked) : null;
         if (needsPointers) {
@@ -221,6 +223,9 @@ final class LookupWrites {
     }
 
     private void put(byte[] packed, int offset, LookupEntry entry) {
+        if (erases && home.erasures().isErased(packed, offset)) {
+            return; // The rules have removed its entry.
+        }
         LookupKey key = hasher.keyOf(packed, offset);
         entry.writeMutation(key, streamOfKey.apply(key.key()));
     }

@@ -5,5 +5,7 @@ enum PlannerOp {
     PROBE,
     FETCH,
     COPY_RANGE,
-    COPY_PROFILES
+    COPY_PROFILES,
+    /** Any questions of a reader. */
+    READ
 }

@@ -16,7 +16,13 @@ public final class Flags {
     /** A salvage of release 0.4.0 stated a hold or a block as it was. No write may now, so a batch's check does not know this one. */
     public static final int STATED = 8;
 
-    static final int KNOWN = CONFIRMED | RECEIVED | UNSURE;
+    /** An erasure spares the other members of its identifiers' profiles. */
+    public static final int ONLY_NAMED = 16;
+
+    /** An erasure keeps its identifiers, and the erased logins and emails, out of later links too. */
+    public static final int SUPPRESS = 32;
+
+    static final int KNOWN = CONFIRMED | RECEIVED | UNSURE | ONLY_NAMED | SUPPRESS;
 
     private Flags() {}
 }

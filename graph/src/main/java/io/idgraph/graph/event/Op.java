@@ -13,7 +13,13 @@ public enum Op {
     /** Only repair sends it. */
     PART(1),
     /** Only a sweep sends it. Its ID is the type whose horizon it raises. */
-    EXPIRE(0);
+    EXPIRE(0),
+    ERASE(1),
+    UNSUPPRESS(1),
+    /** Only the system sends it. It takes the text out of the retracted pair of two fingerprints. */
+    CONCEAL(2),
+    /** Only the system sends it. It drops a held pair ahead of an erasure that has too many for one epoch. */
+    DETACH(2);
 
     private final int fewestIdentifiers;
     private final String text = name().toLowerCase(Locale.ROOT);
@@ -26,14 +32,18 @@ public enum Op {
         return fewestIdentifiers;
     }
 
-    /** Whether a second copy is a duplicate. A link or an expiry does no harm by coming again. */
+    /** Whether a second copy is a duplicate. The others do no harm by coming again. */
     public boolean isRemembered() {
-        return this != LINK && this != EXPIRE;
+        return this != LINK && this != EXPIRE && this != CONCEAL && this != DETACH;
     }
 
     /** Whether it may take links away. */
     public boolean cuts() {
-        return this == UNLINK || this == BLOCK || this == PART || this == EXPIRE;
+        return this == UNLINK || this == BLOCK || this == PART || this == EXPIRE || this == ERASE || this == DETACH;
+    }
+
+    public boolean changesProfiles() {
+        return this != UNBLOCK && this != UNSUPPRESS && this != CONCEAL;
     }
 
     /** Whether it counts as a sighting of its identifiers, and creates those that are new. */

@@ -42,6 +42,10 @@ public sealed interface LookupEntry {
         }
     }
 
+    static void remove(Slice slice, LookupKey key) {
+        slice.deleteLookupEntry(key.key(), key.name());
+    }
+
     static void writeRemoval(LookupKey key, ByteWriter out) {
         Mutations.putLookupEntry(out, key.key(), key.name(), null);
     }

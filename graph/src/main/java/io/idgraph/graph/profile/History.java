@@ -6,13 +6,13 @@ import io.idgraph.wire.ByteWriter;
 
 /**
  * What the rules remember of one member, as the bits of a long: how many logins, emails and phones it was ever paired
- * with, three flags, and its match. The low bits of each count come first, so that most are stored in one byte.
+ * with, four flags, and its match. The low bits of each count come first, so that most are stored in one byte.
  */
 public final class History {
     /** In place of a history, for a member whose profile has not changed since the upgrade to the fourth edition. */
     public static final long NONE = 0;
     /** Of a new identifier. Every history has this bit. */
-    public static final long BLANK = 1 << 19;
+    public static final long BLANK = 1 << 20;
 
     /** It was joined with its match by an introduction, and the two have not been linked directly since. */
     public static final long INTRODUCED = 1 << 7;
@@ -21,6 +21,9 @@ public final class History {
     /** It has enough partners of some type to be a hub, so each confirmation of its pairs must be looked at. */
     public static final long CROWDED = 1 << 9;
 
+    /** An unsure link has named this login or email, so its seen time may be ahead. */
+    public static final long SEEN_UNSURE = 1 << 19;
+
     private static final long LOGINS = 3 | 7 << 10;
     private static final long EMAILS = 3 << 2 | 7 << 13;
     private static final long PHONES = 3 << 4 | 7 << 16;
@@ -28,7 +31,7 @@ public final class History {
     /** Only in the stored form, where it announces the match. */
     private static final long MATCHED = 1 << 6;
 
-    private static final int MATCH_SHIFT = 20;
+    private static final int MATCH_SHIFT = 21;
 
     private History() {}
 

@@ -5,6 +5,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.VendorTypes;
+import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -106,7 +107,9 @@ public final class IdentifierList {
                     return number;
                 }
             }
-            return HashedEmails.isEither(array, offset) ? indexOfOtherSpelling(array, offset) : ABSENT;
+            return HashedEmails.isEither(array, offset) || Fingerprint.isAt(array, offset)
+                    ? indexOfOtherSpelling(array, offset)
+                    : ABSENT;
         }
         int[] cells = index == null ? buildIndex() : index;
         int mask = cells.length - 1;
@@ -182,7 +185,7 @@ public final class IdentifierList {
         return offsets[slots];
     }
 
-    void remove(int number) {
+    public void remove(int number) {
         bytes[offsets[number]] |= HOLE;
         holes++;
     }
@@ -243,7 +246,15 @@ public final class IdentifierList {
     }
 
     private boolean isOtherSpelling(int number, byte[] array, int offset) {
-        return HashedEmails.areAddressAndHash(bytes, offsets[number], array, offset);
+        return Fingerprint.isAt(array, offset)
+                ? hasFingerprint(number, Fingerprint.of(keys, Identifier.at(array, offset)))
+                : HashedEmails.areAddressAndHash(bytes, offsets[number], array, offset);
+    }
+
+    private boolean hasFingerprint(int number, Fingerprint fingerprint) {
+        return !isHole(number)
+                && hash(number) == fingerprint.key()
+                && Fingerprint.of(keys, get(number)).equals(fingerprint);
     }
 
     private boolean isCrowded(int[] cells) {

@@ -1,19 +1,21 @@
 package io.idgraph.graph.profile;
 
-/** When a member was last seen, for expiry. */
+/** When a member was last seen, for expiry and floors. */
 public final class Sightings {
     private Sightings() {}
 
     /** For a profile with seen times. The marks count too, since earlier editions counted an unsure link as seen earlier. */
     public static boolean isLastSeenBefore(Profile profile, int member, long ts) {
-        if (profile.seen(member) >= ts) {
-            return false;
-        }
+        return profile.seen(member) < ts && last(profile, member) < ts;
+    }
+
+    /** For a profile with seen times. */
+    public static long last(Profile profile, int member) {
+        long last = profile.seen(member);
         Neighbours neighbours = profile.edges().neighbours();
-        int i = 0;
-        while (i < neighbours.degree(member) && profile.edges().mark(neighbours.edge(member, i)) < ts) {
-            i++;
+        for (int i = 0; i < neighbours.degree(member); i++) {
+            last = Math.max(last, profile.edges().mark(neighbours.edge(member, i)));
         }
-        return i == neighbours.degree(member);
+        return last;
     }
 }

@@ -65,11 +65,20 @@ public record HeldPartners(Identifier member, long age, List<Identifier> listed,
         return new HeldPartners(Identifier.read(in), in.varint(), in.list(Identifier::read), in.varint(), in.bool());
     }
 
-    static void write(Profile profile, int member, ByteWriter out) {
+    public static HeldPartners of(Profile profile, int member) {
         Partners partners = profile.holds().of(member);
-        profile.members().get(member).writeTo(out);
-        out.varint(profile.age(member)).list(partners.listed(), Identifier::writeTo);
-        out.varint(partners.pages()).bool(partners.get(Partners.Count.UNLISTED) > 0);
+        return new HeldPartners(
+                profile.members().get(member),
+                profile.age(member),
+                partners.listed(),
+                partners.pages(),
+                partners.get(Partners.Count.UNLISTED) > 0);
+    }
+
+    static void write(Profile profile, int number, ByteWriter out) {
+        HeldPartners of = of(profile, number);
+        out.raw(of.member.packed()).varint(of.age).list(of.listed, Identifier::writeTo);
+        out.varint(of.pages).bool(of.hasUnlisted);
     }
 
     /** Hands over the partners in one page, once its slice has answered. Page 0 is the list. */

@@ -17,8 +17,6 @@ import java.util.Set;
 
 /** One page of a walk over the pair table, for the retractions that a horizon covers and the held pairs of some identifiers. */
 public final class LapsedPairs {
-    private static final int PAIRS_PER_PAGE = 2048;
-    private static final int PAIRS_PER_STEP = 512;
 
     private final List<Pair> pairs = new ArrayList<>();
     private long nextKey;
@@ -44,18 +42,10 @@ public final class LapsedPairs {
 
     static void answer(Slice slice, ByteReader in, ByteWriter out) {
         long key = in.varint();
-        long end = Math.min(in.varint(), Keys.END);
+        long end = in.varint();
         Horizons horizons = Horizons.read(in);
         Set<Identifier> due = new HashSet<>(in.list(Identifier::read));
-        List<byte[]> names = new ArrayList<>();
-        for (int seen = 0; key < end && seen < PAIRS_PER_PAGE; seen += PAIRS_PER_STEP) {
-            key = slice.walkPairs(key, PAIRS_PER_STEP, (pairKey, name, value) -> {
-                if (pairKey < end && !Claim.isPastEntry(value) && hasLapsed(name, value, horizons, due)) {
-                    names.add(name);
-                }
-            });
-        }
-        out.list(names, (name, to) -> to.raw(name)).varint(Math.min(key, end));
+        RetractedPairs.answer(slice, key, end, (name, value) -> hasLapsed(name, value, horizons, due), out);
     }
 
     private static boolean hasLapsed(byte[] name, byte[] value, Horizons horizons, Set<Identifier> due) {

@@ -55,7 +55,7 @@ public record Pair(Identifier a, Identifier b) implements Comparable<Pair> {
                 .blob(name);
     }
 
-    long key(Keys keys) {
+    public long key(Keys keys) {
         return keys.pair(keys.identifier(a.packed()), keys.identifier(b.packed()));
     }
 

@@ -130,6 +130,7 @@ final class ProfileResponder {
                         Identifier::writeTo);
             case SPELLINGS ->
                 out.list(allFound.intStream().mapToObj(profile.members()::get).toList(), Identifier::writeTo);
+            case SUBJECT -> SubjectSearch.answer(new ProfileIds(slice.keys()), profile, member, out);
             case TALLY -> ProfileTally.write(profile, allFound, arguments, out);
         }
     }

@@ -21,7 +21,10 @@ public enum ReadOp {
     LARGEST_PROFILES,
     DUE_MEMBERS,
     // Only a slice does.
-    LAPSED_PAIRS;
+    LAPSED_PAIRS,
+    RETRACTED_PAIRS,
+    HAS_OP,
+    COPY_RECORD;
 
     /** What a {@link #PROFILE} question wants to know about the profile, or about the member that it found. */
     public enum Detail {
@@ -35,6 +38,7 @@ public enum ReadOp {
         SPELLINGS,
         TALLY,
         /** The members found that have provisional links. */
-        PROVISIONAL
+        PROVISIONAL,
+        SUBJECT
     }
 }

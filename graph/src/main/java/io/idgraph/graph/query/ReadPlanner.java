@@ -8,6 +8,7 @@ import io.idgraph.graph.answer.Link;
 import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.answer.ProfileLinks;
 import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.answer.Subject;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.ScatterGather;
@@ -129,6 +130,11 @@ public final class ReadPlanner {
                 .varint(Cursors.parse(cursor, Integer.MAX_VALUE))
                 .varint(pageSize(limit));
         return askHome(ReadOp.BLOCKED_PAGE, arguments.toBytes(), BlockedPage::read);
+    }
+
+    public ScatterGather<Subject> subject(Identifier identifier) {
+        Rounds rounds = rounds();
+        return rounds.gather(new SubjectSearch(rounds, identifier)::result);
     }
 
     public ScatterGather<Hotspots> hotspots() {

@@ -6,11 +6,14 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.lookup.LookupEntry;
 import io.idgraph.graph.lookup.LookupKey;
 import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.PartnerPage;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Blocklist;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairTask;
+import io.idgraph.graph.table.OpHash;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
@@ -40,6 +43,10 @@ public final class ReadResponder {
                 case LARGEST_PROFILES -> LargestProfiles.answer(slice, in, out);
                 case DUE_MEMBERS -> DueMembers.answer(slice, in, out);
                 case LAPSED_PAIRS -> LapsedPairs.answer(slice, in, out);
+                case RETRACTED_PAIRS -> RetractedPairs.answer(slice, in, out);
+                case HAS_OP -> out.bool(slice.hasOp(new OpHash(in.i64(), in.i64())));
+                case COPY_RECORD ->
+                    copyRecord(slice, in.constant(Table.values()), Mutations.readKey(in), in.smallVarint(), out);
                 case HELD_PAIRS -> HeldWalk.answer(slice, in, out);
                 default -> throw new MalformedException("not a question for a slice");
             }
@@ -88,6 +95,16 @@ public final class ReadResponder {
             for (int i = 0; i < count; i++) {
                 out.varint(slice.candidate(i));
             }
+        }
+    }
+
+    private static void copyRecord(Slice slice, Table table, long key, int replyBytesMax, ByteWriter out) {
+        boolean fits = out.size() <= replyBytesMax;
+        out.bool(fits);
+        if (fits) {
+            out.nested(new ByteWriter()
+                    .add(record -> slice.copyTo(record, table, key))
+                    .reader());
         }
     }
 

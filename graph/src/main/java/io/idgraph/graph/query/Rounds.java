@@ -50,7 +50,7 @@ public final class Rounds {
         return message.questions.constant(question);
     }
 
-    ByteWriter askOwnerOf(long key, ReadOp question, Reply reply) {
+    public ByteWriter askOwnerOf(long key, ReadOp question, Reply reply) {
         return ask(placement.shardOfKey(key), question, reply);
     }
 

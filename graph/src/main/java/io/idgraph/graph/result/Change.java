@@ -11,7 +11,7 @@ import java.util.Map;
  * @param from the profile IDs before the event
  * @param to the profile IDs after it
  * @param moved each identifier that is new or has another ID now, with that ID
- * @param removed the identifiers that have expired, or the hashes whose addresses have become known and are under {@code moved}
+ * @param removed the identifiers that have expired or been erased, or the hashes whose addresses have become known and are under {@code moved}
  */
 public record Change(
         long position,

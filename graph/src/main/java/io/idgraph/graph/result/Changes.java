@@ -135,6 +135,19 @@ public final class Changes {
         return position;
     }
 
+    /** The members that one profile loses, as far as a change can list them. */
+    public static final class Removed {
+        private final ByteWriter packed = new ByteWriter();
+        private int count;
+
+        public void add(Identifier member) {
+            if (packed.size() <= AT_ONCE_BYTES_MAX) {
+                member.writeTo(packed);
+                count++;
+            }
+        }
+    }
+
     /** Collects the changes of a row of events. */
     public static final class Writer {
         /** Without room for what follows a long list, a buffer that had just grown to fit the list would double. */
@@ -176,8 +189,14 @@ public final class Changes {
         }
 
         /** Like {@link #beginSplit}, for a profile that loses members and perhaps its ID. */
-        public void beginRemoval(long position, long id, boolean keepsId, List<Identifier> removed) {
-            begin(position).varint(1).varint(id).varint(GONE).list(removed, Identifier::writeTo);
+        public void beginRemoval(long position, long id, boolean keepsId, Removed removed) {
+            begin(position).varint(1).varint(id).varint(GONE);
+            if (out.size() - startOfLastPosition <= AT_ONCE_BYTES_MAX) {
+                out.varint(removed.count).reserve(removed.packed.size() + TAIL_BYTES);
+                out.raw(removed.packed.array(), 0, removed.packed.size());
+            } else {
+                out.varint(0);
+            }
             if (keepsId) {
                 out.varint(id).varint(0);
             }

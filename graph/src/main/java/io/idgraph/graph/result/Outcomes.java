@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * run      the first position as a varint; events at consecutive positions; END_OF_RUN
  * event    a byte: the status, plus STILL_CONNECTED or ALSO_STALE. After HELD: a blob of holds. If LEFT_OUT was
- *          added too: a blob of identifiers. A status above 3 has HIGH_STATUS in place of its third bit
+ *          added too: a blob of identifiers. If ERASURE was: a blob with an {@link Erasure}.
+ *          A status above 3 has HIGH_STATUS in place of its third bit
  * holds    a list of identifiers; then for each held pair a byte with its ends' places in that list, and a byte
  *          whose low three bits are its reason. Only release 0.4.0 set the others
  * </pre>
@@ -32,6 +33,7 @@ public final class Outcomes {
     private static final int ALSO_STALE = 8;
     private static final int HIGH_STATUS = 16;
     private static final int LEFT_OUT = 32;
+    private static final int ERASURE = 64;
     private static final int END_OF_RUN = 0xFF;
 
     private final int count;
@@ -126,6 +128,14 @@ public final class Outcomes {
         return pairs;
     }
 
+    /** Null unless the event is an erasure that was applied. */
+    public @Nullable Erasure erasure(int event) {
+        int start = index().offsets[event] + 1;
+        return (bytes[start - 1] & ERASURE) == 0
+                ? null
+                : Erasure.read(new ByteReader(bytes, start, bytes.length - start).nested());
+    }
+
     public boolean hasLeftOut() {
         return index().hasLeftOut;
     }
@@ -157,7 +167,7 @@ public final class Outcomes {
         if (statusOf(code) == Status.HELD) {
             in.skip(in.count());
         }
-        if ((code & LEFT_OUT) != 0) {
+        if ((code & (LEFT_OUT | ERASURE)) != 0) {
             in.skip(in.count());
         }
     }
@@ -244,6 +254,12 @@ public final class Outcomes {
                 out.nested(leftOut.reader());
                 leftOut.resize(0);
             }
+        }
+
+        public void addErasure(Erasure erasure) {
+            out.u8(Status.APPLIED.ordinal() | ERASURE)
+                    .nested(new ByteWriter().add(erasure::writeTo).reader());
+            count++;
         }
 
         public void addUnlink(boolean stillConnected) {

@@ -9,7 +9,9 @@ public enum Status {
     STALE,
     DUPLICATE,
     /** All of its identifiers were below their horizons. */
-    EXPIRED;
+    EXPIRED,
+    /** It named an erased login or email, or nothing but what is erased or expired. */
+    ERASED;
 
     private final String text = name().toLowerCase(Locale.ROOT);
 

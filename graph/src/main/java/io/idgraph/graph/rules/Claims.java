@@ -4,6 +4,7 @@ import io.idgraph.graph.draft.Decision;
 import io.idgraph.graph.draft.End;
 import io.idgraph.graph.draft.ProfileStore;
 import io.idgraph.graph.draft.Work;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Holds.PairState;
@@ -18,6 +19,7 @@ import io.idgraph.graph.state.EarlyRetractions;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
 import io.idgraph.graph.table.OpHash;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -55,21 +57,62 @@ final class Claims {
 
     /** The last retraction of a pair that has this claim, or {@link PairRecord#NEVER_SEEN}. */
     PairRecord retraction(End a, End b, @Nullable Claim claim) {
-        long horizon = horizonOf(a, b);
-        // An end that can expire may have been removed since, and then knows nothing of the pair.
-        PairRecord stored = storedRetraction(a, b, claim, horizon != Marks.NONE);
-        return stored.mark() < horizon ? PairRecord.NEVER_SEEN : stored;
+        // An end that has been removed since knows nothing of the pair.
+        boolean hasFloor = claim == null && (hasFloor(a) || hasFloor(b));
+        PairRecord stored = storedRetraction(a, b, claim, hasFloor || horizonOf(a, b) != Marks.NONE);
+        byte[] concealed = hasFloor && !stored.isStored() ? read(a, b, nameOfPast(a, b)) : null;
+        stored = concealed == null ? stored : Claim.pastIn(concealed);
+        return stored.isStored() && hasLapsed(a, b, stored) ? PairRecord.NEVER_SEEN : stored;
     }
 
-    /** Frees the record of a retraction that a horizon covers, which counts for nothing. The pair must have no claim. */
+    /** Frees the record of a retraction that counts for nothing any more. The pair must have no claim. */
     void dropLapsedRetraction(End a, End b) {
         PairRecord stored = storedRetraction(a, b, null, true);
-        if (stored.isStored() && stored.mark() < horizonOf(a, b)) {
+        if (stored.isStored() && hasLapsed(a, b, stored)) {
             slice.deletePair(keyOf(a, b), nameOf(a, b));
         }
     }
 
-    /** Forgets a pair whose mark a horizon covers. If it was linked, the caller removes its edge. */
+    /** Stores anew the retractions that have this pair's key, so that none has an erased identifier's text. */
+    void conceal(End one, End other) {
+        End a = new End();
+        End b = new End();
+        slice.pairsAt(keyOf(one, other), (_, name, value) -> {
+            PairRecord retraction = Claim.retractionIn(value);
+            if (retraction != null) {
+                ByteReader ends = new ByteReader(name);
+                a.pointAt(Identifier.read(ends), home);
+                b.pointAt(Identifier.read(ends), home);
+                storeRetraction(a, b, retraction);
+            }
+        });
+    }
+
+    /** With an erased end it takes the name that it would have if the pair stood again, which is a hash. */
+    private void storeRetraction(End a, End b, PairRecord retraction) {
+        if (!hasFloor(a) && !hasFloor(b)) {
+            write(a, b, nameOf(a, b), retraction.toBytes());
+            return;
+        }
+        slice.deletePair(keyOf(a, b), nameOf(a, b));
+        if (hasLapsed(a, b, retraction)) {
+            slice.deletePair(keyOf(a, b), nameOfPast(a, b));
+        } else {
+            write(a, b, nameOfPast(a, b), Claim.pastEntryOf(retraction));
+        }
+    }
+
+    private boolean hasFloor(End end) {
+        return home.mayRemove() && home.erasures().floorOf(end.array, end.offset) != null;
+    }
+
+    private boolean hasLapsed(End a, End b, PairRecord retraction) {
+        return retraction.mark() < horizonOf(a, b)
+                || home.erasures().covers(a.array, a.offset, retraction.mark())
+                || home.erasures().covers(b.array, b.offset, retraction.mark());
+    }
+
+    /** Forgets a pair whose mark a horizon or a floor covers. If it was linked, the caller removes its edge. */
     void drop(End a, End b, Claim claim) {
         if (claim.isHeld()) {
             slice.deletePair(keyOf(a, b), nameOf(a, b));
@@ -145,7 +188,6 @@ final class Claims {
 
     /** If the pair was linked, the caller removes its edge. */
     void retract(End a, End b, @Nullable Claim before, PairRecord retraction) {
-        write(a, b, nameOf(a, b), retraction.toBytes());
         if (retraction.state() == PairState.NONE) {
             home.earlyRetractions().add(keyOf(a, b));
         }
@@ -155,6 +197,7 @@ final class Claims {
                 slice.deletePair(keyOf(a, b), nameOfPast(a, b));
             }
         }
+        storeRetraction(a, b, retraction);
     }
 
     /** An earlier edition kept a held pair's retraction in its very record. */

@@ -7,7 +7,7 @@ import io.idgraph.graph.draft.Rulebook;
 import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
-import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.FormerHistory;
 import io.idgraph.graph.profile.IdentifierList;
@@ -15,7 +15,9 @@ import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairTask;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The fourth edition of the rules. */
@@ -28,6 +30,7 @@ final class CurrentRules implements Rulebook {
     private @Nullable Linker linker;
     private @Nullable Cutter cutter;
     private @Nullable Remover remover;
+    private @Nullable Eraser eraser;
 
     CurrentRules(Decision decision) {
         this.decision = decision;
@@ -38,19 +41,39 @@ final class CurrentRules implements Rulebook {
 
     @Override
     public void apply(EventCursor event) {
-        for (int i = 0; event.op() != Op.UNBLOCK && i < workspace.draftCount(); i++) {
-            if (!workspace.draft(i).profile.hasHistories()) {
-                upgrade(workspace.draft(i));
-            }
+        for (int i = 0; event.op().changesProfiles() && i < workspace.draftCount(); i++) {
+            upgrade(workspace.draft(i));
         }
         switch (event.op()) {
             case LINK, RELEASE, RETRY -> linker().apply(event);
             case UNLINK -> cutter().unlink(event.ts());
-            case BLOCK -> cutter().block(event.ts());
+            case BLOCK -> withBlocksListed(() -> cutter().block(event.ts()));
             case PART -> cutter().part();
             case EXPIRE -> remover().expire(Objects.requireNonNull(event.id()), event.ts());
-            case UNBLOCK -> unblock(event);
+            case UNBLOCK -> withBlocksListed(() -> unblock(event));
+            case ERASE -> eraser().erase(event);
+            case UNSUPPRESS -> {
+                event.event().identifiers().forEach(home.erasures()::unsuppress);
+                decision.outcomes().add(Status.APPLIED);
+            }
+            case CONCEAL -> {
+                claims.conceal(workspace.end(0), workspace.end(1));
+                decision.outcomes().add(Status.APPLIED);
+            }
+            case DETACH -> remover().detach();
         }
+    }
+
+    /** The blocklist has an erased identifier only for the length of an event that blocks or unblocks it. */
+    private void withBlocksListed(Runnable event) {
+        List<Identifier> erased = IntStream.range(0, workspace.endCount())
+                .mapToObj(workspace::end)
+                .filter(end -> home.erasures().isErased(end.array, end.offset))
+                .map(End::identifier)
+                .toList();
+        erased.forEach(home.erasures()::listBlock);
+        event.run();
+        decision.steps().repeat(erased.size(), i -> home.erasures().unlistBlock(erased.get(i)));
     }
 
     private void unblock(EventCursor event) {
@@ -71,6 +94,9 @@ final class CurrentRules implements Rulebook {
 
     /** Brings a profile of an earlier edition, and its twin, into this one's form. Nothing is judged. */
     private void upgrade(Draft draft) {
+        if (draft.profile.hasHistories()) {
+            return;
+        }
         decision.profiles().willChange(draft);
         Profile profile = draft.profile;
         IdentifierList members = profile.members();
@@ -109,6 +135,13 @@ final class CurrentRules implements Rulebook {
             remover = new Remover(decision, claims);
         }
         return remover;
+    }
+
+    private Eraser eraser() {
+        if (eraser == null) {
+            eraser = new Eraser(decision, remover(), new HeldPairs(decision, claims, this::upgrade));
+        }
+        return eraser;
     }
 
     private Cutter cutter() {

@@ -1,8 +1,10 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.draft.End;
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.state.Home;
@@ -79,7 +81,8 @@ final class PartnerRate {
                 .filter(Marks::isDate)
                 .sorted()
                 .toArray();
-        long seen = end.profile().seen(end.member);
+        long seen = end.profile().seen(end.member)
+                - (History.is(end.history(), History.SEEN_UNSURE) ? Event.UNSURE_AHEAD_MILLIS_MAX : 0);
         return seen - Math.min(seen, end.partners().arrivals().startWith(marks));
     }
 }

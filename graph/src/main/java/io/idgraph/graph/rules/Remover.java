@@ -1,12 +1,14 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.draft.Decision;
+import io.idgraph.graph.draft.Draft;
 import io.idgraph.graph.draft.End;
 import io.idgraph.graph.draft.ProfileStore;
 import io.idgraph.graph.draft.Splitter;
 import io.idgraph.graph.draft.Steps;
 import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.draft.Workspace;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Neighbours;
@@ -15,11 +17,14 @@ import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.RepairTask;
+import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Takes identifiers away with their pairs. It judges no pair, and queues no retry.
  *
- * <p>A held pair is known to both its ends, and an event reads only the profiles of the identifiers that it names. So
+ * <p>A held pair is known to both its ends, and an expiry reads only the profiles of the identifiers that it names. So
  * a held pair goes only if both ends are named, and an identifier only once it has no held pair left.
  */
 final class Remover {
@@ -62,8 +67,46 @@ final class Remover {
                 remove(workspace.end(i));
             }
         });
-        splitter.splitAndSaveAll(retries::passOnEarlierSplit);
+        saveAll();
         steps.once(() -> outcomes.add(Status.APPLIED));
+    }
+
+    void detach() {
+        forgetPair(workspace.end(0), workspace.end(1), true);
+        saveAll();
+        steps.once(() -> outcomes.add(Status.APPLIED));
+    }
+
+    /** Adds the steps that split and save what is left of the event's profiles. */
+    void saveAll() {
+        splitter.splitAndSaveAll(retries::passOnEarlierSplit);
+    }
+
+    /** Adds the steps that remove all members, none of which has a held pair. Nothing is left whose edges would need mending. */
+    void removeAll(Draft draft) {
+        profiles.willChange(draft);
+        Edges edges = draft.profile.edges();
+        Neighbours neighbours = edges.neighbours();
+        forEachMember(
+                draft,
+                leaver -> steps.repeat(neighbours.degree(leaver.member), i -> {
+                    if (neighbours.neighbour(leaver.member, i) > leaver.member) {
+                        dropLink(leaver, i);
+                    }
+                }));
+        forEachMember(draft, this::takeOut);
+    }
+
+    /** Adds a step for each member. */
+    void forEachMember(Draft draft, Consumer<End> step) {
+        End end = new End();
+        steps.repeat(draft.profile.members().slots(), member -> {
+            if (draft.profile.has(member)) {
+                end.pointAtMember(draft, member, home.edition());
+                work.addMembersMoved(1);
+                step.accept(end);
+            }
+        });
     }
 
     private static boolean isDue(End end, String type, long ts) {
@@ -83,26 +126,40 @@ final class Remover {
         }
     }
 
-    private void remove(End leaver) {
+    /** Adds the steps that remove a member which has no held pair. */
+    void remove(End leaver) {
         profiles.willChange(leaver.draft());
         Edges edges = leaver.profile().edges();
-        Neighbours neighbours = edges.neighbours();
-        steps.repeat(neighbours.degree(leaver.member), i -> {
-            neighbour.pointAtMember(leaver.draft(), neighbours.neighbour(leaver.member, i), home.edition());
-            int edge = neighbours.edge(leaver.member, i);
-            claims.drop(leaver, neighbour, Claim.of(edges.mark(edge), edges.flags(edge)));
+        steps.repeat(edges.neighbours().degree(leaver.member), i -> {
+            dropLink(leaver, i);
             partnerRate.recount(neighbour, 1);
             splitter.loosen(neighbour);
-            work.addMembersMoved(1);
         });
         steps.once(() -> {
             edges.isolate(leaver.member);
-            partnerRate.unlist(leaver);
-            home.blocklist().acquit(leaver.identifier());
-            if (!home.blocklist().mayBeBlocked(leaver.identifier())) { // Few have ever been blocked or unblocked.
-                home.repairs().retries().withdrawUnblocksOf(leaver.identifier());
-            }
-            splitter.remove(leaver);
+            takeOut(leaver);
         });
+    }
+
+    /** Leaves {@link #neighbour} at the link's other end. */
+    private void dropLink(End leaver, int place) {
+        Edges edges = leaver.profile().edges();
+        neighbour.pointAtMember(leaver.draft(), edges.neighbours().neighbour(leaver.member, place), home.edition());
+        int edge = edges.neighbours().edge(leaver.member, place);
+        claims.drop(leaver, neighbour, Claim.of(edges.mark(edge), edges.flags(edge)));
+        work.addMembersMoved(1);
+    }
+
+    private void takeOut(End leaver) {
+        Identifier identifier = leaver.identifier();
+        partnerRate.unlist(leaver);
+        home.blocklist().acquit(identifier);
+        if (!home.blocklist().mayBeBlocked(identifier)) { // Few have ever been blocked or unblocked.
+            home.repairs()
+                    .retries()
+                    .withdraw(task ->
+                            task.cause() == RepairTask.Cause.UNBLOCK && Objects.equals(identifier, task.member()));
+        }
+        splitter.remove(leaver);
     }
 }

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * on whether the slice is the tenant's whole state or just what these events read.
  *
  * <p>From the slice, an event reads only the index entries of its identifiers, the profiles they lead to, the records
- * of its own pairs, and its {@link #opHash}. Everything else is written without being read.
+ * of its own pairs, and its {@link #opHash}. Everything else is written without being read. Only an erasure
+ * reads more: its members' held pairs, and the profiles at their other ends.
  */
 public final class Rules {
     private final Home home;
@@ -50,7 +51,7 @@ public final class Rules {
     private @Nullable Decision decision;
     private @Nullable Rulebook rulebook;
 
-    /** What {@link Horizons#leftOutOf} says of the current event. */
+    /** What {@link Home#leftOutOf} says of the current event. */
     private int leftOut;
 
     private Rules(Home home, Slice slice) {
@@ -99,10 +100,10 @@ public final class Rules {
         LookAhead lookAhead = new LookAhead(home, slice, batch, firstEvent, settledRepeats, buffers);
         for (Scouted next = lookAhead.nextEvent(); next != null; next = lookAhead.nextEvent()) {
             home.counters().position++;
-            leftOut = home.horizons().leftOutOf(next.event);
+            leftOut = home.leftOutOf(next.event);
             if (next.settled && leftOut != 0) {
                 // The rest of a repeat is a repeat.
-                if (admit(next.event)) {
+                if (Admission.admit(home, next.event, leftOut, outcomes)) {
                     outcomes.add(Status.APPLIED);
                 }
                 work.addRepeat();
@@ -165,7 +166,8 @@ public final class Rules {
             outcomes.add(Status.DUPLICATE);
             return;
         }
-        if (leftOut != 0 && !admit(event)) {
+        leftOut = home.mayRemove() ? Admission.screen(home, event, leftOut) : 0;
+        if (leftOut != 0 && !Admission.admit(home, event, leftOut, outcomes)) {
             return;
         }
         if (decision == null) {
@@ -174,19 +176,6 @@ public final class Rules {
         }
         decision.profiles().beginEvent();
         loadAndApply(decision, event, identifierKeys);
-    }
-
-    /** Notes the identifiers that are left out. Returns false, and gives the event its outcome, if that is all of them. */
-    private boolean admit(EventCursor event) {
-        for (int rest = leftOut; rest != 0; rest &= rest - 1) {
-            int i = Integer.numberOfTrailingZeros(rest);
-            outcomes.noteLeftOut(event.array(), event.identifierOffset(i), event.identifierLength(i));
-        }
-        boolean anyCounts = Integer.bitCount(leftOut) < event.identifierCount();
-        if (!anyCounts) {
-            outcomes.add(Status.EXPIRED);
-        }
-        return anyCounts;
     }
 
     private void loadAndApply(Decision decision, EventCursor event, long[] identifierKeys) {
@@ -216,7 +205,7 @@ public final class Rules {
                 end.spellAsMember();
             }
         }
-        for (int i = 0; op != Op.UNBLOCK && i < workspace.draftCount(); i++) {
+        for (int i = 0; op.changesProfiles() && i < workspace.draftCount(); i++) {
             decision.profiles().giveSeenTimes(workspace.draft(i));
             decision.profiles().liftIfHeavy(workspace.draft(i));
         }

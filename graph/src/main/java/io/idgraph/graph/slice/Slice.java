@@ -219,6 +219,10 @@ public class Slice implements AutoCloseable {
         return bucket == SharedRead.Result.FOUND ? read.narrowTo(Bucket.find(read.record(), name)) : bucket;
     }
 
+    public void deleteLookupEntry(long key, byte[] name) {
+        setEntry(Table.LOOKUP, key, name, null);
+    }
+
     public boolean hasOp(OpHash op) {
         return Bucket.get(store.read(Table.OPS, op.key()), nameOf(op)) != null;
     }
@@ -229,11 +233,13 @@ public class Slice implements AutoCloseable {
 
     /** Visits pairs as {@link #walk} visits keys. Pairs with one key come in order of name. */
     public long walkPairs(long fromKey, int aboutCount, PairVisitor visitor) {
-        return walk(Table.PAIRS, fromKey, aboutCount, key -> {
-            ByteReader bucket = store.read(Table.PAIRS, key);
-            Bucket.forEach(
-                    new ByteReader(bucket.raw(bucket.remaining())), (name, value) -> visitor.visit(key, name, value));
-        });
+        return walk(Table.PAIRS, fromKey, aboutCount, key -> pairsAt(key, visitor));
+    }
+
+    public void pairsAt(long key, PairVisitor visitor) {
+        ByteReader bucket = store.read(Table.PAIRS, key);
+        Bucket.forEach(
+                new ByteReader(bucket.raw(bucket.remaining())), (name, value) -> visitor.visit(key, name, value));
     }
 
     /**

@@ -3,12 +3,15 @@ package io.idgraph.graph.state;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identifiers that are blocked, that were ever unblocked, or that automatic repair is about to block. Each keeps
@@ -171,7 +174,7 @@ public final class Blocklist {
     }
 
     public int size() {
-        return identifiers.size();
+        return identifiers.slots();
     }
 
     long bytes() {
@@ -181,34 +184,64 @@ public final class Blocklist {
     /** Writes the entries in a range of numbers, for {@link #readMore}. */
     public void writeTo(ByteWriter out, int from, int to) {
         for (int number = from; number < to; number++) {
-            if (addresses.size() == 0) {
+            if (identifiers.isHole(number)) { // The others keep their numbers.
+                new Fingerprint(number, 0).asIdentifier().writeTo(out);
+            } else if (addresses.size() == 0) {
                 out.raw(identifiers.array(), identifiers.offset(number), identifiers.length(number));
             } else {
                 get(number).writeTo(out);
             }
-            boolean dated = blockPositions.getLong(number) != 0 || blockTimes.getLong(number) != 0;
-            out.bool(blocked.get(number)).bool(everUnblocked.get(number));
-            out.u8((suspected.get(number) ? SUSPECTED : 0)
-                    | (dated ? DATED : 0)
-                    | (mayBeACustomers.get(number) ? MAY_BE_A_CUSTOMERS : 0));
-            if (dated) {
-                out.varint(blockPositions.getLong(number)).zigzag(blockTimes.getLong(number));
-            }
+            writeEntry(number, out);
         }
     }
 
     void readMore(ByteReader in) {
         while (in.hasMore()) {
-            int number = add(Identifier.read(in));
-            blocked.set(number, in.bool());
-            everUnblocked.set(number, in.bool());
-            int flags = in.u8();
-            suspected.set(number, (flags & SUSPECTED) != 0);
-            mayBeACustomers.set(number, (flags & MAY_BE_A_CUSTOMERS) != 0);
-            if ((flags & DATED) != 0) {
-                blockPositions.set(number, in.varint());
-                blockTimes.set(number, in.zigzag());
-            }
+            put(Identifier.read(in), in);
+        }
+    }
+
+    /** Takes an identifier off the list, and returns its entry for {@link #put}, or null if it has none. */
+    byte @Nullable [] take(Identifier identifier) {
+        int number = identifiers.indexOf(identifier);
+        if (number == IdentifierList.ABSENT) {
+            return null;
+        }
+        ByteWriter entry = new ByteWriter();
+        writeEntry(number, entry);
+        int address = addresses.indexOf(identifier);
+        if (address != IdentifierList.ABSENT) {
+            addresses.remove(address);
+        }
+        identifiers.remove(number);
+        Stream.of(blocked, everUnblocked, suspected, mayBeACustomers).forEach(set -> set.clear(number));
+        blockPositions.set(number, 0);
+        blockTimes.set(number, 0);
+        return entry.toBytes();
+    }
+
+    /** For an identifier that is not listed. */
+    void put(Identifier identifier, ByteReader entry) {
+        int number = add(identifier);
+        blocked.set(number, entry.bool());
+        everUnblocked.set(number, entry.bool());
+        int flags = entry.u8();
+        suspected.set(number, (flags & SUSPECTED) != 0);
+        mayBeACustomers.set(number, (flags & MAY_BE_A_CUSTOMERS) != 0);
+        if ((flags & DATED) != 0) {
+            blockPositions.set(number, entry.varint());
+            blockTimes.set(number, entry.zigzag());
+        }
+    }
+
+    private void writeEntry(int number, ByteWriter out) {
+        boolean dated = blockPositions.getLong(number) != 0 || blockTimes.getLong(number) != 0;
+        out.bool(blocked.get(number)).bool(everUnblocked.get(number));
+        out.u8((suspected.get(number) ? SUSPECTED : 0)
+                | (dated ? DATED : 0)
+                | (mayBeACustomers.get(number) ? MAY_BE_A_CUSTOMERS : 0));
+        if (dated) {
+            out.varint(blockPositions.getLong(number)).zigzag(blockTimes.getLong(number));
         }
     }
 

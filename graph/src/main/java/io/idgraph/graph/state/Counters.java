@@ -1,5 +1,6 @@
 package io.idgraph.graph.state;
 
+import io.idgraph.graph.profile.Marks;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 
@@ -14,6 +15,12 @@ public final class Counters {
 
     /** The position of the newest entry that removed one, or 0. */
     public long lastRemoval;
+
+    /** The position at which a horizon, a floor or a suppression last changed, or 0. Together they are the tenant's <i>bars</i>. */
+    public long barsChangedAt;
+
+    /** No horizon or floor is above this time. */
+    long highestBar = Marks.NONE;
 
     public long profiles;
     public long heldPairs;
@@ -47,6 +54,11 @@ public final class Counters {
     /** The handle that a profile must change to when it becomes a giant, or stops being one. */
     public static long handleAcrossGiantLine(long handle) {
         return handle ^ 1;
+    }
+
+    void noteBar(long ts, long changedAt) {
+        highestBar = Math.max(highestBar, ts);
+        barsChangedAt = Math.max(barsChangedAt, changedAt);
     }
 
     public void writeTo(ByteWriter out) {

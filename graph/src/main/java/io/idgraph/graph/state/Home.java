@@ -1,10 +1,12 @@
 package io.idgraph.graph.state;
 
+import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.policy.WeakJoins;
+import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.result.Counts;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.slice.Scan;
@@ -50,6 +52,7 @@ public final class Home implements AutoCloseable {
 
     private final Slice giants;
     private final Blocklist blocklist;
+    private final Erasures erasures;
     private final GiantLine giantLine = new GiantLine();
     private final RepairQueue repairs = new RepairQueue();
     private final SharedRates sharedRates = new SharedRates();
@@ -65,6 +68,7 @@ public final class Home implements AutoCloseable {
     public Home(Keys keys, Memory memory) {
         giants = Slice.forGiants(keys, memory);
         blocklist = new Blocklist(keys);
+        erasures = new Erasures(giants, counters, blocklist);
         spareGiant = new SpareGiant(keys);
     }
 
@@ -125,12 +129,29 @@ public final class Home implements AutoCloseable {
     }
 
     public void raiseHorizon(String type, long ts) {
-        horizons = horizons.raised(type, ts);
+        if (ts > horizons.byType().getOrDefault(type, Marks.NONE)) {
+            horizons = horizons.raised(type, ts);
+            counters.noteBar(ts, position());
+        }
+    }
+
+    public Erasures erasures() {
+        return erasures;
+    }
+
+    /** A bit for each identifier that a horizon or a floor leaves out of the event, by its place in the event. */
+    public int leftOutOf(EventCursor event) {
+        return event.ts() > counters.highestBar || !event.op().sees() ? 0 : leftOutOf(event, horizons);
+    }
+
+    /** The same for a link or release, under the horizons of an earlier moment. */
+    public int leftOutOf(EventCursor event, Horizons then) {
+        return then.leftOutOf(event) | erasures.leftOutOf(event);
     }
 
     /** Whether identifiers may have been removed. */
     public boolean mayRemove() {
-        return !horizons.isEmpty();
+        return counters.barsChangedAt != 0;
     }
 
     public Edition edition() {
@@ -145,7 +166,8 @@ public final class Home implements AutoCloseable {
     public @Nullable String objectionTo(PolicyChange change) {
         Policy before = policyBefore(change);
         Policy after = change.applyTo(before);
-        boolean namesAny = counters.identifiers > 0 || blocklist.size() > 0 || !earlyRetractions.isEmpty();
+        boolean namesAny =
+                counters.identifiers > 0 || blocklist.size() > 0 || !earlyRetractions.isEmpty() || !erasures.isEmpty();
         // A change that an earlier release accepted must be accepted again when its log is replayed.
         boolean regionIsFixed = change.writtenUnder().isAtLeast(Edition.THIRD) ? namesAny : counters.identifiers > 0;
         if (regionIsFixed && !Objects.equals(after.phoneRegion(), before.phoneRegion())) {
@@ -245,7 +267,7 @@ public final class Home implements AutoCloseable {
         return giantLine;
     }
 
-    /** Holds the profiles whose handles are {@link Slice#isGiant}, and as ops the times that links had ignored. */
+    /** Holds the profiles whose handles are {@link Slice#isGiant}, as ops the times that links had ignored, and the {@link Erasures}. */
     public Slice giants() {
         return giants;
     }
@@ -364,6 +386,11 @@ public final class Home implements AutoCloseable {
         if (edition().isAtLeast(Edition.FOURTH)) {
             sharedRates.writeTo(out);
             horizons.writeTo(out.varint(counters.removedIdentifiers).varint(counters.lastRemoval));
+            if (mayRemove()) {
+                erasures.writeTo(out.varint(counters.barsChangedAt).zigzag(counters.highestBar));
+            } else {
+                out.varint(0);
+            }
         }
         return out.toBytes();
     }
@@ -383,6 +410,11 @@ public final class Home implements AutoCloseable {
             counters.removedIdentifiers = in.varint();
             counters.lastRemoval = in.varint();
             horizons = Horizons.read(in);
+            counters.barsChangedAt = in.varint();
+            if (mayRemove()) {
+                counters.highestBar = in.zigzag();
+                erasures.restore(in);
+            }
         }
     }
 }

@@ -1,11 +1,10 @@
 package io.idgraph.graph.state;
 
-import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Predicate;
 
 /** Tasks of automatic repair, numbered from 0 in the order in which they came. */
 public final class TaskList {
@@ -37,11 +36,11 @@ public final class TaskList {
         bytes += task.bytes();
     }
 
-    /** For a member that has been removed. If it came back, its new pairs would be retried. */
-    public void withdrawUnblocksOf(Identifier member) {
+    /** For members that have been removed. If one came back, its new pairs would be retried. */
+    public void withdraw(Predicate<RepairTask> such) {
         for (int i = 0; i < tasks.size(); i++) {
             RepairTask task = tasks.get(i);
-            if (task.cause() == RepairTask.Cause.UNBLOCK && Objects.equals(member, task.member())) {
+            if (such.test(task)) {
                 tasks.set(i, new RepairTask(RepairTask.Cause.WITHDRAWN, null, task.position()));
                 bytes += tasks.get(i).bytes() - task.bytes();
             }

@@ -62,6 +62,9 @@ public final class Keys {
 
     /** An address has the key of its hash, if the two are one identifier. */
     public long identifier(byte[] packed, int offset, int length) {
+        if (Fingerprint.isAt(packed, offset)) {
+            return Fingerprint.keyAt(packed, offset);
+        }
         byte[] hash = HashedEmails.canonical(packed, offset);
         return shorten(
                 hash == null ? shortHash.hashBytesToLong(packed, offset, length) : shortHash.hashBytesToLong(hash));

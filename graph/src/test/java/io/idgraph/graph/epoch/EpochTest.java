@@ -9,6 +9,7 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.result.Changes;
+import io.idgraph.graph.result.Counts;
 import io.idgraph.graph.result.Trust;
 import io.idgraph.graph.rules.LocalTenant;
 import io.idgraph.graph.rules.OldLogs;
@@ -19,6 +20,7 @@ import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.Horizons;
+import io.idgraph.graph.sweep.ConcealSearch;
 import io.idgraph.graph.sweep.SweepSearch;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
@@ -31,6 +33,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -129,6 +132,67 @@ class EpochTest {
         }
         assertThat(settledRepeats).isGreaterThan(SEEDS * 5);
         assertThat(removed).isGreaterThan(SEEDS * 10L);
+    }
+
+    /** Some erasures have more held pairs than their epoch takes. Those who come back repeat links from below their floors. */
+    @Test
+    void tinyWorldsThatErase() {
+        Set<Op> logged = EnumSet.noneOf(Op.class);
+        for (int seed = 0; seed < SEEDS; seed++) {
+            start(seed, seed % 3 == 0 ? Keys.colliding(seed, 2 + seed % 5) : new Keys(seed));
+            setPolicy(2 + random.nextInt(40), Map.of("login", 1 + random.nextInt(2)));
+            int giantLine = seed % 4 == 1 ? 1 + random.nextInt(4) : Profile.GIANT_ABOVE;
+            List.of(home, spread.home).forEach(each -> each.giantLine().moveTo(giantLine));
+            int identifiers = 6 + random.nextInt(seed % 2 == 0 ? 10 : 80);
+            List<Event> sent = new ArrayList<>();
+            for (int epoch = 0; epoch < 30; epoch++) {
+                submit(Stream.generate(() -> nextEvent(sent, identifiers))
+                        .limit(1 + random.nextInt(40))
+                        .toList());
+                if (random.nextInt(15) == 0) {
+                    submit(crowdAround(sent.getLast()));
+                }
+                erase(
+                        Stream.generate(() -> erasure(sent.size() / 4L, identifiers))
+                                .limit(1 + random.nextInt(3))
+                                .toList(),
+                        logged);
+                submit(List.of(new Event(
+                        Op.UNSUPPRESS, "u" + epoch, 0, recentAsLink(sent).identifiers())));
+                for (var search = new ConcealSearch(1); epoch % 5 == 0 && !search.isDone(); ) {
+                    List<Event> entries = spread.read(reads -> search.nextStep(reads, spread.home.erasures()))
+                            .events();
+                    entries.forEach(entry -> logged.add(entry.op()));
+                    submit(entries);
+                }
+                disturb();
+            }
+            assertSameAsOneSlice("seed " + seed);
+            assertThat(spread.home.chunksBesideGiants())
+                    .as("seed %d", seed)
+                    .containsExactlyElementsOf(home.chunksBesideGiants());
+            spread.close();
+            assertThat(spread.memory.usedBytes()).isZero();
+        }
+        assertThat(logged).contains(Op.DETACH, Op.CONCEAL);
+    }
+
+    /** The third edition listed none of so many held partners. */
+    @Test
+    void anErasureFindsHeldPairsThatNobodyLists() {
+        start(1, new Keys(1));
+        List.of(home, spread.home).forEach(each -> each.changePolicy(PolicyChange.NONE.underThirdEdition()));
+        spread.spreadOver(List.of(1, 2, 3));
+        submit(List.of(event(Op.BLOCK, 1, "device:kiosk")));
+        submit(IntStream.range(0, 5000)
+                .mapToObj(i -> event(Op.LINK, 2, "login:" + i, "device:kiosk"))
+                .toList());
+        List.of(home, spread.home).forEach(each -> each.changePolicy(PolicyChange.upgrade(3)));
+
+        erase(List.of(event(Op.ERASE, 4, "device:kiosk")), EnumSet.noneOf(Op.class));
+
+        assertSameAsOneSlice("erased");
+        assertThat(home.counts()).isEqualTo(new Counts(5000, 5000, 0));
     }
 
     /** Half of the tenants come from the third edition. Links are confirmed by their flag, and by coming another day. */
@@ -367,6 +431,25 @@ class EpochTest {
         } else {
             spread.submit(batches);
         }
+    }
+
+    private void erase(List<Event> erasures, Set<Op> logged) {
+        int pairsMax = home.counts().held() < 200 && random.nextInt(4) == 0 ? 4 : ErasurePlanner.HELD_PAIRS_MAX;
+        for (EventBatch batch : spread.erase(EventBatch.of(erasures), pairsMax)) {
+            expected.add(Rules.decide(home, whole, batch, 0, null, Long.MAX_VALUE));
+            logged.add(batch.events().getFirst().op());
+        }
+    }
+
+    private Event erasure(long now, int identifiers) {
+        return new Event(
+                Op.ERASE,
+                "x" + random.nextInt(4),
+                now + random.nextInt(12),
+                random.ints(1 + random.nextInt(2), 0, identifiers)
+                        .mapToObj(number -> LocalTenant.identifier(spell(number)))
+                        .toList(),
+                (random.nextBoolean() ? Flags.ONLY_NAMED : 0) | (random.nextInt(6) == 0 ? Flags.SUPPRESS : 0));
     }
 
     private void disturb() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.lookup.LookupEntry.Copy;
@@ -54,6 +55,15 @@ class LookupTableTest {
                         .gather(Gatherers.windowFixed(3))
                         .map(events -> List.of(EventBatch.of(events)))
                         .toList());
+                if (expires && random.nextInt(5) == 0) {
+                    var erasure = new Event(
+                            Op.ERASE,
+                            "x" + step,
+                            ts,
+                            List.of(all.get(random.nextInt(all.size()))),
+                            random.nextBoolean() ? Flags.ONLY_NAMED : Flags.NONE);
+                    tenant.erase(EventBatch.of(List.of(erasure)), ErasurePlanner.HELD_PAIRS_MAX);
+                }
                 if (step > seed % 20) {
                     tenant.fillLookupTable(copiedSizeMax, 1 << random.nextInt(9));
                 }

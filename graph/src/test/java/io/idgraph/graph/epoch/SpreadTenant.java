@@ -99,6 +99,23 @@ final class SpreadTenant {
                 batches);
     }
 
+    /** Returns the events that it logged. */
+    List<EventBatch> erase(EventBatch erasures, int pairsMax) {
+        var planner = new ErasurePlanner(home, placement, List.of(erasures), pairsMax);
+        EpochDraft draft = new Asking<>(planner).finish().orElse(null);
+        if (draft != null) {
+            run(draft.plan());
+            return List.of(erasures);
+        }
+        List<EventBatch> logged = new ArrayList<>();
+        if (erasures.count() == 1) {
+            logged.add(planner.wayOut());
+            submit(logged);
+        }
+        IntStream.range(0, erasures.count()).forEach(i -> logged.addAll(erase(erasures.slice(i, i + 1), pairsMax)));
+        return logged;
+    }
+
     EpochDraft draft(List<EventBatch> batches) {
         return new Asking<>(new EpochPlanner(keys, placement, batches)).finish().orElseThrow();
     }

@@ -30,10 +30,12 @@ import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.SliceContent;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.sweep.ConcealSearch;
 import io.idgraph.graph.sweep.SweepSearch;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -206,6 +208,29 @@ public final class LocalTenant {
             }
         }
         return steps;
+    }
+
+    /** Does what a leader does after erasures. */
+    public void conceal() {
+        for (var search = new ConcealSearch(home.erasures().latest()); !search.isDone(); ) {
+            EventBatch events = read(reads -> search.nextStep(reads, home.erasures()));
+            if (events.count() > 0) {
+                events.check();
+                apply(events);
+            }
+        }
+    }
+
+    /** Those of these identifiers that a checkpoint would have, packed or as an unkeyed hash. */
+    public List<String> remainsOf(List<String> identifiers) {
+        StringBuilder stored = new StringBuilder();
+        for (Scan scan : List.of(home.scan(), slice.scan())) {
+            drain(scan, chunk -> stored.append(new String(chunk, StandardCharsets.ISO_8859_1)));
+        }
+        return identifiers.stream()
+                .filter(text -> Stream.of(identifier(text), identifier(text).canonical())
+                        .anyMatch(each -> stored.indexOf(new String(each.packed(), StandardCharsets.ISO_8859_1)) >= 0))
+                .toList();
     }
 
     /** Sends what {@code unblock --rejoin} sends after its unblock, in the same order. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.answer.Explanation;
 import io.idgraph.graph.answer.ProfileAnswer;
+import io.idgraph.graph.answer.Subject;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
@@ -19,7 +20,9 @@ import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Counts;
 import io.idgraph.graph.result.Decided;
+import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.result.HeldPair;
+import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.slice.Table;
@@ -36,6 +39,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
@@ -198,6 +202,7 @@ final class ModelComparison {
                         && !pair.weaker().equals(model.shown(one)));
         assertThat(describe(tenant.held(identifier(one), 3))).isEqualTo(describe(held));
 
+        compareSubject(one);
         Explanation why = tenant.read(reads -> reads.explain(identifier(one), identifier(other)));
         assertThat(
                         why.path() == null
@@ -212,6 +217,25 @@ final class ModelComparison {
         assertThat(why.links())
                 .allMatch(link ->
                         model.isLinked(Pair.of(link.a().toString(), link.b().toString())));
+    }
+
+    private void compareSubject(String text) {
+        Subject subject = tenant.read(reads -> reads.subject(identifier(text)));
+        Profile profile = model.resolve(text);
+        Set<String> members = profile == null ? Set.of() : Set.copyOf(profile.members());
+        Map<Pair, io.idgraph.testkit.model.HoldReason> held = new HashMap<>(model.heldPairs());
+        held.keySet().removeIf(pair -> !members.contains(pair.stronger()) && !members.contains(pair.weaker()));
+        assertThat(describe(subject.profile())).isEqualTo(describe(profile));
+        assertThat(describe(subject.held().stream().map(Hold::pair).toList())).isEqualTo(describe(held));
+        assertThat(!subject.blocked().isEmpty())
+                .isEqualTo(model.blocked().stream().map(model::shown).anyMatch(model.shown(text)::equals));
+    }
+
+    /** Conceals the retracted pairs, after which no checkpoint may have any of these that is erased. */
+    void requireNoRemains(Collection<String> identifiers) {
+        List.of(tenant, unbroken).forEach(LocalTenant::conceal);
+        assertThat(tenant.remainsOf(identifiers.stream().filter(model::isErased).toList()))
+                .isEmpty();
     }
 
     void close() {
@@ -230,11 +254,15 @@ final class ModelComparison {
                 .containsExactlyInAnyOrderElementsOf(
                         expected.ignored().stream().map(this::identifier).toList());
         note(outcomes.status(i));
-        boolean sees = event.op().name().matches("LINK|RELEASE") && outcomes.status(i) != Status.DUPLICATE;
+        boolean sees = event.op().name().matches("LINK|RELEASE")
+                && outcomes.status(i) != Status.DUPLICATE
+                && outcomes.status(i) != Status.ERASED;
         if (sees && model.policy().hashedEmails()) {
             long ts = Math.clamp(event.ts(), 1 - SEEN_TIMES_END, SEEN_TIMES_END - 1);
             event.identifiers().stream()
-                    .filter(text -> !expected.ignored().contains(text))
+                    .filter(text -> !expected.ignored().contains(text)
+                            && !model.isErased(text)
+                            && !model.isBelowFloor(text, event.ts()))
                     .forEach(text -> seenTimes.merge(identifier(text).canonical(), ts, Math::max));
         }
         outcomes.held(i).forEach(pair -> note(pair.reason()));
@@ -244,9 +272,14 @@ final class ModelComparison {
                 .toList();
         changes.forEach(change -> note(change.kind()));
         changes.forEach(change -> change.removed().forEach(_ -> seen.merge("RESPELT", 1, Integer::sum)));
-        if (event.op() == io.idgraph.testkit.model.Op.EXPIRE) {
-            changes.forEach(change -> change.removed().forEach(seenTimes::remove));
+        if (!sees) {
+            changes.forEach(change -> change.removed().forEach(each -> seenTimes.remove(each.canonical())));
         }
+        Erasure erasure = Objects.requireNonNullElse(outcomes.erasure(i), new Erasure(0, List.of(), false));
+        assertThat(erasure.removed() + " " + sorted(erasure.heldPartners()))
+                .as("%s at %d", event, position)
+                .isEqualTo(expected.removed() + " " + sorted(expected.heldPartners()));
+        erasure.heldPartners().forEach(_ -> seen.merge("HELD_PARTNER", 1, Integer::sum));
         changes.forEach(change -> change.moved().forEach(this::learnId));
         assertThat(sorted(changes.stream().map(ModelComparison::describe).toList()))
                 .as("changes of %s at %d", event, position)
@@ -310,7 +343,9 @@ final class ModelComparison {
         for (Event event : events) {
             List<Identifier> identifiers =
                     event.identifiers().stream().map(this::identifier).toList();
-            int flags = event.confirmed() ? Flags.CONFIRMED : Flags.NONE;
+            int flags = (event.confirmed() ? Flags.CONFIRMED : 0)
+                    | (event.onlyNamed() ? Flags.ONLY_NAMED : 0)
+                    | (event.suppress() ? Flags.SUPPRESS : 0);
             batch.add(new io.idgraph.graph.event.Event(
                     Op.valueOf(event.op().name()), event.id(), event.ts(), identifiers, flags));
         }

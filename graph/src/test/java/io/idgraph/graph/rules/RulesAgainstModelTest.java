@@ -119,9 +119,51 @@ class RulesAgainstModelTest {
         assertThat(seen).contains("EXPIRED", "SHRUNK", "ENDED", "SPLIT");
     }
 
+    @Test
+    void householdsThatErase() {
+        Set<String> seen = new TreeSet<>();
+        for (int seed = 0; seed < SEEDS * 15; seed++) {
+            ModelComparison comparison = start(seed, 4);
+            Households households = new Households(seed, seed % 4 == 0);
+            Policy policy = households.anyPolicy();
+            comparison.setPolicy(policy.maxProfileSize() < Policy.DEFAULT.maxProfileSize() ? Policy.DEFAULT : policy);
+            if (seed % 5 == 4) {
+                comparison.moveGiantLine(1 + seed % 3);
+            }
+            Set<String> named = new TreeSet<>();
+            for (int step = 0; step < 100; step++) {
+                int dice = step < 8 ? 9 : random.nextInt(16);
+                Event event = dice < 2
+                        ? households.nextErasure()
+                        : dice == 2 && seed % 2 == 0
+                                ? anyExpiry(comparison, households.nextExpiry())
+                                : households.next();
+                // The other types' values are so short that any bytes may look like them.
+                event.identifiers().stream()
+                        .filter(text -> text.matches("(email|phone|crm).*"))
+                        .forEach(named::add);
+                comparison.apply(List.of(event));
+                if (random.nextInt(25) == 0) {
+                    comparison.requireNoRemains(named);
+                    comparison.compareState();
+                    comparison.restart();
+                }
+                if (seed % 4 == 0) {
+                    comparison.applyRepairsOfModel();
+                } else {
+                    comparison.repair();
+                }
+                comparison.compareReads(households.identifier(), households.identifier());
+            }
+            finish(comparison);
+            seen.addAll(comparison.seen.keySet());
+        }
+        assertThat(seen).contains("ERASED", "EXPIRED", "SHRUNK", "ENDED", "SPLIT", "HELD_PARTNER");
+    }
+
     /** Packed, large and giant profiles, and twins, lose members in bulk while they are cut and joined. */
     @Test
-    void largeProfilesThatExpire() {
+    void largeProfilesThatExpireAndAreErased() {
         for (int seed = 0; seed < SEEDS / 2; seed++) {
             ModelComparison comparison = start(seed, 8);
             boolean large = seed % 10 == 0;
@@ -232,6 +274,11 @@ class RulesAgainstModelTest {
                 comparison.apply(List.of(anyExpiry(
                         comparison,
                         Event.expire(random.nextInt(3) == 0 ? "crm" : "cookie", ts - random.nextInt(30), named))));
+            }
+            if (expiries && random.nextInt(10) == 0) {
+                String named = joints.get(random.nextInt(joints.size())).getFirst();
+                comparison.apply(List.of(
+                        Event.erase("x" + ts, ts - 5, List.of(named), step < 50 || random.nextBoolean(), false)));
             }
             comparison.compareReads(spelt(random.nextInt(size), 5), spelt(random.nextInt(size), 5));
             stepsWithGiants += comparison.tenant.home.giants().size(Table.PROFILES) > 0 ? 1 : 0;

@@ -40,7 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  *
  * <p>Other rows set a policy field, begin the next {@code day}, {@code note} a profile's ID, or {@code expect} facts:
  * {@code L1=E1} are together, {@code L1/E1} are apart, {@code -C1} is gone, and {@code noted=E1} is where that ID
- * leads. An {@code expire} raises the horizon to the start of its day.
+ * leads. An {@code expire} raises the horizon to the start of its day. {@code drop} erases only what it names.
  */
 class ScenarioTest {
     private static final Map<Character, String> TYPES =
@@ -169,7 +169,7 @@ class ScenarioTest {
                 : ++now;
         String[] identifiers = words.stream().map(this::identifier).toArray(String[]::new);
         boolean confirmed = verb.equals("confirm");
-        Op op = confirmed ? Op.LINK : Op.valueOf(verb.toUpperCase(Locale.ROOT));
+        Op op = confirmed ? Op.LINK : verb.equals("drop") ? Op.ERASE : Op.valueOf(verb.toUpperCase(Locale.ROOT));
         List<Identifier> named = LocalTenant.link(ts, identifiers).identifiers();
         Event event = verb.equals("expire")
                 ? new Event(
@@ -178,7 +178,12 @@ class ScenarioTest {
                         ts - ts % DAY_MILLIS,
                         withHeldPartners(named),
                         Flags.NONE)
-                : new Event(op, text.replace("#", ""), ts, named, confirmed ? Flags.CONFIRMED : Flags.NONE);
+                : new Event(
+                        op,
+                        text.replace("#", ""),
+                        ts,
+                        named,
+                        confirmed ? Flags.CONFIRMED : verb.equals("drop") ? Flags.ONLY_NAMED : Flags.NONE);
         Outcomes result = tenant.apply(event).outcomes();
         return result.status(0).text()
                 + (result.stillConnected(0) ? ", still connected" : "")

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** What is blocked, and what was ever unblocked, by key. Times before 1970 count as 0. */
@@ -44,8 +45,9 @@ final class Blocks {
         return everLifted.contains(member.key);
     }
 
-    Set<String> names() {
+    Set<String> names(Predicate<String> isListed) {
         return since.keySet().stream()
+                .filter(isListed)
                 .map(key -> listedAs.getOrDefault(key, key))
                 .collect(Collectors.toSet());
     }

@@ -30,9 +30,11 @@ final class Claims {
     private final Blocks blocks;
     private final Repair repair;
     private final Horizons horizons;
+    private final Floors floors;
     private Holds holds = new Holds(Policy.DEFAULT);
 
-    Claims(Profiles profiles, Blocks blocks, Repair repair, Horizons horizons) {
+    Claims(Profiles profiles, Blocks blocks, Repair repair, Horizons horizons, Floors floors) {
+        this.floors = floors;
         this.horizons = horizons;
         this.profiles = profiles;
         this.blocks = blocks;
@@ -146,7 +148,9 @@ final class Claims {
 
     private Retraction retractionOf(Pair keys) {
         Retraction last = retractions.getOrDefault(keys, Retraction.NONE);
-        boolean hasLapsed = horizons.cover(keys.stronger(), last.mark()) || horizons.cover(keys.weaker(), last.mark());
+        boolean hasLapsed = !last.equals(Retraction.NONE)
+                && Stream.of(keys.stronger(), keys.weaker())
+                        .anyMatch(key -> horizons.cover(key, last.mark()) || floors.cover(key, last.mark()));
         return hasLapsed ? Retraction.NONE : last;
     }
 

@@ -6,7 +6,15 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** An event. Its identifiers are kept strongest first and without repeats, however they were given. */
-public record Event(Op op, @Nullable String id, long ts, List<String> identifiers, boolean confirmed) implements Entry {
+public record Event(
+        Op op,
+        @Nullable String id,
+        long ts,
+        List<String> identifiers,
+        boolean confirmed,
+        boolean onlyNamed,
+        boolean suppress)
+        implements Entry {
     /** The {@code ts} of an event sent without one. */
     public static final long NO_TS = Long.MIN_VALUE;
 
@@ -18,6 +26,14 @@ public record Event(Op op, @Nullable String id, long ts, List<String> identifier
 
     public Event(Op op, @Nullable String id, long ts, List<String> identifiers) {
         this(op, id, ts, identifiers, false);
+    }
+
+    public Event(Op op, @Nullable String id, long ts, List<String> identifiers, boolean confirmed) {
+        this(op, id, ts, identifiers, confirmed, false, false);
+    }
+
+    public static Event erase(String id, long ts, List<String> identifiers, boolean onlyNamed, boolean suppress) {
+        return new Event(Op.ERASE, id, ts, identifiers, false, onlyNamed, suppress);
     }
 
     public static Event link(long ts, String... identifiers) {
@@ -62,6 +78,6 @@ public record Event(Op op, @Nullable String id, long ts, List<String> identifier
     }
 
     public Event withoutTs() {
-        return ts == NO_TS ? this : new Event(op, id, NO_TS, identifiers, confirmed);
+        return ts == NO_TS ? this : new Event(op, id, NO_TS, identifiers, confirmed, onlyNamed, suppress);
     }
 }

@@ -1,10 +1,11 @@
 package io.idgraph.testkit.model;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,20 +13,24 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One tenant. Give it the log, entry by entry, and ask it what the system should have answered. */
 public final class Model {
     private static final int IDENTIFIERS_MAX = 16;
+    private static final Set<Op> NEVER_DUPLICATES = EnumSet.of(Op.LINK, Op.EXPIRE, Op.CONCEAL, Op.DETACH);
 
     private final Profiles profiles = new Profiles();
     private final Spellings spellings = new Spellings();
     private final Blocks blocks = new Blocks();
     private final Repair repair = new Repair(blocks);
     private final Horizons horizons = new Horizons();
-    private final Claims claims = new Claims(profiles, blocks, repair, horizons);
+    private final Floors floors = new Floors();
+    private final Claims claims = new Claims(profiles, blocks, repair, horizons, floors);
     private final Set<Event> remembered = new HashSet<>();
+    private final Set<String> erased = new HashSet<>();
     private Policy policy = Policy.DEFAULT;
     private long position;
 
@@ -133,7 +138,16 @@ public final class Model {
     }
 
     public Set<String> blocked() {
-        return blocks.names();
+        return blocks.names(key -> !isErased(key));
+    }
+
+    /** Whether it has been erased, and has not come back. */
+    public boolean isErased(String identifier) {
+        return !erased.isEmpty() && erased.contains(spellings.key(identifier));
+    }
+
+    public boolean isBelowFloor(String identifier, long ts) {
+        return floors.cover(spellings.key(identifier), ts);
     }
 
     public Map<String, Long> horizons() {
@@ -193,30 +207,49 @@ public final class Model {
 
     private Outcome applyOnce(Event event) {
         List<String> keys = keysOf(event);
-        boolean isRemembered = event.op() != Op.LINK && event.op() != Op.EXPIRE;
+        boolean isRemembered = !NEVER_DUPLICATES.contains(event.op());
         if (isRemembered && !remembered.add(new Event(event.op(), event.id(), Event.NO_TS, keys))) {
             return Outcome.of(Status.DUPLICATE);
         }
         return switch (event.op()) {
-            case LINK, RELEASE -> claimAboveHorizons(event);
+            case LINK, RELEASE -> claimWhatCounts(event);
             case RETRY -> claim(event, Event.pairsOf(keys));
             case UNLINK -> unlink(Event.pairsOf(keys), event.ts());
             case BLOCK -> block(event);
             case UNBLOCK -> unblock(event);
             case PART -> part(event);
             case EXPIRE -> expire(event);
+            case ERASE -> erase(event, keys);
+            case UNSUPPRESS -> {
+                keys.forEach(floors::unsuppress);
+                yield Outcome.of(Status.APPLIED);
+            }
+            case CONCEAL -> Outcome.of(Status.APPLIED);
+            case DETACH -> {
+                Stream.ofNullable(claims.find(Event.pairsOf(keys).getFirst()))
+                        .filter(Claim::isHeld)
+                        .forEach(claims::delete);
+                yield Outcome.of(Status.APPLIED);
+            }
         };
     }
 
-    private Outcome claimAboveHorizons(Event event) {
-        var counted = new ArrayList<String>();
-        var ignored = new HashSet<String>();
-        event.identifiers().forEach(each -> (horizons.cover(each, event.ts()) ? ignored : counted).add(each));
+    private Outcome claimWhatCounts(Event event) {
+        List<String> admitted = floors.admit(keysOf(event), event.ts(), horizons);
+        List<String> counted = event.identifiers().stream()
+                .filter(each -> admitted.contains(spellings.key(each)))
+                .toList();
+        List<String> expired = event.identifiers().stream()
+                .filter(each -> horizons.cover(each, event.ts()))
+                .toList();
+        Set<String> ignored = expired.stream().filter(each -> !isErased(each)).collect(Collectors.toSet());
         if (counted.isEmpty()) {
-            return new Outcome(Status.EXPIRED, Map.of(), false, ignored);
+            return new Outcome(
+                    expired.equals(event.identifiers()) ? Status.EXPIRED : Status.ERASED, Map.of(), false, ignored);
         }
-        Event rest =
-                ignored.isEmpty() ? event : new Event(event.op(), event.id(), event.ts(), counted, event.confirmed());
+        Event rest = counted.equals(event.identifiers())
+                ? event
+                : new Event(event.op(), event.id(), event.ts(), counted, event.confirmed());
         Outcome outcome = claim(rest, Event.pairsOf(keysOf(rest)));
         return new Outcome(outcome.status(), outcome.held(), false, ignored);
     }
@@ -238,12 +271,42 @@ public final class Model {
         List<Member> leaving = due.stream()
                 .filter(member -> member.claims.values().stream().noneMatch(Claim::isHeld))
                 .toList();
+        remove(leaving);
+        return Outcome.of(Status.APPLIED);
+    }
+
+    private Outcome erase(Event event, List<String> keys) {
+        var targets = new LinkedHashSet<Member>();
+        stored(event).forEach(member -> targets.addAll(event.onlyNamed() ? List.of(member) : member.profile.all));
+        var heldPartners = new HashSet<String>();
+        var others = new HashSet<String>();
+        keys.forEach(key -> floors.raise(key, event.ts()));
+        for (Member target : targets) {
+            floors.raise(target.key, Math.max(event.ts(), target.seen));
+            others.add(target.name);
+            target.claims.forEach((partner, claim) -> {
+                floors.raise(target.key, claim.mark);
+                (claim.isHeld() ? heldPartners : others).add(partner.name);
+            });
+        }
+        if (event.suppress()) {
+            keys.forEach(floors::suppress);
+            targets.stream().filter(Member::isLoginOrEmail).forEach(target -> floors.suppress(target.key));
+        }
+        remove(targets);
+        targets.forEach(target -> spellings.forget(target.key));
+        targets.forEach(target -> erased.add(target.key));
+        erased.addAll(keys);
+        heldPartners.removeAll(others);
+        return new Outcome(Status.APPLIED, Map.of(), false, Set.of(), targets.size(), heldPartners);
+    }
+
+    private void remove(Collection<Member> leaving) {
         for (Member member : leaving) {
             List.copyOf(member.claims.values()).forEach(claims::delete);
             repair.forget(member);
         }
         profiles.remove(leaving);
-        return Outcome.of(Status.APPLIED);
     }
 
     /** In the order of the event's own spelling. */
@@ -269,11 +332,12 @@ public final class Model {
     }
 
     private Member see(String identifier, long ts) {
-        if (spellings.learn(identifier)) {
+        if (spellings.learn(identifier) || isErased(identifier)) {
             blocks.respell(spellings.key(identifier), identifier);
         }
         Member member = profiles.see(spellings.key(identifier), shown(identifier));
         member.seen = Math.max(member.seen, ts);
+        erased.remove(member.key);
         return member;
     }
 

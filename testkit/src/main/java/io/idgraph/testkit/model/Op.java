@@ -11,5 +11,11 @@ public enum Op {
     /** Only automatic repair sends it. */
     PART,
     /** Only a sweep sends it. The event's ID is the type whose horizon rises. */
-    EXPIRE
+    EXPIRE,
+    ERASE,
+    UNSUPPRESS,
+    /** Only the system sends it. It changes no answer. */
+    CONCEAL,
+    /** Only the system sends it. It drops a held pair. */
+    DETACH
 }

@@ -4,7 +4,17 @@ import java.util.Map;
 import java.util.Set;
 
 /** An event's result, apart from its position. */
-public record Outcome(Status status, Map<Pair, HoldReason> held, boolean stillConnected, Set<String> ignored) {
+public record Outcome(
+        Status status,
+        Map<Pair, HoldReason> held,
+        boolean stillConnected,
+        Set<String> ignored,
+        long removed,
+        Set<String> heldPartners) {
+    public Outcome(Status status, Map<Pair, HoldReason> held, boolean stillConnected, Set<String> ignored) {
+        this(status, held, stillConnected, ignored, 0, Set.of());
+    }
+
     public Outcome(Status status, Map<Pair, HoldReason> held, boolean stillConnected) {
         this(status, held, stillConnected, Set.of());
     }

@@ -35,4 +35,8 @@ final class Spellings {
         String key = key(identifier);
         return !key.equals(identifier) && addresses.put(key, identifier) == null;
     }
+
+    void forget(String key) {
+        addresses.remove(key);
+    }
 }

@@ -8,6 +8,7 @@ public enum Status {
     DUPLICATE,
     /** Each of its identifiers was below its horizon. */
     EXPIRED,
+    ERASED,
     REFUSED,
     /** What a write key is told of any saved event that is not held. */
     SAVED

@@ -79,6 +79,20 @@ public final class Households {
         return Event.expire(type, anyTs() - TICK_MILLIS * random.nextInt(3 * TS_DISORDER), named);
     }
 
+    /** An erasure, or now and then the end of some suppressions. */
+    public Event nextErasure() {
+        Event event = random.nextInt(4) == 0
+                ? event(Op.UNSUPPRESS, anyOf(12))
+                : Event.erase(
+                        "e" + sent.size(),
+                        anyTs() - TICK_MILLIS * random.nextInt(2 * TS_DISORDER),
+                        anyOf(random.nextInt(1, 3)),
+                        random.nextBoolean(),
+                        random.nextInt(4) == 0);
+        sent.add(event);
+        return event;
+    }
+
     public String identifier() {
         return spell(pick(TYPES), random.nextInt(PEOPLE));
     }
@@ -108,7 +122,8 @@ public final class Households {
         if (dice < 195) {
             Op op = pick(List.of(Op.UNLINK, Op.UNLINK, Op.RETRY, Op.RETRY, Op.RELEASE));
             List<String> named = pick(links).identifiers();
-            return event(op, random.nextInt(4) == 0 || named.size() < 2 ? anyOf(2) : named);
+            boolean isOne = named.size() < 2 || named.contains(Identifiers.hashed(named.getFirst()));
+            return event(op, random.nextInt(4) == 0 || isOne ? anyOf(2) : named);
         }
         return dice < 199 ? event(Op.PART, anyOf(random.nextInt(1, 3))) : crowd();
     }

@@ -1,0 +1,276 @@
+package io.idgraph.graph.epoch;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.query.HeldPartners;
+import io.idgraph.graph.query.HeldWalk;
+import io.idgraph.graph.query.OvertakenException;
+import io.idgraph.graph.query.Pair;
+import io.idgraph.graph.query.ReadOp;
+import io.idgraph.graph.query.ReadPlanner;
+import io.idgraph.graph.query.Rounds;
+import io.idgraph.graph.rules.Rules;
+import io.idgraph.graph.slice.Mutations;
+import io.idgraph.graph.slice.ProfileReader;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.OpHash;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Gathers what the rules read for erasures: the targets' profiles, their held pairs, and the profiles at the other ends.
+ * The epoch may have no other events, and none may run before it. Erasures only take away, so what each finds now covers
+ * what it will find in its turn. The result is empty if they must be planned fewer at a time, or one after {@link #wayOut}.
+ */
+public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>> {
+    /** Keeps an epoch short. A replay has no way out, and so takes as many as fit. */
+    public static final int HELD_PAIRS_MAX = 8192;
+
+    private static final int PAGES_PER_ROUND = 256;
+    private static final int PAIRS_PER_WALK = 2048;
+
+    /** A part of the read set is loaded in one step. */
+    private static final int PART_BYTES = 64 << 10;
+
+    private final Home home;
+    private final Keys keys;
+    private final List<EventBatch> batches;
+    private final int pairsMax;
+    private final Rounds rounds;
+    private final ScatterGather<Optional<EpochDraft>> reads;
+    private final List<ByteWriter> readSet = new ArrayList<>(List.of(new ByteWriter()));
+    private final Set<Pair> heldPairs = new TreeSet<>();
+    private final Set<Long> holders = new HashSet<>();
+    private final Map<Long, List<Long>> candidates = new TreeMap<>();
+    private final Set<Long> handles = new HashSet<>();
+
+    /** The identifiers of the erasures that are no duplicates, by key. */
+    private final Map<Long, List<Named>> named = new HashMap<>();
+
+    private final Map<Long, List<Named>> namedByHandle = new HashMap<>();
+    private long bytes;
+    private boolean tooLarge;
+
+    private record Named(Identifier identifier, boolean alone) {}
+
+    public ErasurePlanner(Home home, Placement placement, List<EventBatch> batches, int pairsMax) {
+        this.home = home;
+        this.batches = List.copyOf(batches);
+        this.pairsMax = pairsMax;
+        keys = home.keys();
+        rounds = new ReadPlanner(keys, placement, home.position()).rounds();
+        reads = rounds.gather(this::draft);
+        rounds.whenAnswered(this::fetchPartners);
+        rounds.whenAnswered(this::probePartners);
+        rounds.whenAnswered(this::fetchTargets);
+        for (EventBatch batch : batches) {
+            for (EventCursor event = batch.cursor(); event.next(); ) {
+                probe(event);
+            }
+        }
+    }
+
+    /** The events to log ahead of a lone erasure that has too much to read. */
+    public EventBatch wayOut() {
+        if (heldPairs.isEmpty()) {
+            return Lifts.before(batches.getFirst(), rounds.position);
+        }
+        EventBatch.Builder events = new EventBatch.Builder();
+        heldPairs.stream()
+                .limit(Math.ceilDiv(Math.min(pairsMax, heldPairs.size()), 2))
+                .forEach(pair ->
+                        events.add(Op.DETACH, "auto-detach-" + rounds.position, 0, List.of(pair.a(), pair.b())));
+        return events.build();
+    }
+
+    @Override
+    public SortedMap<Integer, byte[]> nextRound() {
+        SortedMap<Integer, byte[]> questions = reads.nextRound();
+        questions.replaceAll((_, question) ->
+                new ByteWriter().constant(PlannerOp.READ).raw(question).toBytes());
+        return questions;
+    }
+
+    @Override
+    public void answer(int shard, long slicePosition, byte[] reply) {
+        reads.answer(shard, slicePosition, reply);
+    }
+
+    @Override
+    public Optional<EpochDraft> result() {
+        return reads.result();
+    }
+
+    private void probe(EventCursor event) {
+        OpHash op = Rules.opHash(keys, event);
+        List<Identifier> identifiers = event.event().identifiers();
+        boolean alone = event.is(Flags.ONLY_NAMED);
+        copy(Table.OPS, op.key(), _ -> {});
+        rounds.askOwnerOf(op.key(), ReadOp.HAS_OP, (in, _) -> {
+                    if (!in.bool()) {
+                        identifiers.forEach(each -> named.computeIfAbsent(keyOf(each), _ -> new ArrayList<>())
+                                .add(new Named(each, alone)));
+                    }
+                })
+                .i64(op.high())
+                .i64(op.low());
+        identifiers.forEach(this::copyIndex);
+    }
+
+    private void fetchTargets() {
+        if (home.position() != rounds.position) { // Another leader's epoch is changing the giants.
+            throw new OvertakenException();
+        }
+        candidates.forEach((key, found) -> named.getOrDefault(key, List.of())
+                .forEach(each -> found.forEach(handle -> namedByHandle
+                        .computeIfAbsent(handle, _ -> new ArrayList<>())
+                        .add(each))));
+        ProfileReader giants = new ProfileReader();
+        namedByHandle.forEach((handle, seekers) -> {
+            copyProfile(handle, record -> findHolders(Profile.read(keys, record), seekers));
+            if (Slice.isGiant(handle) && giants.look(home.giants(), handle)) {
+                findHolders(giants.unpack(new Profile(keys)), seekers);
+            }
+        });
+    }
+
+    private void findHolders(Profile record, List<Named> seekers) {
+        for (Named seeker : seekers) {
+            int found = record.members().indexOf(seeker.identifier);
+            Profile profile = found == IdentifierList.ABSENT ? null : record.holderOf(found);
+            if (profile != null && profile.heldEnds() > 0) {
+                IntStream targets = seeker.alone
+                        ? IntStream.of(found)
+                        : IntStream.range(0, profile.members().slots()).filter(profile::has);
+                targets.filter(member ->
+                                !tooLarge && profile.holds().of(member).held() > 0 && holders.add(profile.age(member)))
+                        .forEach(member -> findPairs(HeldPartners.of(profile, member)));
+            }
+        }
+    }
+
+    private void findPairs(HeldPartners holder) {
+        readPages(holder, 0);
+        if (holder.hasUnlisted()) {
+            rounds.whenAnswered(() -> walkPairs(holder.member(), 0));
+        }
+    }
+
+    private void readPages(HeldPartners holder, long first) {
+        long end = Math.min(holder.pages() + 1, first + PAGES_PER_ROUND);
+        for (long page = first; page < end && !tooLarge; page++) {
+            holder.ask(
+                    rounds,
+                    page,
+                    partners -> partners.forEach(partner -> add(Pair.canonical(holder.member(), partner))));
+        }
+        if (end <= holder.pages() && !tooLarge) {
+            rounds.whenAnswered(() -> readPages(holder, end));
+        }
+    }
+
+    private void walkPairs(Identifier holder, long fromKey) {
+        if (fromKey < Keys.END && !tooLarge) {
+            HeldWalk walk = new HeldWalk(rounds, fromKey, PAIRS_PER_WALK, List.of(holder));
+            rounds.whenAnswered(() -> {
+                walk.held()
+                        .forEach(
+                                hold -> add(Pair.of(hold.pair().a(), hold.pair().b())));
+                walkPairs(holder, walk.nextKey());
+            });
+        }
+    }
+
+    private void add(Pair held) {
+        heldPairs.add(held);
+        tooLarge |= heldPairs.size() > pairsMax;
+    }
+
+    private void probePartners() {
+        for (Pair pair : tooLarge ? Set.<Pair>of() : heldPairs) {
+            copy(Table.PAIRS, pair.key(keys), _ -> {});
+            copyIndex(pair.a());
+            copyIndex(pair.b());
+        }
+    }
+
+    private void fetchPartners() {
+        if (!tooLarge) {
+            candidates.values().forEach(found -> found.forEach(handle -> copyProfile(handle, _ -> {})));
+        }
+    }
+
+    private void copyIndex(Identifier identifier) {
+        long key = keyOf(identifier);
+        List<Long> found = new ArrayList<>(1);
+        if (candidates.putIfAbsent(key, found) == null) {
+            copy(Table.INDEX, key, entries -> Mutations.forEach(entries, (_, _, handle) -> found.add(handle)));
+        }
+    }
+
+    private void copyProfile(long handle, Consumer<ByteReader> taker) {
+        if (!Slice.isGiant(handle) && handles.add(handle)) {
+            copy(
+                    Table.PROFILES,
+                    keys.profile(handle),
+                    put -> taker.accept(Mutations.recordAt(put.array(), put.position())));
+        }
+    }
+
+    /** Adds a record to the read set, and hands over its mutation if there is one. */
+    private void copy(Table table, long key, Consumer<ByteReader> taker) {
+        ByteWriter question = rounds.askOwnerOf(key, ReadOp.COPY_RECORD, (in, _) -> {
+            ByteReader record = in.optional(ByteReader::nested);
+            bytes += record == null ? 0 : record.remaining();
+            tooLarge |= record == null || bytes > EpochPlanner.ONE_EVENT_BYTES_MAX;
+            if (!tooLarge && record != null && record.hasMore()) {
+                if (readSet.getLast().size() > PART_BYTES) {
+                    readSet.add(new ByteWriter());
+                }
+                readSet.getLast().raw(record.array(), record.position(), record.remaining());
+                taker.accept(record);
+            }
+        });
+        Mutations.writeKey(question.constant(table), key);
+        question.varint(EpochPlanner.READ_SET_BYTES_MAX);
+    }
+
+    private Optional<EpochDraft> draft() {
+        if (tooLarge) {
+            return Optional.empty();
+        }
+        EpochPlan plan = EpochPlan.ofEvents(
+                batches,
+                new BitSet(),
+                new ByteReader(new byte[0]),
+                readSet.stream().map(ByteWriter::reader).toList());
+        return Optional.of(new EpochDraft(plan, Footprint.of(keys, plan)));
+    }
+
+    private long keyOf(Identifier identifier) {
+        return keys.identifier(identifier.packed());
+    }
+}

@@ -1,0 +1,105 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.draft.IgnoredTimes;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.result.Status;
+import io.idgraph.graph.state.Erasures;
+import io.idgraph.graph.state.Floor;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.table.Fingerprint;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What horizons, floors and suppressions do to an event. A set of its identifiers has a bit for the place of each. */
+final class Admission {
+    private Admission() {}
+
+    /** Adds to {@link Home#leftOutOf} what only an identifier that is no member can be left out for. */
+    static int screen(Home home, EventCursor event, int leftOut) {
+        Erasures erasures = home.erasures();
+        if (erasures.isEmpty()) {
+            return leftOut;
+        }
+        if (!event.op().sees()) {
+            for (int i = 0; i < event.identifierCount(); i++) {
+                int offset = event.identifierOffset(i);
+                if (!Fingerprint.isAt(event.array(), offset) && erasures.isErased(event.array(), offset)) {
+                    erasures.noteMention();
+                }
+            }
+            return leftOut;
+        }
+        return suppress(erasures, event, leftOut | withCompany(event, ignoredBefore(home, event)));
+    }
+
+    /** Notes the identifiers that are left out. Returns false, and gives the event its outcome, if that is all of them. */
+    static boolean admit(Home home, EventCursor event, int leftOut, Outcomes.Builder outcomes) {
+        int expired = home.horizons().leftOutOf(event);
+        for (int rest = leftOut; rest != 0; rest &= rest - 1) {
+            int i = Integer.numberOfTrailingZeros(rest);
+            if ((expired & 1 << i) == 0 || home.erasures().isErased(event.array(), event.identifierOffset(i))) {
+                home.erasures().noteMention();
+            } else {
+                outcomes.noteLeftOut(event.array(), event.identifierOffset(i), event.identifierLength(i));
+            }
+        }
+        boolean anyCounts = leftOut != all(event);
+        if (!anyCounts) {
+            outcomes.add(expired == leftOut ? Status.EXPIRED : Status.ERASED);
+        }
+        return anyCounts;
+    }
+
+    /** The erased ones for which the link has come before, when its time was too far ahead to count. No floor covers that. */
+    private static int ignoredBefore(Home home, EventCursor link) {
+        IgnoredTimes ignored = new IgnoredTimes(home);
+        int found = 0;
+        for (int i = 0; !ignored.isEmpty() && i < link.identifierCount(); i++) {
+            if (home.erasures().isErased(link.array(), link.identifierOffset(i))
+                    && ignored.include(link.ts(), link.identifier(i))) {
+                found |= 1 << i;
+            }
+        }
+        return found;
+    }
+
+    private static int suppress(Erasures erasures, EventCursor event, int leftOut) {
+        int suppressed = 0;
+        for (int rest = erasures.suppressesAny() ? all(event) & ~leftOut : 0; rest != 0; rest &= rest - 1) {
+            Floor floor = floorOfFirst(rest, erasures, event);
+            suppressed |= floor != null && floor.state() == Floor.State.SUPPRESSED ? Integer.lowestOneBit(rest) : 0;
+        }
+        int people = peopleAmong(event, suppressed);
+        for (int rest = people == 0 ? suppressed : people; rest != 0; rest &= rest - 1) {
+            erasures.raise(Objects.requireNonNull(floorOfFirst(rest, erasures, event)), event.ts());
+        }
+        return leftOut | withCompany(event, suppressed);
+    }
+
+    private static @Nullable Floor floorOfFirst(int set, Erasures erasures, EventCursor event) {
+        return erasures.floorOf(event.array(), event.identifierOffset(Integer.numberOfTrailingZeros(set)));
+    }
+
+    /** A login or an email takes the whole link with it. */
+    private static int withCompany(EventCursor event, int set) {
+        return peopleAmong(event, set) == 0 ? set : all(event);
+    }
+
+    private static int peopleAmong(EventCursor event, int set) {
+        int people = 0;
+        for (int rest = set; rest != 0; rest &= rest - 1) {
+            int i = Integer.numberOfTrailingZeros(rest);
+            people |= PackedIdentifier.countsAs(event.array(), event.identifierOffset(i))
+                            .isPerson()
+                    ? 1 << i
+                    : 0;
+        }
+        return people;
+    }
+
+    private static int all(EventCursor event) {
+        return (1 << event.identifierCount()) - 1;
+    }
+}

@@ -1,0 +1,116 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.draft.Decision;
+import io.idgraph.graph.draft.End;
+import io.idgraph.graph.draft.Steps;
+import io.idgraph.graph.draft.Workspace;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.lookup.LookupEntry;
+import io.idgraph.graph.lookup.LookupHasher;
+import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.profile.Sightings;
+import io.idgraph.graph.result.Erasure;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.TaskList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Gives an erasure's targets their floors, and removes them with all their pairs. A giant takes many {@link Steps}. */
+final class Eraser {
+    private final Decision decision;
+    private final Home home;
+    private final Workspace workspace;
+    private final Steps steps;
+    private final Remover remover;
+    private final HeldPairs heldPairs;
+    private final LookupHasher lookupKeys;
+
+    // Of the current event.
+    private final Set<Identifier> heldPartners = new HashSet<>();
+    private List<End> named = List.of();
+    private long ts;
+    private boolean onlyNamed;
+    private boolean suppresses;
+
+    Eraser(Decision decision, Remover remover, HeldPairs heldPairs) {
+        this.decision = decision;
+        this.remover = remover;
+        this.heldPairs = heldPairs;
+        home = decision.home();
+        workspace = decision.workspace();
+        steps = decision.steps();
+        lookupKeys = new LookupHasher(home.keys());
+    }
+
+    void erase(EventCursor event) {
+        ts = event.ts();
+        onlyNamed = event.is(Flags.ONLY_NAMED);
+        suppresses = event.is(Flags.SUPPRESS);
+        heldPartners.clear();
+        long removedBefore = home.counters().removedIdentifiers;
+        List<End> ends = IntStream.range(0, workspace.endCount())
+                .mapToObj(workspace::end)
+                .toList();
+        named = ends.stream().filter(End::exists).toList();
+        ends.stream()
+                .filter(end -> !end.exists())
+                .forEach(end -> home.erasures().erase(end.identifier(), ts, suppresses));
+        if (onlyNamed) {
+            steps.repeat(named.size(), i -> prepare(named.get(i)));
+            steps.repeat(named.size(), i -> remover.remove(named.get(i)));
+        } else {
+            steps.repeat(workspace.draftCount(), i -> remover.forEachMember(workspace.draft(i), this::prepare));
+            steps.repeat(workspace.draftCount(), i -> remover.removeAll(workspace.draft(i)));
+        }
+        remover.saveAll();
+        steps.once(() -> finish(home.counters().removedIdentifiers - removedBefore));
+    }
+
+    /** Does all for which the target must still be a member. */
+    private void prepare(End target) {
+        boolean suppressed = suppresses && (target.kind.isPerson() || isNamed(target));
+        Identifier identifier = target.identifier();
+        long floor = Math.max(ts, Sightings.last(target.profile(), target.member));
+        home.erasures().erase(identifier, floor, suppressed);
+        if (home.lookupCoverage().hasBegun()) {
+            LookupEntry.remove(decision.slice(), lookupKeys.keyOf(identifier));
+        }
+        decision.work().addFullEvent();
+        heldPairs.dropAllOf(target, (partner, mark) -> {
+            if (mark > floor) {
+                home.erasures().erase(identifier, mark, suppressed);
+            }
+            if (isTarget(partner)) {
+                home.erasures().erase(partner.identifier(), mark, false);
+            } else if (heldPartners.size() <= Erasure.PARTNERS_LISTED_MAX
+                    && named.stream().allMatch(end -> end.edgeTo(partner) == Edges.ABSENT)) {
+                heldPartners.add(partner.profile().members().get(partner.member));
+            }
+        });
+    }
+
+    private boolean isTarget(End end) {
+        return onlyNamed ? isNamed(end) : named.stream().anyMatch(end::sharesProfileWith);
+    }
+
+    private boolean isNamed(End end) {
+        return named.stream().anyMatch(other -> other.sharesProfileWith(end) && other.member == end.member);
+    }
+
+    private void finish(long removed) {
+        for (TaskList tasks : List.of(home.repairs().parts(), home.repairs().retries())) {
+            tasks.withdraw(task -> task.member() != null
+                    && home.erasures().isErased(task.member().packed(), 0));
+            decision.work().addEdgesSeen(tasks.end() - tasks.done());
+        }
+        List<Identifier> listed = heldPartners.stream()
+                .sorted(Identifier.STRONGEST_FIRST)
+                .limit(Erasure.PARTNERS_LISTED_MAX)
+                .toList();
+        decision.outcomes().addErasure(new Erasure(removed, listed, listed.size() < heldPartners.size()));
+    }
+}

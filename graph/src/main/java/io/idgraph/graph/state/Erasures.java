@@ -1,0 +1,218 @@
+package io.idgraph.graph.state;
+
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.table.Fingerprint;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The floors of a tenant's erased identifiers. They are kept at the home, as the pairs of the giants' slice, so that no
+ * link has one more key to look up in the slices.
+ */
+public final class Erasures {
+    private final Slice table;
+    private final Counters counters;
+    private final Blocklist blocklist;
+    private long highestFloor = Marks.NONE;
+    private long suppressed;
+    private long first;
+    private long latest;
+    private long lastMention;
+    private long concealedThrough;
+
+    Erasures(Slice table, Counters counters, Blocklist blocklist) {
+        this.table = table;
+        this.counters = counters;
+        this.blocklist = blocklist;
+    }
+
+    public boolean isEmpty() {
+        return first == 0;
+    }
+
+    /** The position of the first erasure, or 0. */
+    public long first() {
+        return first;
+    }
+
+    /** The position of the newest erasure, or 0. */
+    public long latest() {
+        return latest;
+    }
+
+    /** The position of the newest entry that named an erased value without counting it, or 0. */
+    public long lastMention() {
+        return lastMention;
+    }
+
+    /** The tenant's tables have no value of any erasure up to this position. */
+    public long concealedThrough() {
+        return concealedThrough;
+    }
+
+    /** Takes no position. The entries that conceal those erasures' retracted pairs must be in the log already. */
+    public void noteConcealed(long position) {
+        concealedThrough = Math.clamp(position, concealedThrough, latest);
+    }
+
+    public void noteMention() {
+        lastMention = counters.position;
+    }
+
+    public boolean suppressesAny() {
+        return suppressed > 0;
+    }
+
+    /** That of the packed identifier here, or null if it was never erased. */
+    public @Nullable Floor floorOf(byte[] packed, int offset) {
+        boolean mayHave = !isEmpty()
+                && table.contains(
+                        Table.PAIRS, table.keys().identifier(packed, offset, PackedIdentifier.length(packed, offset)));
+        return mayHave ? floorOf(Fingerprint.of(table.keys(), Identifier.at(packed, offset))) : null;
+    }
+
+    public @Nullable Floor floorOf(Fingerprint fingerprint) {
+        byte[] stored = table.pair(fingerprint.key(), nameOf(fingerprint));
+        return stored == null ? null : Floor.read(fingerprint, new ByteReader(stored));
+    }
+
+    /** Whether the packed identifier here has been erased, and has not come back. */
+    public boolean isErased(byte[] packed, int offset) {
+        Floor floor = floorOf(packed, offset);
+        return floor != null && floor.state() != Floor.State.RETURNED;
+    }
+
+    /** Whether the packed identifier here has a floor at or above this time. */
+    public boolean covers(byte[] packed, int offset, long ts) {
+        Floor floor = ts > highestFloor ? null : floorOf(packed, offset);
+        return floor != null && ts <= floor.ts();
+    }
+
+    /** The floors of the identifiers with this key. */
+    public List<Floor> floorsAt(long key) {
+        List<Floor> floors = new ArrayList<>(0);
+        table.pairsAt(key, (_, name, value) -> {
+            if (name.length == Long.BYTES) {
+                floors.add(Floor.read(new Fingerprint(key, new ByteReader(name).i64()), new ByteReader(value)));
+            }
+        });
+        return floors;
+    }
+
+    /** Visits floors as {@link Slice#walk} visits keys. */
+    public long walk(long fromKey, int aboutCount, Consumer<Floor> visitor) {
+        return table.walk(Table.PAIRS, fromKey, aboutCount, key -> floorsAt(key).forEach(visitor));
+    }
+
+    /** For an identifier that is no member, or is about to be removed. A suppression stays. */
+    public void erase(Identifier identifier, long ts, boolean suppresses) {
+        Fingerprint fingerprint = Fingerprint.of(table.keys(), identifier);
+        Floor old = floorOf(fingerprint);
+        boolean wasSuppressed = old != null && old.state() == Floor.State.SUPPRESSED;
+        Floor.State state = suppresses || wasSuppressed ? Floor.State.SUPPRESSED : Floor.State.ERASED;
+        suppressed += suppresses && !wasSuppressed ? 1 : 0;
+        latest = counters.position;
+        first = isEmpty() ? latest : first;
+        put(
+                old == null
+                        ? new Floor(fingerprint, latest, List.of(new Floor.Period(latest, ts, state)))
+                        : old.after(latest, ts, state));
+        unlistBlock(identifier);
+    }
+
+    /** For a link that a suppression has refused, so that it stays refused afterwards. */
+    public void raise(Floor floor, long ts) {
+        put(floor.after(counters.position, ts, floor.state()));
+    }
+
+    public void unsuppress(Identifier identifier) {
+        Floor floor = floorOf(identifier.packed(), 0);
+        if (floor != null && floor.state() == Floor.State.SUPPRESSED) {
+            suppressed--;
+            put(floor.after(counters.position, Marks.NONE, Floor.State.ERASED));
+        }
+    }
+
+    /** For each identifier that becomes a member. */
+    public void noteCreated(byte[] packed, int offset) {
+        Floor floor = floorOf(packed, offset);
+        if (floor != null) {
+            put(floor.after(counters.position, Marks.NONE, Floor.State.RETURNED));
+            listBlock(Identifier.at(packed, offset));
+        }
+    }
+
+    /** Moves what the blocklist knows of an erased identifier here, where it has no text. */
+    public void unlistBlock(Identifier erased) {
+        byte[] entry = blocklist.take(erased);
+        if (entry != null) {
+            Fingerprint fingerprint = Fingerprint.of(table.keys(), erased);
+            table.putPair(fingerprint.key(), nameOfBlock(fingerprint), entry);
+        }
+    }
+
+    /** Undoes {@link #unlistBlock}. */
+    public void listBlock(Identifier erased) {
+        Fingerprint fingerprint = Fingerprint.of(table.keys(), erased);
+        byte[] entry = table.pair(fingerprint.key(), nameOfBlock(fingerprint));
+        if (entry != null) {
+            table.deletePair(fingerprint.key(), nameOfBlock(fingerprint));
+            blocklist.put(erased, new ByteReader(entry));
+        }
+    }
+
+    /** A bit for each identifier of a link or release that a floor leaves out. A login or an email takes the others along. */
+    int leftOutOf(EventCursor event) {
+        int leftOut = 0;
+        for (int i = 0; event.ts() <= highestFloor && i < event.identifierCount(); i++) {
+            int offset = event.identifierOffset(i);
+            if (covers(event.array(), offset, event.ts())) {
+                leftOut |= PackedIdentifier.countsAs(event.array(), offset).isPerson()
+                        ? (1 << event.identifierCount()) - 1
+                        : 1 << i;
+            }
+        }
+        return leftOut;
+    }
+
+    void writeTo(ByteWriter out) {
+        out.zigzag(highestFloor).varint(suppressed).varint(first).varint(latest);
+        out.varint(lastMention).varint(concealedThrough);
+    }
+
+    void restore(ByteReader in) {
+        highestFloor = in.zigzag();
+        suppressed = in.varint();
+        first = in.varint();
+        latest = in.varint();
+        lastMention = in.varint();
+        concealedThrough = in.varint();
+    }
+
+    private void put(Floor floor) {
+        highestFloor = Math.max(highestFloor, floor.ts());
+        counters.noteBar(floor.ts(), floor.changedAt());
+        table.putPair(
+                floor.of().key(),
+                nameOf(floor.of()),
+                floor.writeBody(new ByteWriter()).toBytes());
+    }
+
+    private static byte[] nameOf(Fingerprint fingerprint) {
+        return new ByteWriter(Long.BYTES).i64(fingerprint.digest()).toBytes();
+    }
+
+    private static byte[] nameOfBlock(Fingerprint fingerprint) {
+        return Arrays.copyOf(nameOf(fingerprint), Long.BYTES + 1);
+    }
+}

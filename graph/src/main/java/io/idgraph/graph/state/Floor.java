@@ -1,0 +1,97 @@
+package io.idgraph.graph.state;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.table.Fingerprint;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a tenant keeps under an erased identifier's fingerprint. This is a stored format.
+ *
+ * @param changedAt the position at which its time or its suppression last changed
+ * @param periods oldest first. The earlier ones tell which entries of the log must conceal the identifier
+ */
+public record Floor(Fingerprint of, long changedAt, List<Period> periods) {
+    /** Beyond these, the log conceals the identifier in its oldest entries, even where it counted. */
+    private static final int PERIODS_MAX = 128;
+
+    private static final State[] STATES = State.values();
+
+    /** The ordinals are stored. */
+    public enum State {
+        ERASED,
+        SUPPRESSED,
+        /** A later link has made it a member again. */
+        RETURNED
+    }
+
+    /** From this position on, links and releases up to this time leave the identifier out. */
+    public record Period(long position, long ts, State state) {}
+
+    public static Floor read(ByteReader in) {
+        return read(Fingerprint.read(in), in);
+    }
+
+    public void writeTo(ByteWriter out) {
+        writeBody(of.writeTo(out));
+    }
+
+    public long ts() {
+        return periods.getLast().ts;
+    }
+
+    public State state() {
+        return periods.getLast().state;
+    }
+
+    /** Whether the entry at this position came after an erasure of the identifier, and does not count it. */
+    public boolean conceals(long position, Event entry) {
+        Period before = periodAt(position - 1);
+        return before != null
+                && ((entry.op().sees() && entry.ts() <= before.ts)
+                        || (before.state != State.RETURNED
+                                && Objects.requireNonNull(periodAt(position)).state != State.RETURNED));
+    }
+
+    static Floor read(Fingerprint of, ByteReader in) {
+        long changedAt = in.varint();
+        List<Period> periods =
+                in.list(from -> new Period(changedAt + from.zigzag(), from.zigzag(), from.constant(STATES)));
+        if (periods.isEmpty()) {
+            throw new MalformedException("a floor has no time");
+        }
+        return new Floor(of, changedAt, periods);
+    }
+
+    ByteWriter writeBody(ByteWriter out) {
+        return out.varint(changedAt)
+                .list(
+                        periods,
+                        (period, to) -> to.zigzag(period.position - changedAt)
+                                .zigzag(period.ts)
+                                .constant(period.state));
+    }
+
+    /** The time only rises. */
+    Floor after(long position, long newTs, State state) {
+        List<Period> next = new ArrayList<>(periods);
+        boolean staysAbsent = state != State.RETURNED && state() != State.RETURNED;
+        next.add(new Period(staysAbsent ? next.removeLast().position : position, Math.max(ts(), newTs), state));
+        if (next.size() > PERIODS_MAX) {
+            next.subList(1, 3).clear();
+        }
+        return new Floor(of, state == State.RETURNED ? changedAt : position, next);
+    }
+
+    private @Nullable Period periodAt(long position) {
+        return periods.reversed().stream()
+                .filter(period -> period.position <= position)
+                .findFirst()
+                .orElse(null);
+    }
+}
