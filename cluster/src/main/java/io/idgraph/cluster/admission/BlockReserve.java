@@ -17,7 +17,7 @@ record BlockReserve(long bytes, long heapBytes) {
 
     /** Profiles that are no giants come to little. */
     static BlockReserve of(@Nullable HomeReplica home) {
-        if (home == null || home.rules().giants().heapBytes() == 0) {
+        if (home == null) {
             return NONE;
         }
         var worst = new PartingWeight();

@@ -57,6 +57,7 @@ public final class Capacity {
     private final Int2LongMap ceilings = new Int2LongOpenHashMap();
     private MemorySurvey survey = MemorySurvey.AMPLE;
     private MemorySurvey.@Nullable Use surveyed;
+    private long leastForLinks = Long.MAX_VALUE;
     private long usedAtSurvey;
     private long heapWritesSurveyed;
     private double heapShare;
@@ -75,6 +76,8 @@ public final class Capacity {
         this.replicas = replicas;
         tableBytesMax = node.memoryBytes() / 5 * 4;
         lowBytes = Math.min(3 * EventWeight.REQUEST_MAX, tableBytesMax / 3);
+        shards.setLargeAbove(
+                MemorySurvey.largeAbove(tableBytesMax, context.settings().heapBytesMax()));
         calls.serve(Method.REPORT_SHORTAGE, (from, in) -> {
             int shard = shards.leader(in.smallVarint()).id();
             var report = new Report(MemorySurvey.read(in), in.bool(), loop.millis() + REPORT_LASTS_MILLIS);
@@ -103,7 +106,19 @@ public final class Capacity {
         return room(shard, tenant, List.of()).of(forLinks);
     }
 
-    /** The same for {@link Room#forCopies}. */
+    /** The least room for links that any tenant has there. */
+    public long leastRoom(int shard) {
+        if (!diskTakesWrites() || !majorityTakesWrites(shard) || isShortOfDisk(shard)) {
+            return 0;
+        }
+        long least = leastForLinks - grownSinceSurvey();
+        for (Report report : reports.getOrDefault(shard, Map.of()).values()) {
+            least = Math.min(least, report.survey.leastForLinks());
+        }
+        return least;
+    }
+
+    /** A tenant's {@link Room#forCopies}. */
     public long roomForCopies(int shard, int tenant) {
         return room(shard, tenant, List.of()).forCopies();
     }
@@ -155,9 +170,8 @@ public final class Capacity {
         if (!diskTakesWrites() || !majorityTakesWrites(shard)) {
             return Room.NONE;
         }
-        long grown = Math.max(0, context.memory().usedBytes() - usedAtSurvey);
         Room room =
-                ignoredNodes.contains(self) ? Room.AMPLE : survey.roomOf(tenant).less(grown);
+                ignoredNodes.contains(self) ? Room.AMPLE : survey.roomOf(tenant).less(grownSinceSurvey());
         Map<String, Report> ofReplicas = reportsOfMembers(shard);
         if (ofReplicas != null) {
             for (var report : ofReplicas.entrySet()) {
@@ -167,6 +181,10 @@ public final class Capacity {
             }
         }
         return isShortOfDisk(shard) ? new Room(0, 0, room.forRetractions()) : room;
+    }
+
+    private long grownSinceSurvey() {
+        return Math.max(0, context.memory().usedBytes() - usedAtSurvey);
     }
 
     /** A node that has left the shard will hold no more of it, and stops reporting without a last word. */
@@ -208,14 +226,15 @@ public final class Capacity {
         if (!used.equals(surveyed) || context.memory().heapWrites() != heapWritesSurveyed) {
             surveyed = used;
             heapWritesSurveyed = context.memory().heapWrites();
-            survey =
-                    MemorySurvey.take(MemorySurvey.measureTenants(shards), used, tableBytesMax, heapBytesMax, ceilings);
+            survey = MemorySurvey.take(
+                    MemorySurvey.measureLargeTenants(shards), used, tableBytesMax, heapBytesMax, ceilings);
+            leastForLinks = survey.leastForLinks();
         }
         usedAtSurvey = context.memory().usedBytes();
         heapShare = (double) used.heapBytes() / heapBytesMax;
 
         boolean shortOfDisk = replicas.isShortOfSpace();
-        boolean isShort = survey.leastForLinks() < lowBytes || shortOfDisk;
+        boolean isShort = leastForLinks < lowBytes || shortOfDisk;
         // One report more ends a shortage at once.
         if (isShort || wasShort) {
             wasShort = isShort;

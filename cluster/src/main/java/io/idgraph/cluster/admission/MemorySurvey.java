@@ -1,8 +1,6 @@
 package io.idgraph.cluster.admission;
 
-import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
-import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -53,7 +51,7 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
         var large = new Int2ObjectAVLTreeMap<Room>();
         for (var tenant : byTenant.int2ObjectEntrySet()) {
             Use own = tenant.getValue();
-            if (own.allBytes + own.blockReserve.bytes() > Math.min(bytesMax, heapBytesMax) / LARGE_ABOVE_ONE_IN) {
+            if (own.allBytes + own.blockReserve.bytes() > largeAbove(bytesMax, heapBytesMax)) {
                 long tableRoom = free - toLeave(own.cost());
                 long heapRoom = heapFree - toLeave(own.heapBytes);
                 long room = Math.min(tableRoom, heapRoom);
@@ -78,14 +76,18 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
         return new Use(memory.usedBytes() + outsideTables, memory.heapBytes() + outsideTables);
     }
 
-    static Int2ObjectMap<Use> measureTenants(Shards shards) {
+    /** A tenant of up to this size, with its block reserve, has the room {@link #ofSmall}. */
+    static long largeAbove(long bytesMax, long heapBytesMax) {
+        return Math.min(bytesMax, heapBytesMax) / LARGE_ABOVE_ONE_IN;
+    }
+
+    static Int2ObjectMap<Use> measureLargeTenants(Shards shards) {
         var byTenant = new Int2ObjectOpenHashMap<Use>();
-        for (Shard shard : shards.all()) {
-            for (TenantReplica tenant : shard.tenants()) {
-                BlockReserve blockReserve = BlockReserve.of(tenant.ownership().active());
-                byTenant.merge(tenant.ref().id(), new Use(tenant.bytes(), tenant.heapBytes(), blockReserve), Use::plus);
-            }
-        }
+        shards.forEachOfLargeTenants(tenant -> {
+            var blockReserve =
+                    BlockReserve.of(tenant.hasGiants() ? tenant.ownership().active() : null);
+            byTenant.merge(tenant.ref().id(), new Use(tenant.bytes(), tenant.heapBytes(), blockReserve), Use::plus);
+        });
         return byTenant;
     }
 

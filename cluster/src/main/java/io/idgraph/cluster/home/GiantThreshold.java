@@ -5,7 +5,6 @@ import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.profile.Profile;
-import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.GiantLine;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteWriter;
@@ -34,8 +33,7 @@ final class GiantThreshold {
     void look(HomeReplica home) {
         GiantLine line = home.rules().giantLine();
         int wanted = home.isWhole() ? line.size() : wantedSize(line);
-        boolean firstGiant = !line.isSet() && home.rules().giants().size(Table.PROFILES) > 0;
-        if ((wanted != line.size() || firstGiant) && !underWay) {
+        if ((wanted != line.size() || home.hasFirstGiant()) && !underWay) {
             underWay = true;
             var command = Command.of(Command.Kind.MOVE_GIANT_LINE, tenant, new ByteWriter().varint(wanted));
             Futures.whenDone(Futures.attempt(() -> commit.apply(command)), (_, _) -> underWay = false);

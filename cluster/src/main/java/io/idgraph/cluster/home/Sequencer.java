@@ -5,7 +5,6 @@ import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.EpochSender;
 import io.idgraph.cluster.epoch.Epochs;
 import io.idgraph.cluster.epoch.LeaderContext;
-import io.idgraph.cluster.epoch.LoneEpochs;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
@@ -15,9 +14,7 @@ import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
-import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
@@ -45,7 +42,6 @@ public final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
     private static final int BYTES_IN_FLIGHT_MAX = 512 << 10;
     private static final long RETRY_MILLIS = 50;
-    private static final int CALM_BYTES_MAX = 2 << 10;
     private static final int EAGER_TICKS = 10;
     private static final long IDLE_EPOCH_BYTES_MAX = 16 << 10;
     private static final long REST_PER_PAUSE = 2;
@@ -54,13 +50,13 @@ public final class Sequencer {
     private final LeaderContext context;
     private final Shard shard;
     private final TenantReplica tenant;
+    private final Runnable askForTick;
     private final Executor turns;
     private final WriteQueue queue;
     private final EpochSender sender;
     private final Epochs epochs;
-    private final Handover handover;
 
-    private final MoveConsent consent;
+    private final Relocator relocator;
     private final Repairer repairer;
     private final Sweeper sweeper;
     private final TypeCounter typeCounter;
@@ -73,17 +69,22 @@ public final class Sequencer {
     private boolean closed;
     private boolean failed;
     private boolean writesTurn;
-    private boolean relocationDue;
     private long lastWritesAt;
     private long movesRestUntil;
     private int bytesInFlight;
-    private int bytesSinceTick;
     private int eagerTicks;
 
     /** The tenant's spelling while it is whole and nothing waits, so that a batch may go straight to the log. */
     private @Nullable String openForSpelling;
 
-    Sequencer(LeaderContext context, Shard shard, TenantReplica tenant, WriteQueue.NodeBudget budget, SweepPace pace) {
+    Sequencer(
+            LeaderContext context,
+            Shard shard,
+            TenantReplica tenant,
+            WriteQueue.NodeBudget budget,
+            SweepPace pace,
+            Runnable askForTick) {
+        this.askForTick = askForTick;
         this.context = context;
         this.shard = shard;
         this.tenant = tenant;
@@ -96,12 +97,7 @@ public final class Sequencer {
         typeCounter = new TypeCounter(context.loop(), tenant, this, pace);
         giantThreshold = new GiantThreshold(context, tenant.ref(), this::commitExclusively);
         hotspotRefiller = new HotspotRefiller(tenant.ref(), this);
-        handover = new Handover(context, shard, tenant);
-
-        consent = new MoveConsent(context, tenant.ref().id(), () -> {
-            relocationDue = true;
-            advance();
-        });
+        relocator = new Relocator(context, shard, tenant, sender, this::advance);
     }
 
     /** Reads only the batch's header, so a refusal costs next to nothing. */
@@ -126,7 +122,6 @@ public final class Sequencer {
             return false;
         }
         bytesInFlight += bytes;
-        bytesSinceTick += bytes;
         return true;
     }
 
@@ -220,14 +215,19 @@ public final class Sequencer {
         return sender.deliveredEpoch();
     }
 
-    /** Whether it can do with fewer ticks: it is whole, and lately has had nothing but a few small batches. */
-    boolean isCalm() {
-        return openForSpelling != null && eagerTicks == 0 && bytesSinceTick < CALM_BYTES_MAX;
+    /** Whether it can do without ticks. */
+    private boolean isCalm() {
+        return openForSpelling != null && eagerTicks == 0 && relocator.isWantedHere() && !sweeper.isUnderWay();
+    }
+
+    /** Whether events have left work that a tick would take up. */
+    boolean hasChores() {
+        HomeReplica home = tenant.ownership().active();
+        return home == null || home.hasChores() || sweeper.isDue(home);
     }
 
     /** Looks for work that no request announces. */
     void tick() {
-        bytesSinceTick = 0;
         eagerTicks = Math.max(0, eagerTicks - 1);
         supervise(this::lookForWork);
     }
@@ -252,9 +252,7 @@ public final class Sequencer {
                 forgetEpochsIfIdle(home);
                 sweeper.look(home);
             }
-            TenantEntry wish = wish();
-
-            relocationDue = wish != null && hasNextRelocation(home, wish);
+            relocator.look(home);
         }
         advance();
     }
@@ -289,6 +287,9 @@ public final class Sequencer {
             InternalErrors.report(unexpected);
             failed = true;
             close();
+        }
+        if (!isCalm()) {
+            askForTick.run();
         }
     }
 
@@ -382,9 +383,7 @@ public final class Sequencer {
             }
             turnAway();
             HomeReplica leaving = tenant.ownership().leaving();
-            return leaving != null
-                    ? handover.send(leaving).thenAccept(_ -> {})
-                    : CompletableFuture.completedFuture(null);
+            return leaving != null ? relocator.finishHandover(leaving) : CompletableFuture.completedFuture(null);
         }));
     }
 
@@ -392,60 +391,16 @@ public final class Sequencer {
     private CompletableFuture<?> doChores(HomeReplica home) {
         return sender.deliver(home)
                 .thenCompose(_ -> exclusiveTasks.runAll(home))
-                .thenCompose(_ -> mayRelocate() ? relocate(home) : CompletableFuture.completedFuture(null))
+                .thenCompose(_ -> mayRelocate() && !closed
+                        ? relocator.step(home, this::restIfWritesWait)
+                        : CompletableFuture.completedFuture(null))
                 .thenCompose(_ -> repairer.isDue() && tenant.ownership().active() != null
                         ? repairer.start(home)
                         : CompletableFuture.completedFuture(null));
     }
 
-    /** Each of these steps makes the home forget every write set so far. */
-    private CompletableFuture<?> relocate(HomeReplica home) {
-        if (closed || !sender.owesNothing(home)) {
-            return CompletableFuture.completedFuture(null);
-        }
-        TenantEntry wish = wish();
-        if (wish == null || !hasNextRelocation(home, wish)) {
-            relocationDue = false;
-            return CompletableFuture.completedFuture(null);
-        }
-        RangeMove move = nextMove(home, wish);
-        if (move != null) {
-            return loneEpochs().move(home, home.view(), move).thenRun(this::restIfWritesWait);
-        }
-        if (needsLookupTable(home, wish)) {
-            return loneEpochs().fillLookupTable(home).thenRun(this::restIfWritesWait);
-        }
-        relocationDue = false;
-        return handover.stop(home, wish.wantedHome());
-    }
-
-    private LoneEpochs loneEpochs() {
-        return new LoneEpochs(context, shard, tenant.ref(), sender);
-    }
-
-    /** The data goes first, and nothing overtakes it while it has to wait. */
-    private boolean hasNextRelocation(HomeReplica home, TenantEntry wish) {
-        RangeMove move = nextMove(home, wish);
-        if (move == null) {
-            return needsLookupTable(home, wish) || mayHandOver(wish);
-        }
-        return consent.allows(move);
-    }
-
-    private boolean mayHandOver(TenantEntry wish) {
-        return wish.wantedHome() != shard.id() && consent.allowsHandover(shard.id(), wish.wantedHome());
-    }
-
-    /** A tenant that only passes through two shards on its way to another needs none. */
-    private boolean needsLookupTable(HomeReplica home, TenantEntry wish) {
-        return !home.rules().lookupCoverage().isComplete()
-                && wish.wantedShards().size() > 1
-                && home.view().placement().shards().size() > 1
-                && sender.rooms().least(home, true) > 0;
-    }
-
     private boolean mayRelocate() {
-        return relocationDue && context.loop().millis() >= movesRestUntil;
+        return relocator.isDue() && context.loop().millis() >= movesRestUntil;
     }
 
     /** A move empties every stage of the epochs. If that has left many writes waiting, they get most of the time. */
@@ -454,14 +409,6 @@ public final class Sequencer {
         if (queue.bytes() > context.settings().busyEpochBytes()) {
             movesRestUntil = now + Math.min(REST_MILLIS_MAX, REST_PER_PAUSE * (now - lastWritesAt));
         }
-    }
-
-    private @Nullable TenantEntry wish() {
-        return context.directory().cachedTenant(tenant.ref().id());
-    }
-
-    private static @Nullable RangeMove nextMove(HomeReplica home, TenantEntry wish) {
-        return home.view().placement().nextMove(wish.wantedShards());
     }
 
     private void step(Supplier<CompletableFuture<?>> work) {

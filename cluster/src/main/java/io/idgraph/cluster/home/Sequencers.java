@@ -11,12 +11,14 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,25 +26,23 @@ import org.jspecify.annotations.Nullable;
 public final class Sequencers {
     private static final long TICK_MILLIS = 200;
 
-    /** A calm tenant gets one tick in this many, since looking at it costs more than its writes do. */
-    private static final int TICKS_PER_CALM_TICK = 8;
+    /** So many tenants of a shard are visited at each tick in any case, in a ring, for the chores that only time brings. */
+    private static final int RING_VISITS_PER_TICK = 4;
 
-    /** While neither a shard nor the directory changes, calm tenants get one of those ticks in this many. */
-    private static final int TICKS_PER_IDLE_TICK = TICKS_PER_CALM_TICK + 1;
+    /** A change of the directory may concern any tenant, so the ring then goes round in this many ticks. */
+    private static final int TICKS_PER_FAST_ROUND = 8;
+
+    private static final int VISITS_PER_TASK = 32;
 
     private final LeaderContext context;
     private final WriteQueue.NodeBudget budget = new WriteQueue.NodeBudget();
     private final SortedMap<Integer, Term> terms = new TreeMap<>();
     private final SweepPace sweepPace;
-    private int ticks;
 
     public Sequencers(LeaderContext context) {
         this.context = context;
         sweepPace = new SweepPace(context.loop());
-        context.loop().every(TICK_MILLIS, () -> {
-            ticks++;
-            List.copyOf(terms.values()).forEach(this::tick);
-        });
+        context.loop().every(TICK_MILLIS, () -> terms.values().forEach(this::tick));
     }
 
     public void leadershipChanged(Shard shard, boolean leading) {
@@ -55,6 +55,7 @@ public final class Sequencers {
             Futures.onSuccess(shard.group().readBarrier(), _ -> {
                 Term term = terms.get(shard.id());
                 if (term != null) {
+                    term.due.addAll(IntList.of(shard.tenantIds()));
                     tick(term);
                 }
             });
@@ -66,6 +67,7 @@ public final class Sequencers {
         Term term = termOf(shard);
         for (TenantReplica tenant : List.copyOf(shard.tenants())) {
             if (isHeld(shard, tenant)) {
+                term.due.add(tenant.ref().id());
                 Optional.ofNullable(term.sequencers.remove(tenant.ref().id())).ifPresent(Sequencer::close);
             }
         }
@@ -75,9 +77,10 @@ public final class Sequencers {
         if (isHeld(shard, tenant)) {
             throw ServiceException.tryOtherNode();
         }
-        return termOf(shard)
-                .sequencers
-                .computeIfAbsent(tenant.ref().id(), _ -> new Sequencer(context, shard, tenant, budget, sweepPace));
+        Term term = termOf(shard);
+        return term.sequencers.computeIfAbsent(
+                tenant.ref().id(),
+                (int id) -> new Sequencer(context, shard, tenant, budget, sweepPace, () -> term.due.add(id)));
     }
 
     /** By tenant. One that is new here may have none yet. */
@@ -98,30 +101,57 @@ public final class Sequencers {
     }
 
     private void tick(Term term) {
-        long news = term.shard.activity() + context.directory().version();
-        term.ticksWithoutNews = news == term.news ? term.ticksWithoutNews + 1 : 0;
-        term.news = news;
-        boolean isIdle = term.ticksWithoutNews > 2 * TICKS_PER_CALM_TICK && ticks % TICKS_PER_IDLE_TICK != 0;
-        int[] ids = isIdle ? term.restless.toIntArray() : term.shard.tenantIds();
-        term.restless.clear();
-        for (int id : ids) {
-            Sequencer known = term.sequencers.get(id);
-            if (known != null && !known.isCalm()) {
-                term.restless.add(id);
+        if (!term.isTicking) {
+            term.isTicking = true;
+            term.turnRing(context.directory().version());
+            inTasks(term, term.shard.tally().takeChanged(), 0, id -> screen(term, id), () -> {
+                int[] due = term.due.toIntArray();
+                term.due = new IntLinkedOpenHashSet();
+                inTasks(term, due, 0, id -> visit(term, id), () -> term.isTicking = false);
+            });
+        }
+    }
+
+    /** Stops if the term ends. */
+    private void inTasks(Term term, int[] ids, int from, IntConsumer action, Runnable then) {
+        context.loop().execute(() -> {
+            int to = Math.min(ids.length, from + VISITS_PER_TASK);
+            for (int i = from; i < to && term.equals(terms.get(term.shard.id())); i++) {
+                action.accept(ids[i]);
             }
-            if (known != null && known.hasFailed()) {
-                term.sequencers.remove(id);
-            } else if (known != null && known.isCalm() && (id + ticks) % TICKS_PER_CALM_TICK != 0) {
-                continue;
+            if (to < ids.length) {
+                inTasks(term, ids, to, action, then);
+            } else {
+                then.run();
             }
-            TenantReplica tenant = term.shard.tenant(id);
-            if (tenant == null || !hasHomeHere(tenant) || isHeld(term.shard, tenant)) {
-                // It has been set aside, its home has gone, or it waits.
-                Optional.ofNullable(term.sequencers.remove(id)).ifPresent(Sequencer::close);
-            } else if (needsSequencer(term, tenant)) {
-                of(term.shard, tenant).tick();
-                askForPartitions(tenant);
+        });
+    }
+
+    /** Most tenants have only had a few links, which costs far less to see than a visit does. */
+    private static void screen(Term term, int id) {
+        TenantReplica tenant = term.shard.tenantInAnyState(id);
+        Sequencer known = term.sequencers.get(id);
+        if (tenant == null || tenant.takeNews() == TenantReplica.News.OTHER || known == null || known.hasChores()) {
+            term.due.add(id);
+        }
+    }
+
+    private void visit(Term term, int id) {
+        Optional.ofNullable(term.shard.tenantInAnyState(id)).ifPresent(TenantReplica::takeNews);
+        Sequencer known = term.sequencers.get(id);
+        if (known != null && known.hasFailed()) {
+            term.sequencers.remove(id);
+        }
+        TenantReplica tenant = term.shard.tenant(id);
+        if (tenant == null || !hasHomeHere(tenant) || isHeld(term.shard, tenant)) {
+            // It has been set aside, its home has gone, or it waits.
+            Optional.ofNullable(term.sequencers.remove(id)).ifPresent(Sequencer::close);
+            if (tenant != null && hasHomeHere(tenant)) {
+                term.due.add(id);
             }
+        } else if (needsSequencer(term, tenant)) {
+            of(term.shard, tenant).tick();
+            askForPartitions(tenant);
         }
     }
 
@@ -166,14 +196,31 @@ public final class Sequencers {
         final Shard shard;
         final Int2ObjectMap<Sequencer> sequencers = new Int2ObjectLinkedOpenHashMap<>();
 
-        /** The tenants that were not calm at the last tick. */
-        final IntList restless = new IntArrayList();
+        /** The tenants that the next tick visits. */
+        IntSet due = new IntLinkedOpenHashSet();
 
-        long news;
-        int ticksWithoutNews;
+        boolean isTicking;
+        private int[] ring = {};
+        private int next;
+        private int visitsPerTick;
+        private long directoryVersion;
 
         Term(Shard shard) {
             this.shard = shard;
+        }
+
+        void turnRing(long version) {
+            boolean isFast = visitsPerTick * TICKS_PER_FAST_ROUND >= ring.length;
+            if (next == ring.length || (version != directoryVersion && !isFast)) {
+                ring = shard.tenantIds();
+                next = 0;
+                int fast = version == directoryVersion ? 0 : Math.ceilDiv(ring.length, TICKS_PER_FAST_ROUND);
+                visitsPerTick = Math.max(RING_VISITS_PER_TICK, fast);
+                directoryVersion = version;
+            }
+            for (int end = Math.min(ring.length, next + visitsPerTick); next < end; next++) {
+                due.add(ring[next]);
+            }
         }
     }
 }

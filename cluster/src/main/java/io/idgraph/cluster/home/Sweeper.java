@@ -92,7 +92,11 @@ final class Sweeper {
         }
     }
 
-    private boolean isDue(HomeReplica home) {
+    boolean isUnderWay() {
+        return sweep != null;
+    }
+
+    boolean isDue(HomeReplica home) {
         return !daysByType.isEmpty()
                 && (context.loop().millis() >= nextAtMillis
                         || home.rules().counts().identifiers() >= nextAtIdentifiers);

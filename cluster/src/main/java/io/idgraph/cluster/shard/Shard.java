@@ -43,6 +43,7 @@ public final class Shard implements StateMachine {
 
     private final int id;
     private final ShardContext context;
+    private final TenantTally tally;
     private final Listener listener;
     private final Histories histories;
     private final Int2ObjectMap<TenantReplica> tenants = new Int2ObjectLinkedOpenHashMap<>();
@@ -58,15 +59,18 @@ public final class Shard implements StateMachine {
     private boolean leaptBeforeReopening;
     private long closure = OPEN;
     private long workAtSnapshot;
-    private long activity = 1;
-    private long bytes;
-    private long bytesAtActivity;
     private int openSnapshots;
 
-    Shard(int id, ShardContext context, Map<Integer, FailedCommand> failedByTenant, Listener listener) {
+    Shard(
+            int id,
+            ShardContext context,
+            TenantSizes sizes,
+            Map<Integer, FailedCommand> failedByTenant,
+            Listener listener) {
         containment = new Containment(() -> group, failedByTenant);
         this.id = id;
         this.context = context;
+        tally = new TenantTally(sizes);
         this.listener = listener;
         histories = new Histories(context, this::awaitsRecovery, containment::reloadAfter);
         mixedBatches = new MixedBatchRunner(context.recentResults(), tenants::get);
@@ -88,22 +92,17 @@ public final class Shard implements StateMachine {
         group.announceCommits();
     }
 
-    /** Rises whenever a tenant here may have changed, so that nobody has to look at thousands of idle ones. */
-    public long activity() {
-        return activity;
-    }
-
-    void noteActivity() {
-        activity++;
+    public TenantTally tally() {
+        return tally;
     }
 
     /** What all its tenants hold. */
     public long bytes() {
-        if (bytesAtActivity != activity) {
-            bytesAtActivity = activity;
-            bytes = tenants.values().stream().mapToLong(TenantReplica::bytes).sum();
-        }
-        return bytes;
+        return tally.bytes;
+    }
+
+    boolean isRunning() {
+        return group != null;
     }
 
     /** From a loss until its census has ended, it takes only the census's commands, and answers nothing else. */
@@ -267,7 +266,6 @@ public final class Shard implements StateMachine {
 
     @Override
     public Object apply(byte[] entry) {
-        noteActivity();
         long freshAt = logFreshAt();
         List<CompletableFuture<?>> results = new ArrayList<>();
         var in = new ByteReader(entry);
@@ -375,7 +373,6 @@ public final class Shard implements StateMachine {
     }
 
     private void leapPast(int seconds) {
-        noteActivity();
         Leap next = new Leap(seconds).after(leap);
         leap = next;
         tenants.values().forEach(tenant -> tenant.resumeAfterLoss(next));
@@ -430,6 +427,7 @@ public final class Shard implements StateMachine {
     @Override
     public void close() {
         listener.closed(this);
+        tenants.values().forEach(TenantReplica::uncount);
         tenants.values().forEach(TenantReplica::close);
         tenants.clear();
         histories.close();
@@ -468,6 +466,7 @@ public final class Shard implements StateMachine {
         TenantReplica dropped = tenants.remove(tenantId);
         if (dropped != null) {
             dropped.stop();
+            dropped.uncount();
             droppedInSnapshot.add(dropped);
             freeDropped();
         }

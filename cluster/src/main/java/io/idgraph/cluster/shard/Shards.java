@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class Shards {
     private final ShardContext context;
     private final SortedMap<Integer, Shard> running = new TreeMap<>();
     private final Map<Integer, Map<Integer, FailedCommand>> failedByShard = new HashMap<>();
+    private final TenantSizes sizes = new TenantSizes();
     private IntPredicate mayAnswer = _ -> false;
     private BiConsumer<Shard, Boolean> onLeadership = (_, _) -> {};
     private Runnable onClosed = () -> {};
@@ -42,7 +44,8 @@ public final class Shards {
     }
 
     public Shard create(int id) {
-        return new Shard(id, context, failedByShard.computeIfAbsent(id, _ -> new HashMap<>()), new Shard.Listener() {
+        Map<Integer, FailedCommand> failed = failedByShard.computeIfAbsent(id, _ -> new HashMap<>());
+        return new Shard(id, context, sizes, failed, new Shard.Listener() {
             @Override
             public void started(Shard shard) {
                 running.put(id, shard);
@@ -97,6 +100,20 @@ public final class Shards {
 
     public long bytes() {
         return running.values().stream().mapToLong(Shard::bytes).sum();
+    }
+
+    /** Must be called before the first shard is made. */
+    public void setLargeAbove(long bytes) {
+        sizes.setLargeAbove(bytes);
+    }
+
+    /** Visits the running replicas of the tenants that are large on this node, or have giants here. */
+    public void forEachOfLargeTenants(Consumer<TenantReplica> action) {
+        sizes.forEachOfLarge(tenant -> {
+            if (tenant.isOnRunningShard()) {
+                action.accept(tenant);
+            }
+        });
     }
 
     public List<ShardLoad> loads(IntPredicate wanted) {

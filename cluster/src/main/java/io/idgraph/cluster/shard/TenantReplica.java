@@ -39,7 +39,6 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     private static final Part[] PARTS = Part.values();
     private static final long WAIT_MILLIS_MAX = 3_000;
-    private static final long UNCOUNTED = -1;
 
     /** Events that take no more of the tables can still add a little to the heap. */
     private static final long UNCOUNTED_WORK_MAX = 500;
@@ -56,6 +55,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     private final HomeOwnership ownership;
     private final CommandRunner runner;
 
+    private final TenantSizes.Share size;
     private final Waiters waiters;
     private final JobQueue jobs;
     private final @Nullable FailedCommand failedBeforeReload;
@@ -65,7 +65,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     private StandInStage stage = StandInStage.NONE;
     private boolean isBehind;
-    private long bytes = UNCOUNTED;
+    private News news = News.NONE;
     private long uncountedWork;
 
     TenantReplica(Shard shard, TenantRef ref, ShardContext context) {
@@ -84,6 +84,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
         runner = new CommandRunner(shard.id(), ref.id(), slice, ownership, shard.histories(), shard.digests(), context);
         waiters = new Waiters(context.loop());
+        size = shard.tally().sizesOnNode.open(this);
     }
 
     public TenantRef ref() {
@@ -159,16 +160,33 @@ public final class TenantReplica implements WorkScheduler.Worker {
                 Failure.SET_ASIDE, "the tenant is set aside, since " + whySetAside + "; see idgraph status");
     }
 
-    /** Asked often, and of thousands of idle tenants, so it is counted again only after a change. */
     public long bytes() {
-        if (bytes == UNCOUNTED) {
-            bytes = slice.records().bytes() + ownership.bytes();
-        }
-        return bytes;
+        return size.bytes();
     }
 
     public long heapBytes() {
-        return slice.records().heapBytes() + ownership.bytes();
+        return size.heapBytes();
+    }
+
+    public boolean hasGiants() {
+        return size.hasGiants();
+    }
+
+    /** What it has run since the last call. */
+    public News takeNews() {
+        News taken = news;
+        news = News.NONE;
+        return taken;
+    }
+
+    boolean isOnRunningShard() {
+        return shard.isRunning();
+    }
+
+    /** Takes it out of the totals, as it leaves its shard. */
+    void uncount() {
+        shard.tally().bytes -= size.bytes();
+        size.close();
     }
 
     /** Completes, between epochs, with whether the condition came true in time. */
@@ -321,8 +339,6 @@ public final class TenantReplica implements WorkScheduler.Worker {
     }
 
     void restore(ByteReader in) {
-        bytes = UNCOUNTED;
-        shard.noteActivity();
         switch (in.constant(PARTS)) {
             case PROGRESS -> {
                 slice.readProgress(in);
@@ -343,6 +359,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
             case SET_ASIDE -> setAsideForGood(in.string());
             case STAGE -> stage = in.constant(StandInStage.values());
         }
+        recount();
     }
 
     /** Returns the work done. */
@@ -363,15 +380,41 @@ public final class TenantReplica implements WorkScheduler.Worker {
             stopAt(shard.containment().contain(job.command(), unexpected));
         }
         long work = runner.takeWork();
-        uncountedWork += work;
-        if (memory.usedBytes() != tableBytes
-                || uncountedWork > UNCOUNTED_WORK_MAX
-                || job.command().kind() != Command.Kind.EVENTS) {
-            bytes = UNCOUNTED;
-            shard.noteActivity();
-            uncountedWork = 0;
+        if (job.command().kind() == Command.Kind.EVENTS) {
+            noteWork(tableBytes, work);
+        } else {
+            note(News.OTHER);
+            recount();
         }
         return work;
+    }
+
+    /** Must follow any events but plain repeats. */
+    private void noteWork(long tableBytesBefore, long work) {
+        note(News.EVENTS);
+        uncountedWork += work;
+        if (memory.usedBytes() != tableBytesBefore || uncountedWork > UNCOUNTED_WORK_MAX) {
+            recount();
+        }
+    }
+
+    private void note(News more) {
+        if (news == News.NONE) {
+            shard.tally().changed.add(ref.id());
+        }
+        news = news == News.OTHER ? news : more;
+    }
+
+    private void recount() {
+        uncountedWork = 0;
+        HomeReplica home = ownership.active();
+        long homeBytes = ownership.bytes();
+        long bytes = slice.records().bytes() + homeBytes;
+        shard.tally().bytes += bytes - size.bytes();
+        size.set(
+                bytes,
+                slice.records().heapBytes() + homeBytes,
+                home != null && home.rules().giants().heapBytes() > 0);
     }
 
     private static CompletableFuture<Void> orTryElsewhere(CompletableFuture<Boolean> inTime) {
@@ -391,6 +434,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     private void stopAt(FailedCommand failed) {
         if (!setAsideForGood) {
             whySetAside = failed.cause();
+            note(News.OTHER);
             shard.noteSetAside(this);
         }
         park(setAsideFailure());
@@ -400,6 +444,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
         if (!setAsideForGood) {
             setAsideForGood = true;
             whySetAside = cause;
+            note(News.OTHER);
             shard.noteSetAside(this);
         }
     }
@@ -408,6 +453,13 @@ public final class TenantReplica implements WorkScheduler.Worker {
         scheduler.forget(this);
         waiters.close();
         jobs.park(why);
+    }
+
+    /** What a replica has run, least first. */
+    public enum News {
+        NONE,
+        EVENTS,
+        OTHER
     }
 
     /** The kinds of checkpoint chunk. The ordinal is stored. */

@@ -7,6 +7,7 @@ import io.idgraph.graph.epoch.EpochDraft;
 import io.idgraph.graph.epoch.EpochPlan;
 import io.idgraph.graph.epoch.EpochRun;
 import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Home;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Failure;
@@ -92,6 +93,15 @@ public final class HomeReplica {
 
     public long bytes() {
         return rules.bytes() + recent.bytes();
+    }
+
+    /** Whether events have left work for the leader to begin. */
+    public boolean hasChores() {
+        return rules.needsRepair() || rules.refillOfLargest().isDue() || hasFirstGiant();
+    }
+
+    public boolean hasFirstGiant() {
+        return !rules.giantLine().isSet() && rules.giants().size(Table.PROFILES) > 0;
     }
 
     public Home rules() {

@@ -66,11 +66,19 @@ final class Store {
     }
 
     long bytes() {
-        return index.bytes() + Arrays.stream(records).mapToLong(Records::bytes).sum();
+        long bytes = index.bytes();
+        for (Records table : records) {
+            bytes += table.bytes();
+        }
+        return bytes;
     }
 
     long heapBytes() {
-        return Arrays.stream(records).mapToLong(Records::heapBytes).sum();
+        long bytes = 0;
+        for (Records table : records) {
+            bytes += table.heapBytes();
+        }
+        return bytes;
     }
 
     /** The record, or nothing if it is absent. Valid until the next read. */
