@@ -1,5 +1,6 @@
 package io.idgraph.system;
 
+import java.util.spi.ToolProvider;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,13 +16,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The script, laid out as in a release, but with no classes: the JVM prints its settings and ends. */
+/** The script, laid out as in a release, but with the command line's classes alone: the JVM prints its settings and ends. */
 class LauncherTest {
     @TempDir
     private Path release;
 
     @ParameterizedTest
-    @CsvSource({"--memory 1g, 128, 64", "--memory=2048M, 256, 128", "--memory 4g, 512, 256"})
+    @CsvSource({"--memory 1g, 128, 64", "--memory=2048M, 256, 128", "--memory 4g, 512, 256", "--memory=8g --memory 1g, 128, 64"})
     void aNodesHeapIsSizedByItsMemoryAndNotByItsMachines(String option, long initialMebibytes, long youngMebibytes)
             throws IOException {
         String flags = flagsOf("node " + option, "");
@@ -38,8 +39,10 @@ class LauncherTest {
 
     private String flagsOf(String arguments, String javaOptions) throws IOException {
         Path lib = Files.createDirectory(release.resolve("lib"));
-        Files.createFile(lib.resolve("idgraph-cli.jar"));
-        Files.copy(Path.of("../cli/src/main/resources/node.jvm-options"), lib.resolve("node.jvm-options"));
+        String jar = lib.resolve("idgraph-cli.jar").toString();
+        ToolProvider.findFirst("jar")
+                .orElseThrow()
+                .run(System.out, System.err, "--create", "--file", jar, "-C", "../cli/target/classes", ".");
         Path script = Files.copy(Path.of("../idgraph"), release.resolve("idgraph"), StandardCopyOption.COPY_ATTRIBUTES);
         List<String> command = new ArrayList<>(List.of(script.toString()));
         command.addAll(List.of(arguments.split(" ", -1)));

@@ -12,19 +12,24 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Starts {@code idgraph node} in a JVM of its own, with this JVM's classes. */
-final class NodeJvm {
+/** Chooses the options of every node's JVM, whether the launcher starts it or a local cluster does. */
+public final class NodeJvm {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
-
-    /** These nodes share a machine, and wait too little for one another to need a large young generation. */
-    private static final List<String> SMALL_HEAP = List.of("-Xms96m", "-Xmn64m");
+    private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
+    private static final Pattern MEMORY = Pattern.compile(" --memory[ =](\\d{1,9})([mMgG])(?= )");
 
     /** The JVM refuses to start with two. */
-    private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
+    private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC\\b");
 
     private NodeJvm() {}
+
+    /** Prints the options for a node with these arguments. The launcher asks, and then becomes that JVM. */
+    public static void main(String[] nodeArguments) throws IOException {
+        System.out.println(String.join(" ", options(List.of(nodeArguments), usersOptions())));
+    }
 
     /** A detached node gets its own session, where the system offers that, so the terminal's signals miss it. */
     static Process start(List<String> jvmOptions, List<String> nodeArguments, Path log, boolean detached)
@@ -34,13 +39,9 @@ final class NodeJvm {
             command.add(SETSID.toString());
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(standardOptions());
-        command.addAll(SMALL_HEAP);
-        command.addAll(words(System.getenv().getOrDefault("IDGRAPH_JAVA_OPTIONS", "")));
-        command.addAll(jvmOptions);
-        if (command.stream().filter(COLLECTOR.asMatchPredicate()).count() > 1) {
-            command.remove("-XX:+UseSerialGC");
-        }
+        List<String> overrides = new ArrayList<>(usersOptions());
+        overrides.addAll(jvmOptions);
+        command.addAll(options(nodeArguments, overrides));
         command.addAll(AotCache.optionsBeside(command));
         command.addAll(List.of("io.idgraph.cli.Main", "node"));
         command.addAll(nodeArguments);
@@ -57,10 +58,39 @@ final class NodeJvm {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     }
 
+    private static List<String> options(List<String> nodeArguments, List<String> overrides) throws IOException {
+        List<String> options = new ArrayList<>(standardOptions());
+        // Left alone, the JVM sizes its heap by the machine's memory, and never shrinks it below that first size.
+        long mebibytes = Math.clamp(memoryMebibytes(nodeArguments), 1024, 8192);
+        options.add("-XX:MaxRAM=" + mebibytes + "m");
+        options.add("-XX:MaxNewSize=" + Math.min(256, mebibytes / 16) + "m");
+        if (!COLLECTOR.matcher(String.join(" ", overrides)).find()) {
+            options.add("-XX:+UseSerialGC");
+        }
+        if (Files.isReadable(HUGE_PAGES) && !Files.readString(HUGE_PAGES).contains("[never]")) {
+            options.add("-XX:+UseTransparentHugePages");
+        }
+        options.addAll(overrides);
+        return options;
+    }
+
+    /** The last one counts. The node itself reports one that is malformed. */
+    private static long memoryMebibytes(List<String> nodeArguments) {
+        long mebibytes = 0;
+        for (Matcher size = MEMORY.matcher(" " + String.join(" ", nodeArguments) + " "); size.find(); ) {
+            mebibytes = Long.parseLong(size.group(1)) << (size.group(2).equalsIgnoreCase("g") ? 10 : 0);
+        }
+        return mebibytes > 0 ? mebibytes : machineMemoryMebibytes();
+    }
+
     private static List<String> standardOptions() throws IOException {
         try (InputStream file = Objects.requireNonNull(NodeJvm.class.getResourceAsStream("/node.jvm-options"))) {
             return words(new String(file.readAllBytes(), UTF_8).replaceAll("(?m)^#.*", ""));
         }
+    }
+
+    private static List<String> usersOptions() {
+        return words(System.getenv().getOrDefault("IDGRAPH_JAVA_OPTIONS", ""));
     }
 
     private static List<String> words(String text) {
