@@ -1,12 +1,16 @@
 package io.idgraph.graph.slice;
 
+import io.idgraph.graph.table.RecordTable;
+import io.idgraph.graph.table.PagedTable;
+import io.idgraph.graph.table.SlotWalk;
+import java.util.stream.IntStream;
+import java.util.function.IntSupplier;
 import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.graph.table.SlotTable;
 import io.idgraph.graph.table.Spool;
 import io.idgraph.wire.ByteWriter;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,18 +21,22 @@ import org.jspecify.annotations.Nullable;
  * kept in the pool, where it counts against the node's memory like any other data.
  */
 final class SliceScan implements Scan, WriteWatcher {
-    private static final int CHUNK_BYTES = 64 << 10;
+    private static final int CHUNK_BYTES = 128 << 10;
     private static final int PIECE_BYTES = 8 << 10;
     private static final int INDEX_KEYS_PER_STEP = 1 << 12;
-    private static final int RECORDS_PER_STEP = 1 << 9;
+    private static final int PAGED_RECORDS_PER_STEP = 1 << 10;
+    private static final int RECORDS_PER_STEP = 1 << 8;
     private static final int WORTH_ANNOUNCING = 1 << 7;
     private static final Table[] TABLES = Table.values();
 
     private final Store store;
-    private final SlotTable[] doneAhead = new SlotTable[TABLES.length];
+    private final Memory memory;
+    private final @Nullable SlotTable[] doneAhead = new SlotTable[TABLES.length];
     private final Spool ready;
     private final ByteWriter piece = new ByteWriter();
-    private Entries entries = new Entries();
+    /** Copies the next few records of the table that the cursor is in, and says how many it has looked at. */
+    private @Nullable IntSupplier step;
+
     private int tableNumber;
     private long cursor;
     private boolean cutShort;
@@ -36,7 +44,7 @@ final class SliceScan implements Scan, WriteWatcher {
     SliceScan(Store store, Memory memory) {
         this.store = store;
         ready = new Spool(memory);
-        Arrays.setAll(doneAhead, _ -> new SlotTable(memory));
+        this.memory = memory;
         store.watchers.add(this);
     }
 
@@ -45,13 +53,16 @@ final class SliceScan implements Scan, WriteWatcher {
         if (cutShort) {
             throw new IllegalStateException("the scan or its slice was closed before the end");
         }
-        while (ready.isEmpty() && tableNumber < TABLES.length) {
-            step();
+        int seen = 0;
+        while (ready.isEmpty() && tableNumber < TABLES.length && (seen < RECORDS_PER_STEP || piece.size() == 0)) {
+            seen += step();
         }
-        if (piece.size() > 0) {
-            finishPiece();
+        if (!ready.isEmpty()) {
+            return ready.take(CHUNK_BYTES);
         }
-        return ready.isEmpty() ? null : ready.take(CHUNK_BYTES);
+        byte[] chunk = piece.size() == 0 ? null : piece.toBytes();
+        piece.resize(0);
+        return chunk;
     }
 
     @Override
@@ -59,9 +70,14 @@ final class SliceScan implements Scan, WriteWatcher {
         int number = table.ordinal();
         boolean ahead = number > tableNumber || (number == tableNumber && key >= cursor);
         if (ahead && !isDone(number, key)) {
-            doneAhead[number].add(key, 0);
+            SlotTable done = doneAhead[number];
+            if (done == null) {
+                done = new SlotTable(memory);
+                doneAhead[number] = done;
+            }
+            done.add(key, 0);
             store.copyTo(piece, table, key);
-            finishPieceIfFull();
+            spoolPieceAbove(PIECE_BYTES);
         }
     }
 
@@ -77,41 +93,83 @@ final class SliceScan implements Scan, WriteWatcher {
         cutShort = true;
         store.watchers.remove(this);
         ready.clear();
-        Arrays.stream(doneAhead).forEach(SlotTable::clear);
+        IntStream.range(0, TABLES.length).forEach(this::forgetDone);
     }
 
-    private void step() {
+    private int step() {
         Table table = TABLES[tableNumber];
-        long from = cursor;
-        entries.clear();
-        int count = table == Table.INDEX ? INDEX_KEYS_PER_STEP : RECORDS_PER_STEP;
-        cursor = store.collect(table, from, Keys.END, count, entries);
-        if (entries.size() >= WORTH_ANNOUNCING) {
-            Mutations.expect(piece, table, from, cursor, entries.size());
+        int seen = 0;
+        if (store.size(table) == 0) {
+            cursor = Keys.END;
+        } else {
+            step = step != null ? step : stepThrough(table);
+            seen = step.getAsInt();
         }
-        if (doneAhead[tableNumber].size() > 0) {
-            entries.removeKeys(key -> isDone(tableNumber, key));
-        }
-        store.copyTo(piece, table, entries, this::finishPieceIfFull);
         if (cursor == Keys.END) {
-            doneAhead[tableNumber++].clear();
-            entries = new Entries();
+            forgetDone(tableNumber++);
+            step = null;
             cursor = 0;
         }
+        return seen;
+    }
+
+    private IntSupplier stepThrough(Table table) {
+        if (table == Table.INDEX) {
+            return stepThrough(table, new SlotWalk(store.index), INDEX_KEYS_PER_STEP);
+        }
+        return switch (store.records(table)) {
+            case RecordTable records -> stepThrough(table, records.walk(), RECORDS_PER_STEP);
+            case PagedTable paged -> stepThrough(table, paged.new Walk());
+        };
+    }
+
+    private IntSupplier stepThrough(Table table, SlotWalk walk, int count) {
+        Entries entries = new Entries();
+        return () -> {
+            long from = cursor;
+            entries.clear();
+            cursor = walk.collect(from, Keys.END, count, entries);
+            int seen = entries.size();
+            if (seen >= WORTH_ANNOUNCING) {
+                Mutations.expect(piece, table, from, cursor, seen);
+            }
+            if (doneAhead[tableNumber] != null) {
+                entries.removeKeys(key -> isDone(tableNumber, key));
+            }
+            store.copyTo(piece, table, entries, () -> spoolPieceAbove(CHUNK_BYTES));
+            return seen;
+        };
+    }
+
+    private IntSupplier stepThrough(Table table, PagedTable.Walk walk) {
+        PagedTable.Visitor copy = (key, record, offset, length) -> {
+            if (!isDone(tableNumber, key)) {
+                Mutations.put(piece, table, key, record, offset, length);
+                spoolPieceAbove(CHUNK_BYTES);
+            }
+        };
+        return () -> {
+            cursor = walk.visit(cursor, PAGED_RECORDS_PER_STEP, copy);
+            return PAGED_RECORDS_PER_STEP;
+        };
     }
 
     private boolean isDone(int number, long key) {
-        return doneAhead[number].get(key) != SlotTable.ABSENT;
+        SlotTable done = doneAhead[number];
+        return done != null && done.get(key) != SlotTable.ABSENT;
     }
 
-    private void finishPieceIfFull() {
-        if (piece.size() >= PIECE_BYTES) {
-            finishPiece();
+    private void forgetDone(int number) {
+        SlotTable done = doneAhead[number];
+        if (done != null) {
+            done.clear();
         }
     }
 
-    private void finishPiece() {
-        ready.add(piece.array(), piece.size());
-        piece.clear(CHUNK_BYTES); // It would else stay as large as a giant.
+    private void spoolPieceAbove(int bytes) {
+        if (piece.size() >= bytes) {
+            ready.add(piece.array(), piece.size());
+            piece.clear(2 * CHUNK_BYTES); // It would else stay as large as a giant.
+        }
     }
 }

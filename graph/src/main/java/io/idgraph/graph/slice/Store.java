@@ -273,11 +273,7 @@ final class Store {
     /** Call before using each entry, in order. */
     private void touchNext(Table table, Entries entries, int next) {
         if (next % keysToTouch.length == 0) {
-            int count = Math.min(keysToTouch.length, entries.size() - next);
-            for (int i = 0; i < count; i++) {
-                keysToTouch[i] = entries.key(next + i);
-            }
-            touch(table, keysToTouch, count);
+            touch(table, keysToTouch, entries.copyKeys(next, keysToTouch));
         }
     }
 

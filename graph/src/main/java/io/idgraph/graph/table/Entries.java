@@ -22,6 +22,13 @@ public final class Entries {
         return values[index];
     }
 
+    /** Copies as many keys from this index on as fit, and returns their number. */
+    public int copyKeys(int first, long[] into) {
+        int count = Math.min(into.length, size - first);
+        System.arraycopy(keys, first, into, 0, count);
+        return count;
+    }
+
     public void add(long key, long value) {
         reserve(1);
         keys[size] = key;

@@ -124,7 +124,7 @@ public final class PagedTable implements Records {
         Entries found = new Entries();
         long limit = singles.collect(from, to, count, found);
         Entries inRange = new Entries();
-        long end = Math.min(limit, collectPages(from, limit, Math.ceilDiv(count, USUAL_RECORDS_PER_PAGE), inRange));
+        long end = Math.min(limit, collectPages(pages::collect, from, limit, pagesFor(count), inRange));
         for (int i = 0; i < inRange.size(); i++) {
             load(inRange.key(i));
             for (int at = 0; at < page.size(); at = end(at)) {
@@ -158,20 +158,28 @@ public final class PagedTable implements Records {
     }
 
     /** Lists about this many whole pages, from the one that has this key on. Returns where the last one's range ends. */
-    private long collectPages(long from, long to, int count, Entries out) {
-        long next = pages.collect(from & -width(from), pageEnd(to - 1), count, out);
-        long end = pageEnd(next - 1);
-        while (next < end) {
-            next = pages.collect(next, end, count, out);
+    private long collectPages(Lister lister, long from, long to, int count, Entries out) {
+        long next = lister.collect(from & -width(from), pageEnd(to - 1), count, out);
+        long start = next & -width(next);
+        if (next > pageKey(next)) {
+            return pageEnd(next);
         }
-        return end;
+        if (start > from) {
+            return start;
+        }
+        out.add(pageKey(next), 0);
+        return pageEnd(next);
+    }
+
+    private static int pagesFor(int records) {
+        return Math.ceilDiv(records, USUAL_RECORDS_PER_PAGE);
     }
 
     private void splitSome() {
         Entries whole = new Entries();
         long end = splitTo;
         while (whole.size() == 0 && end < Keys.END) {
-            end = collectPages(end, Keys.END, PAGES_PER_SPLIT, whole);
+            end = collectPages(pages::collect, end, Keys.END, PAGES_PER_SPLIT, whole);
         }
         long half = 1L << (widthBits - 1);
         splitTo = end;
@@ -260,5 +268,58 @@ public final class PagedTable implements Records {
 
     private long width(long key) {
         return 1L << (key < splitTo ? widthBits - 1 : widthBits);
+    }
+
+    private interface Lister {
+        long collect(long from, long to, int count, Entries out);
+    }
+
+    /** Takes a record, whose bytes are valid only during the call. It must not use the table. */
+    public interface Visitor {
+        void visit(long key, byte[] source, int offset, int length);
+    }
+
+    /** Like a {@link SlotWalk}, but gives the records, and reads each page once. */
+    public final class Walk {
+        private final SlotWalk ofPages = pages.walk();
+        private final SlotWalk ofSingles = singles.walk();
+        private final Entries somePages = new Entries();
+        private final Entries someSingles = new Entries();
+        private final long[] keys = new long[Prefetch.KEYS_MAX];
+        private long listedAtSplit;
+        private int listedAtBits;
+
+        /** Visits about this many records, and returns the key up to which it has visited all. */
+        public long visit(long from, int count, Visitor visitor) {
+            // A split moves records to other pages without writing them.
+            if (listedAtSplit != splitTo || listedAtBits != widthBits) {
+                ofPages.forget();
+                listedAtSplit = splitTo;
+                listedAtBits = widthBits;
+            }
+            somePages.clear();
+            someSingles.clear();
+            long limit = ofSingles.collect(from, Keys.END, count, someSingles);
+            long end = Math.min(limit, collectPages(ofPages::collect, from, limit, pagesFor(count), somePages));
+            for (int i = 0; i < someSingles.size(); i++) {
+                page.resize(0);
+                if (someSingles.key(i) < end && singles.read(someSingles.key(i), page)) {
+                    visitor.visit(someSingles.key(i), page.array(), 0, page.size());
+                }
+            }
+            for (int i = 0; i < somePages.size(); i++) {
+                if (i % keys.length == 0) {
+                    pages.touch(keys, somePages.copyKeys(i, keys));
+                }
+                load(somePages.key(i));
+                for (int at = 0; at < page.size(); at = end(at)) {
+                    long key = keyAt(at, somePages.key(i));
+                    if (key >= from && key < end) {
+                        visitor.visit(key, page.array(), at + HEADER_BYTES, end(at) - at - HEADER_BYTES);
+                    }
+                }
+            }
+            return end;
+        }
     }
 }

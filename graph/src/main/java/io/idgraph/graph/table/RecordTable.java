@@ -207,6 +207,10 @@ public final class RecordTable implements Records {
         return slots.collect(from, to, count, out);
     }
 
+    public SlotWalk walk() {
+        return new SlotWalk(slots);
+    }
+
     @Override
     public void touch(long[] keys, int count) {
         long[] cells = memory.prefetch.addresses;

@@ -111,8 +111,12 @@ final class Segment {
         size--;
     }
 
-    /** Adds the entries with keys from {@code from} up to but not including {@code to}, without a branch for each. */
-    void collect(long from, long to, Entries out) {
+    /**
+     * Adds the entries with keys from {@code from} up to but not including {@code to}, without a branch for each.
+     * Returns the least key from {@code to} on, or more than any key if there is none.
+     */
+    long collect(long from, long to, Entries out) {
+        long next = Long.MAX_VALUE;
         for (int group = 0; group < groups; group++) {
             long address = address(group);
             int entries = Group.size(Group.header(address));
@@ -121,8 +125,11 @@ final class Segment {
                 long key = Group.key(address + i);
                 long wanted = (i - entries) & (from - 1 - key) & (key - to);
                 out.addIfNegative(wanted, key, Group.value(address + i));
+                long isBeyond = ((i - entries) & (to - 1 - key)) >> (Long.SIZE - 1);
+                next = Math.min(next, key | ~isBeyond >>> 1);
             }
         }
+        return next;
     }
 
     /** How many keys have this bit. */

@@ -139,20 +139,34 @@ public final class SlotTable {
         }
         Segment segment = segmentOf(from);
         long width = width(segment);
-        long end = Math.min(to, (from & -width) + width);
+        long limit = Math.min(to, (from & -width) + width);
+        long end = limit;
         int before = out.size();
         if (segment.size() > count) {
             end = Math.min(end, from + Math.max(1, width / segment.size() * count));
         }
-        segment.collect(from, end, out);
+        long next = segment.collect(from, end, out);
         // A segment that holds only part of its range has its entries closer together than the estimate.
         while (out.size() - before > 2L * count + 16 && end - from > 1) {
             end = from + (end - from) / 2;
             out.truncate(before);
-            segment.collect(from, end, out);
+            next = segment.collect(from, end, out);
         }
         // Copied in slot order, they would all land at the start of a table that is still small, in one long run.
         out.shuffleFrom(before);
+        // Each call reads the whole segment, so a range without keys must be crossed at once.
+        return Math.min(limit, next);
+    }
+
+    /** Like {@link #collect}, for all the rest of the key's segment. */
+    long collectSegment(long from, long to, Entries out) {
+        if (size == 0) {
+            return to;
+        }
+        Segment segment = segmentOf(from);
+        long end = Math.min(to, (from & -width(segment)) + width(segment));
+        out.reserve(segment.size() + Group.ENTRIES);
+        segment.collect(from, end, out);
         return end;
     }
 

@@ -1,5 +1,6 @@
 package io.idgraph.graph.slice;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -46,6 +47,31 @@ class SliceTest {
         assertThat(SliceContent.of(firstCopy)).isEqualTo(atFirst);
         assertThat(SliceContent.of(secondCopy)).isEqualTo(atSecond).isNotEqualTo(atFirst);
         assertThat(memory.usedBytes()).isEqualTo(slice.bytes() + firstCopy.bytes() + secondCopy.bytes());
+    }
+
+    /** Half of the keys crowd into a range this wide, and half into a wide one elsewhere. */
+    @ParameterizedTest
+    @CsvSource({"46", "36", "24", "12"})
+    void aScanOfCrowdedKeysIsWholeAndInSmallChunksWhilePagesSplit(int keyBits) {
+        Runnable addOne = () -> {
+            long key = random.nextBoolean() ? random.nextLong(1L << 40) : Keys.END / 2 + random.nextLong(1L << keyBits);
+            byte[] value = new byte[random.nextInt(100) == 0 ? 300 : 8];
+            random.nextBytes(value);
+            slice.setEntry(Table.LOOKUP, key, new byte[1], value);
+            slice.addToIndex(key, random.nextInt(1000));
+        };
+        IntStream.range(0, 60_000).forEach(_ -> addOne.run());
+        var atFirst = SliceContent.of(slice);
+        Scan scan = slice.scan();
+        Slice copy = new Slice(keys, memory);
+
+        for (byte[] chunk; (chunk = scan.next()) != null; ) {
+            assertThat(chunk.length).isLessThan(300_000);
+            copy.apply(chunk);
+            IntStream.range(0, 300).forEach(_ -> addOne.run());
+        }
+
+        assertThat(SliceContent.of(copy).equals(atFirst)).isTrue();
     }
 
     @Test
