@@ -6,7 +6,7 @@ package io.idgraph.replication;
  * @param heartbeatMillis how often a leader speaks; a leader is given up after four
  * @param segmentBytes the size at which the log moves to a new file
  * @param checkpointLogBytes the least log that makes a checkpoint worth writing
- * @param logBytesMax the size of the whole log at which the groups that hold its oldest file are checkpointed
+ * @param logBytesMax the limit of the whole log, on a node whose checkpoints are small
  * @param windowEntries how many committed entries the Raft library holds before it lets go of them
  * @param cacheBytes how much of the newest entries may stay in memory
  * @param catchUpBytesPerSecond how fast a node fetches checkpoints

@@ -1,6 +1,5 @@
 package io.idgraph.system;
 
-import java.util.spi.ToolProvider;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,7 +22,12 @@ class LauncherTest {
     private Path release;
 
     @ParameterizedTest
-    @CsvSource({"--memory 1g, 128, 64", "--memory=2048M, 256, 128", "--memory 4g, 512, 256", "--memory=8g --memory 1g, 128, 64"})
+    @CsvSource({
+        "--memory 1g, 128, 64",
+        "--memory=2048M, 256, 128",
+        "--memory 4g, 512, 256",
+        "--memory=8g --memory 1g, 128, 64"
+    })
     void aNodesHeapIsSizedByItsMemoryAndNotByItsMachines(String option, long initialMebibytes, long youngMebibytes)
             throws IOException {
         String flags = flagsOf("node " + option, "");

@@ -4,22 +4,19 @@ import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.node.NodeContext;
+import java.util.function.Supplier;
 
-/** Writes one checkpoint in steps, resting between them so that it takes a fifth of the loop, or a third if urgent. */
+/** Writes one checkpoint in steps, resting between them to keep to its {@link CheckpointPace}. */
 final class CheckpointJob {
     private static final int FRAME_BYTES = 256 << 10;
     private static final int STEP_CHUNKS = 256;
-    private static final long STEP_NANOS = 500_000;
     private static final long NANOS_PER_MILLI = 1_000_000;
-
-    /** A node that is 70% busy must still keep up. */
-    private static final int REST_PER_WORK = 4;
 
     private final NodeContext context;
     private final GroupStore store;
     private final StateMachine.Snapshot snapshot;
     private final CheckpointWriter writer;
-    private final int restPerWork;
+    private final Supplier<CheckpointPace> paces;
     private final Runnable onFailure;
     private boolean snapshotOpen = true;
     private boolean over;
@@ -30,11 +27,11 @@ final class CheckpointJob {
             GroupStore store,
             StateMachine machine,
             CommitPoint position,
-            boolean isUrgent,
+            Supplier<CheckpointPace> paces,
             Runnable onFailure) {
         this.context = context;
         this.store = store;
-        restPerWork = isUrgent ? 1 : REST_PER_WORK;
+        this.paces = paces;
         this.onFailure = onFailure;
         this.snapshot = machine.snapshot();
         this.writer = new CheckpointWriter(context.platform(), context.store(), store.id(), position, this::failed);
@@ -48,6 +45,7 @@ final class CheckpointJob {
         if (over) {
             return;
         }
+        CheckpointPace pace = paces.get();
         long started = context.loop().nanoTime();
         int chunks = 0;
         do {
@@ -62,8 +60,8 @@ final class CheckpointJob {
         } while (snapshotOpen
                 && ++chunks < STEP_CHUNKS
                 && writer.frameBytes() < FRAME_BYTES
-                && context.loop().nanoTime() - started < STEP_NANOS);
-        owedNanos += restPerWork * (context.loop().nanoTime() - started);
+                && context.loop().nanoTime() - started < pace.stepNanos());
+        owedNanos += pace.restNanosAfter(context.loop().nanoTime() - started);
         if (snapshotOpen && chunks < STEP_CHUNKS && writer.frameBytes() < FRAME_BYTES) {
             rest();
         } else {

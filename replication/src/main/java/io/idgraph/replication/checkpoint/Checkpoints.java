@@ -29,6 +29,7 @@ public final class Checkpoints {
 
     private @Nullable CheckpointJob job;
     private @Nullable CheckpointFetch fetch;
+    private CheckpointPace pace = CheckpointPace.at(0);
     private long weightAtLastJob;
     private long seenWeight;
     private long grewAtMillis;
@@ -62,7 +63,8 @@ public final class Checkpoints {
         // The state may have grown by as much as the group has logged, and a first checkpoint has no other guide.
         long likelyBytes = store.checkpointBytes() + store.log().appendedWeight() - weightAtLastJob;
         long pinnedMax = Math.max(settings.checkpointLogBytes(), PINNED_LOG_FACTOR * likelyBytes);
-        boolean isDue = pinned > Math.min(pinnedMax, context.store().logBytesMax()) || ownLogWeight() > ownLogMax();
+        double hurriesFrom = CheckpointPace.HURRIES_FROM * context.store().logBytesMax();
+        boolean isDue = pinned > pinnedMax || pinned > hurriesFrom || ownLogWeight() > ownLogMax();
         return isDue ? pinned / (1 + rank()) + 1 : 0;
     }
 
@@ -75,10 +77,12 @@ public final class Checkpoints {
      * restart of all nodes the group waits only for that one.
      */
     private long ownLogMax() {
-        long usual = Math.max(context.settings().checkpointLogBytes(), store.checkpointBytes());
+        long least = context.settings().checkpointLogBytes();
         int rank = rank();
         long idleMillis = (IDLE_SILENCES + rank) * context.settings().silenceMillis();
-        return context.now() - grewAtMillis > idleMillis ? usual / IDLE_FRACTION : usual * (1 + rank) / 2;
+        return context.now() - grewAtMillis > idleMillis
+                ? Math.max(least, store.checkpointBytes()) / IDLE_FRACTION
+                : Math.max(least * (1 + rank), store.checkpointBytes() * (2 + rank)) / 2;
     }
 
     /** Zero for the leader, then one and two. */
@@ -106,14 +110,20 @@ public final class Checkpoints {
     public void writeAs(StateMachine machine, CommitPoint position) {
         long earlierWeight = weightAtLastJob;
         weightAtLastJob = store.log().appendedWeight();
-        long last = store.checkpointIndex();
-        boolean isUrgent = last < neededIndex()
-                || context.store().bytesPinnedBy(store, last) > context.store().logBytesMax();
-        job = new CheckpointJob(context, store, machine, position, isUrgent, () -> {
+        pace = currentPace();
+        job = new CheckpointJob(context, store, machine, position, () -> pace, () -> {
             weightAtLastJob = earlierWeight;
             retryAtMillis = context.now() + RETRY_SILENCES * context.settings().silenceMillis();
         });
         job.step();
+    }
+
+    /** The other groups' checkpoints wait for this one, so the fullest counts. */
+    private CheckpointPace currentPace() {
+        return CheckpointPace.at(
+                store.checkpointIndex() < neededIndex() || owner.committedState() == null
+                        ? 1
+                        : context.store().fullness());
     }
 
     /** The log may go up to this index. Followers that lag are waited for, but only while the disk allows it. */
@@ -156,6 +166,9 @@ public final class Checkpoints {
             grewAtMillis = context.now();
         }
         seenWeight = ownLogWeight();
+        if (isWriting()) {
+            pace = currentPace();
+        }
         server.heartbeat();
         if (fetch != null) {
             fetch.heartbeat();

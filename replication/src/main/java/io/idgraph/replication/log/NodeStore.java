@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,7 @@ public final class NodeStore {
     /** Nothing is ever added to a formatted disk's first segment, so its salt need not be secret. */
     private static final long FORMAT_SALT = 0x1D6A_4F00_D15CL;
 
+    private static final int LOG_PER_STATE = 2;
     private static final int SHORT_BELOW_RESERVES = 4;
     private static final int RESERVES_KEPT_FROM_CHECKPOINTS = 2;
     private static final long BEYOND_ANY_LIMIT = Long.MAX_VALUE / 2;
@@ -210,10 +212,25 @@ public final class NodeStore {
         return canWrite() && freeBytes >= RESERVES_KEPT_FROM_CHECKPOINTS * settings.reservedDiskBytes();
     }
 
-    /** The log's size limit, lowered when the disk is short of space. */
+    /**
+     * The log's size limit. It grows with the state, all of which is written again for each log that fills, and is
+     * lowered when the disk is short of space.
+     */
     public long logBytesMax() {
-        long share = Math.max(2 * settings.segmentBytes(), freeBytes / 3 + bytesFrom(0) / 3);
-        return Math.min(settings.logBytesMax(), share);
+        long third = freeBytes / 3 + bytesFrom(0) / 3;
+        LongSummaryStatistics state =
+                groups.values().stream().mapToLong(GroupStore::checkpointBytes).summaryStatistics();
+        // The growth must leave room for the next checkpoint, beside the one that it replaces.
+        long grown = Math.min(LOG_PER_STATE * state.getSum(), 3 * third - 3 * Math.max(0, state.getMax()));
+        return Math.min(Math.max(settings.logBytesMax(), grown), Math.max(2 * settings.segmentBytes(), third));
+    }
+
+    /** How much of the log's limit is taken by what only new checkpoints can free. */
+    public double fullness() {
+        long pinned = groups.values().stream()
+                .mapToLong(group -> bytesPinnedBy(group, group.checkpointIndex()))
+                .reduce(0, Math::max);
+        return (double) pinned / logBytesMax();
     }
 
     /**
