@@ -65,6 +65,9 @@ public interface StateMachine {
     /** This node became, or stopped being, the group's leader. */
     void leadershipChanged(boolean leading);
 
+    /** The replica may not answer until {@link Replicas#group} gives it again. For readers that cannot ask that each time. */
+    default void stopAnswering() {}
+
     /** The replica is leaving this node, or a new machine is replacing this one. Frees its memory. */
     void close();
 

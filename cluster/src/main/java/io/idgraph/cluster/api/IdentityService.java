@@ -8,6 +8,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.sweep.TypeCount;
@@ -56,6 +57,12 @@ public interface IdentityService {
     /** {@link Query#resolve} by the shortest way. It is done on return if this node could answer by itself. */
     CompletableFuture<Resolution> resolve(
             TenantEntry tenant, List<Identifier> identifiers, boolean members, long atLeast);
+
+    /**
+     * Tries a lookup with a least position on this node's tables, for identifiers that have the {@link #fixedSpelling}. Any thread
+     * may call it, and it never waits. What it does not answer must go to {@link #resolve}, which also prepares for the next.
+     */
+    LocalOutcome resolveHere(TenantEntry tenant, String spelling, LookupBatch batch, long atLeast);
 
     /** Which shards have a spread tenant's lookup entries, as this node last heard, or null. Never fails. */
     CompletableFuture<@Nullable Placement> lookupPlacement(TenantEntry tenant);

@@ -48,6 +48,14 @@ final class Descriptions {
         return fixed == null ? null : fixed.spelling();
     }
 
+    /** Whether the tenant is known to have this spelling at this position. Any thread. */
+    boolean isSpellingAt(TenantEntry tenant, String spelling, long position) {
+        Fixed fixed = fixedSpellings.get(tenant.id());
+        return fixed != null
+                && Leap.eraOf(position) <= fixed.era()
+                && fixed.spelling().equals(spelling);
+    }
+
     /** For a write that the home has refused for its spelling. */
     void doubtSpelling(TenantEntry tenant) {
         fixedSpellings.remove(tenant.id());

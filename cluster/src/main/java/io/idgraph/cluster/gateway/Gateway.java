@@ -3,6 +3,7 @@ package io.idgraph.cluster.gateway;
 import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.RecoveryRequest;
@@ -28,6 +29,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.sweep.TypeCount;
@@ -169,7 +171,7 @@ public final class Gateway {
 
         @Override
         public <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast) {
-            directory.countLookup(tenant.id());
+            directory.countLookups(tenant.id(), 1);
             long deadline = readDeadline();
             return descriptions.requireSameSpelling(
                     tenant, readers.of(tenant).read(query, atLeast, deadline), Query::positionSpeltFor, deadline);
@@ -181,12 +183,20 @@ public final class Gateway {
             if (members) {
                 return read(tenant, Query.resolve(identifiers, true), atLeast);
             }
-            directory.countLookup(tenant.id());
+            directory.countLookups(tenant.id(), 1);
             long deadline = readDeadline();
             var found = descriptions.requireSameSpelling(
                     tenant, readers.of(tenant).lookUp(identifiers, atLeast, deadline), Resolution::asOf, deadline);
             lookupsWaited += atLeast != LATEST && !found.isDone() ? 1 : 0;
             return found;
+        }
+
+        @Override
+        public LocalOutcome resolveHere(TenantEntry tenant, String spelling, LookupBatch batch, long atLeast) {
+            LocalOutcome outcome = readers.lookUpHere(tenant, batch, atLeast);
+            return outcome != LocalOutcome.ANSWERED || descriptions.isSpellingAt(tenant, spelling, batch.asOf())
+                    ? outcome
+                    : LocalOutcome.ELSEWHERE;
         }
 
         @Override

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A <i>proof</i> is a publication that lacked nothing committed at some moment of this node's clock. A read's
  * {@code as_of} may not be below that of a recent proof. It takes the one before last: clients pass that {@code as_of}
  * on to other nodes, and by then they and their slices have all got there.
+ *
+ * <p>Only the loop changes it, but any thread may read it. Each of its parts is true by itself, so they need not change together.
  */
 final class KnownViews {
     /** By epoch first, since a home that has lost entries goes back in position until its next one. */
@@ -21,11 +23,11 @@ final class KnownViews {
 
     private record Proof(Publication publication, long freshAt) {}
 
-    private @Nullable Proof settled;
-    private @Nullable Proof newest;
+    private volatile @Nullable Proof settled;
+    private volatile @Nullable Proof newest;
 
     /** The furthest of all, which need not be a proof. */
-    private @Nullable Publication furthest;
+    private volatile @Nullable Publication furthest;
 
     /** Null unless the tenant is known to be spread. */
     @Nullable
@@ -56,7 +58,8 @@ final class KnownViews {
     /** Null without a recent proof. */
     @Nullable
     ReadPoint pointFor(long atLeast, long nowMillis) {
-        Proof proof = isRecent(settled, nowMillis) && hasCurrentPlacement(settled) ? settled : newest;
+        Proof older = settled;
+        Proof proof = isRecent(older, nowMillis) && hasCurrentPlacement(older) ? older : newest;
         if (proof == null || !isRecent(proof, nowMillis)) {
             return null;
         }
@@ -69,10 +72,12 @@ final class KnownViews {
         if (proof.position() >= position) {
             return proof;
         }
-        if (newest != null && newest.publication().position() >= position) {
-            return newest.publication();
+        Proof newer = newest;
+        if (newer != null && newer.publication().position() >= position) {
+            return newer.publication();
         }
-        return furthest != null && furthest.position() >= position ? furthest : proof;
+        Publication last = furthest;
+        return last != null && last.position() >= position ? last : proof;
     }
 
     private boolean hasCurrentPlacement(@Nullable Proof proof) {

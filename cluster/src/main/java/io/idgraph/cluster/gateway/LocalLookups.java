@@ -1,118 +1,163 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.api.LocalOutcome;
+import io.idgraph.cluster.shard.ReadWindow;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.state.HomeReplica;
-import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.lookup.LookupEntry;
-import io.idgraph.graph.lookup.LookupHasher;
 import io.idgraph.graph.lookup.LookupKey;
+import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.profile.ProfileIds;
-import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.graph.query.WholeResolution;
 import io.idgraph.graph.table.Keys;
-import java.util.ArrayList;
+import io.idgraph.graph.table.SharedRead.Result;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers one tenant's lookups, without members, straight from the replicas on this node: no message, timer or queue.
- * Each method gives null if they cannot show the answer at this moment.
+ * Answers one tenant's lookups, without members, straight from the replicas on this node: no message, timer, queue or lock.
+ * Any thread may call {@link #inHome} and {@link #inSlices}, which read through the windows that the loop has opened.
  */
 final class LocalLookups {
     private final Shards shards;
     private final int tenantId;
-    private final LookupHasher hasher;
+    private final Keys keys;
     private final ProfileIds ids;
+    private volatile @Nullable ReadWindow homeWindow;
+
+    /** By shard. It is replaced, never changed. */
+    private volatile Int2ObjectMap<ReadWindow> sliceWindows = Int2ObjectMaps.emptyMap();
 
     LocalLookups(Shards shards, int tenantId, Keys keys) {
         this.shards = shards;
         this.tenantId = tenantId;
-        hasher = new LookupHasher(keys);
+        this.keys = keys;
         ids = new ProfileIds(keys);
     }
 
     /** From any replica of a whole tenant's home that is far enough and fresh enough. */
-    @Nullable
-    Resolution inHome(int homeShard, List<Identifier> identifiers, long atLeast) {
-        Shard shard = shards.replicaIfAny(homeShard);
-        TenantReplica tenant = shard == null ? null : shard.tenant(tenantId);
-        return shard != null
-                        && tenant != null
-                        && tenant.isBetweenChanges()
-                        && tenant.ownership().hasReached(atLeast)
-                        && shard.isFresh(tenant)
-                ? inWhole(tenant, identifiers)
-                : null;
-    }
-
-    /** For a default lookup, once this node has proved that it leads the home. */
-    CompletableFuture<@Nullable Resolution> inLeader(int homeShard, List<Identifier> identifiers) {
-        Shard shard = shards.replicaIfAny(homeShard);
-        return shard == null || !shard.group().isLeader()
-                ? CompletableFuture.completedFuture(null)
-                : shard.latest(tenantId)
-                        .handle((tenant, thrown) -> thrown == null ? inWhole(tenant, identifiers) : null);
+    LocalOutcome inHome(LookupBatch batch, long atLeast, long nowMillis) {
+        ReadWindow window = homeWindow;
+        if (window == null
+                || window.freshAt() < nowMillis - TenantReplica.STALE_MILLIS_MAX
+                || !(window.state() instanceof ReadWindow.Whole home)) {
+            return LocalOutcome.ELSEWHERE;
+        }
+        if (home.position() < atLeast) {
+            return LocalOutcome.BEHIND;
+        }
+        for (int place = 0; place < batch.count(); place++) {
+            Result result = batch.findInProfiles(place, home.records(), home.stamp(), ids);
+            if (result != Result.FOUND && result != Result.ABSENT) {
+                return missed(result);
+            }
+        }
+        batch.setAsOf(home.position());
+        return LocalOutcome.ANSWERED;
     }
 
     /**
      * From a spread tenant's lookup table. A copy is true from its version up to its replica's reach, and so is the
      * lack of an entry from the start, unless the tenant removes identifiers. The answer is for the first position they share.
      */
-    @Nullable
-    Resolution inSlices(ReadPoint point, List<Identifier> identifiers) {
+    LocalOutcome inSlices(LookupBatch batch, ReadPoint point) {
         View view = point.view();
         if (!point.publication().hasLookupTable()) {
-            return null;
+            return LocalOutcome.ELSEWHERE;
         }
         long asOf = point.position();
-        long reach = identifiers.isEmpty() ? view.position() : Long.MAX_VALUE;
-        List<@Nullable ProfileView> profiles = new ArrayList<>(identifiers.size());
-        for (Identifier identifier : identifiers) {
-            LookupKey key = hasher.keyOf(identifier);
-            SliceReplica slice = sliceHaving(view, view.placement().shardOfKey(key.key()));
-            if (slice == null) {
-                return null;
+        long reach = batch.count() == 0 ? view.position() : Long.MAX_VALUE;
+        for (int place = 0; place < batch.count(); place++) {
+            LookupKey key = batch.keyOf(place, keys);
+            int shard = view.placement().shardOfKey(key.key());
+            ReadWindow window = sliceWindows.get(shard);
+            if (window == null
+                    || !(window.state() instanceof ReadWindow.Part slice)
+                    || !slice.epochs().holdsAllItHadAt(view.epoch())) {
+                return LocalOutcome.ELSEWHERE;
+            }
+            if (!slice.epochs().has(view.epochOf(shard))) {
+                return LocalOutcome.BEHIND;
             }
             long exactAt = Math.max(view.position(), slice.position());
             reach = Math.min(reach, exactAt);
-            switch (LookupEntry.find(slice.records(), key)) {
-                case null -> {
-                    asOf = Math.max(asOf, point.publication().mayRemove() ? exactAt : 0);
-                    profiles.add(null);
-                }
-                case LookupEntry.Copy copy -> {
-                    asOf = Math.max(asOf, copy.version());
-                    profiles.add(copy.view(ids));
-                }
-                case LookupEntry.Pointer _ -> {
-                    return null;
+            Result result = batch.findInLookupTable(place, key, slice.records(), slice.stamp(), ids);
+            switch (result) {
+                case FOUND -> asOf = Math.max(asOf, batch.version(place));
+                case ABSENT -> asOf = Math.max(asOf, point.publication().mayRemove() ? exactAt : 0);
+                case CHANGED, ON_HEAP -> {
+                    return missed(result);
                 }
             }
         }
-        return asOf <= reach ? new Resolution(asOf, profiles) : null;
+        batch.setAsOf(asOf);
+        return asOf <= reach ? LocalOutcome.ANSWERED : LocalOutcome.BEHIND;
     }
 
-    private @Nullable SliceReplica sliceHaving(View view, int shardId) {
-        Shard shard = shards.replicaIfAny(shardId);
-        TenantReplica tenant = shard == null ? null : shard.tenant(tenantId);
-        return tenant != null
-                        && tenant.sliceHas(view.epochOf(shardId))
-                        && tenant.slice().holdsAllItHadAt(view.epoch())
-                ? tenant.slice()
-                : null;
+    /** Opens the window of the home's replica, if that is here and may answer, and shows that it is still fresh. */
+    void openHome(int homeShard) {
+        homeWindow = openWindow(homeShard);
     }
 
-    private @Nullable Resolution inWhole(TenantReplica tenant, List<Identifier> identifiers) {
+    void openSlices(Placement placement) {
+        var open = new Int2ObjectOpenHashMap<ReadWindow>(2);
+        for (int shardId : placement.shards()) {
+            ReadWindow window = openWindow(shardId);
+            if (window != null) {
+                open.put(shardId, window);
+            }
+        }
+        sliceWindows = open;
+    }
+
+    void shutWindows() {
+        ReadWindow home = homeWindow;
+        if (home != null) {
+            home.shut();
+        }
+        sliceWindows.values().forEach(ReadWindow::shut);
+    }
+
+    /** For a default lookup, once this node has proved that it leads the home. Gives null if it does not. */
+    CompletableFuture<@Nullable Resolution> inLeader(int homeShard, List<Identifier> identifiers) {
+        Shard shard = shards.replicaIfAny(homeShard);
+        return shard == null || !shard.group().isLeader()
+                ? CompletableFuture.completedFuture(null)
+                : shard.latest(tenantId)
+                        .handle((tenant, thrown) -> thrown == null ? withHeap(tenant, identifiers) : null);
+    }
+
+    /** For a lookup that {@link #inHome}, in this very task, has turned down only for a large profile. */
+    @Nullable
+    Resolution withHeap(int homeShard, List<Identifier> identifiers) {
+        TenantReplica tenant = shards.replica(homeShard).requireTenant(tenantId);
+        return tenant.isBetweenChanges() ? withHeap(tenant, identifiers) : null;
+    }
+
+    private @Nullable Resolution withHeap(TenantReplica tenant, List<Identifier> identifiers) {
         HomeReplica home = tenant.ownership().active();
         return home == null || !home.isWhole()
                 ? null
                 : WholeResolution.resolve(home.rules(), tenant.slice().records(), ids, identifiers);
+    }
+
+    private @Nullable ReadWindow openWindow(int shardId) {
+        Shard shard = shards.replicaIfAny(shardId);
+        TenantReplica tenant = shard == null ? null : shard.tenant(tenantId);
+        return tenant == null ? null : tenant.openWindow();
+    }
+
+    private static LocalOutcome missed(Result result) {
+        return result == Result.CHANGED ? LocalOutcome.BEING_WRITTEN : LocalOutcome.LARGE_PROFILE;
     }
 }

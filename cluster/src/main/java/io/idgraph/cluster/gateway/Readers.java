@@ -1,12 +1,15 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** This node's {@link TenantReader}s, one for each tenant that has been read through it. */
 final class Readers {
@@ -17,17 +20,34 @@ final class Readers {
             SliceQuestions questions,
             Shards shards,
             ViewRenewals renewals,
-            RoundPace pace) {}
+            RoundPace pace,
+            WindowKeeper keeper,
+            Directory directory,
+            LookupBatch loopsBatch) {}
 
     private final Context context;
-    private final Int2ObjectOpenHashMap<TenantReader> byTenant = new Int2ObjectOpenHashMap<>();
+    private final Map<Integer, TenantReader> byTenant = new ConcurrentHashMap<>();
 
     Readers(Loop loop, Calls calls, Directory directory, HomeRouter router, SliceQuestions questions, Shards shards) {
         context = new Context(
-                loop, router, questions, shards, new ViewRenewals(loop, calls, directory, router), new RoundPace(loop));
+                loop,
+                router,
+                questions,
+                shards,
+                new ViewRenewals(loop, calls, directory, router),
+                new RoundPace(loop),
+                new WindowKeeper(loop),
+                directory,
+                new LookupBatch());
     }
 
     TenantReader of(TenantEntry tenant) {
-        return byTenant.computeIfAbsent(tenant.id(), (int _) -> new TenantReader(context, tenant));
+        return byTenant.computeIfAbsent(tenant.id(), _ -> new TenantReader(context, tenant));
+    }
+
+    /** Any thread. */
+    LocalOutcome lookUpHere(TenantEntry tenant, LookupBatch batch, long atLeast) {
+        TenantReader reader = byTenant.get(tenant.id());
+        return reader == null ? LocalOutcome.ELSEWHERE : reader.lookUpHere(batch, atLeast);
     }
 }

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.slice.InquiryRunner;
 import io.idgraph.cluster.slice.ReadPoint;
@@ -10,6 +11,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
@@ -18,6 +20,7 @@ import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TenantReader {
     private static final int TRIES_BEFORE_PAUSING_WRITES = 4;
+    private static final int IDLE_VISITS_MAX = 300;
 
+    private final Readers.Context context;
     private final Loop loop;
     private final HomeRouter router;
     private final SliceQuestions questions;
@@ -38,12 +43,14 @@ final class TenantReader {
     private final ViewRenewals.Subscription renewals;
     private final SharedViews sharedViews;
     private final LocalLookups local;
+    private final AtomicInteger unreportedLookups = new AtomicInteger();
 
-    /** Saves a search of the directory, whose cache misses cost as much as the lookup's own. */
-    private int likelyHome;
+    /** Of the {@link WindowKeeper}, unless a lookup comes. */
+    private int visitsLeft;
 
     TenantReader(Readers.Context context, TenantEntry tenant) {
         this.tenant = tenant;
+        this.context = context;
         loop = context.loop();
         router = context.router();
         questions = context.questions();
@@ -66,12 +73,21 @@ final class TenantReader {
         });
     }
 
+    /** Tries a lookup with a least position on this node's tables. Any thread. */
+    LocalOutcome lookUpHere(LookupBatch batch, long atLeast) {
+        LocalOutcome outcome = throughWindows(batch, atLeast);
+        if (outcome == LocalOutcome.ANSWERED) {
+            unreportedLookups.incrementAndGet();
+        }
+        return outcome;
+    }
+
     /** A lookup without members. It is done on return if it has a least position and this node has the answer. */
     CompletableFuture<Resolution> lookUp(List<Identifier> identifiers, long atLeast, long deadline) {
         if (atLeast == IdentityService.LATEST) {
             return views.furthest() == null ? lookUpWhole(identifiers, deadline) : lookUpSpread(identifiers, deadline);
         }
-        return hereOrElse(lookUpHere(identifiers, atLeast), identifiers, query -> read(query, atLeast, deadline));
+        return hereOrElse(lookUpOnLoop(identifiers, atLeast), identifiers, query -> read(query, atLeast, deadline));
     }
 
     <R> CompletableFuture<R> read(Query<R> query, long atLeast, long deadline) {
@@ -86,7 +102,7 @@ final class TenantReader {
 
     private CompletableFuture<Resolution> lookUpSpread(List<Identifier> identifiers, long deadline) {
         return sharedViews.fetch(Query.keysOf(identifiers, keys)).thenCompose(shared -> {
-            Resolution here = shared == null ? null : local.inSlices(ReadPoint.awaiting(shared), identifiers);
+            Resolution here = shared == null ? null : lookUpAt(shared, identifiers);
             return hereOrElse(
                     here,
                     identifiers,
@@ -104,17 +120,75 @@ final class TenantReader {
                 : elsewhere.apply(Query.resolve(identifiers, false));
     }
 
-    private @Nullable Resolution lookUpHere(List<Identifier> identifiers, long atLeast) {
-        if (views.furthest() == null) {
-            Resolution here = local.inHome(likelyHome, identifiers, atLeast);
-            if (here != null) {
-                return here;
-            }
-            likelyHome = router.lastKnown(tenant).shard();
-            return local.inHome(likelyHome, identifiers, atLeast);
+    /** The first try sees just what another thread would. */
+    private @Nullable Resolution lookUpOnLoop(List<Identifier> identifiers, long atLeast) {
+        keepWindowsOpen();
+        keepProofsComing();
+        LookupBatch batch = context.loopsBatch().fill(identifiers);
+        LocalOutcome outcome = throughWindows(batch, atLeast);
+        if (outcome != LocalOutcome.ANSWERED) {
+            openWindows();
+            outcome = throughWindows(batch, atLeast);
         }
-        ReadPoint point = knownPoint(atLeast);
-        return point == null ? null : local.inSlices(point, identifiers);
+        if (outcome == LocalOutcome.LARGE_PROFILE && views.furthest() == null) {
+            return local.withHeap(router.lastKnown(tenant).shard(), identifiers);
+        }
+        return outcome == LocalOutcome.ANSWERED ? batch.toResolution() : null;
+    }
+
+    private @Nullable Resolution lookUpAt(Publication publication, List<Identifier> identifiers) {
+        keepWindowsOpen();
+        LookupBatch batch = context.loopsBatch().fill(identifiers);
+        LocalOutcome outcome = local.inSlices(batch, ReadPoint.awaiting(publication));
+        if (outcome == LocalOutcome.ELSEWHERE) {
+            local.openSlices(publication.view().placement());
+            outcome = local.inSlices(batch, ReadPoint.awaiting(publication));
+        }
+        return outcome == LocalOutcome.ANSWERED ? batch.toResolution() : null;
+    }
+
+    private LocalOutcome throughWindows(LookupBatch batch, long atLeast) {
+        if (views.furthest() == null) {
+            return local.inHome(batch, atLeast, loop.millis());
+        }
+        ReadPoint point = views.pointFor(atLeast, loop.millis());
+        return point == null ? LocalOutcome.ELSEWHERE : local.inSlices(batch, point);
+    }
+
+    private void openWindows() {
+        Publication spread = views.furthest();
+        if (spread == null) {
+            local.openHome(router.lastKnown(tenant).shard());
+        } else {
+            local.openSlices(spread.view().placement());
+        }
+    }
+
+    private void keepWindowsOpen() {
+        if (visitsLeft == 0) {
+            context.keeper().add(this::visit);
+        }
+        visitsLeft = IDLE_VISITS_MAX;
+    }
+
+    private void keepProofsComing() {
+        if (views.furthest() != null) {
+            renewals.use();
+        }
+    }
+
+    private boolean visit() {
+        int lookups = unreportedLookups.getAndSet(0);
+        if (lookups > 0) {
+            context.directory().countLookups(tenant.id(), lookups);
+            keepWindowsOpen();
+            keepProofsComing();
+        } else if (--visitsLeft == 0) {
+            local.shutWindows();
+            return false;
+        }
+        openWindows();
+        return true;
     }
 
     private @Nullable ReadPoint knownPoint(long atLeast) {

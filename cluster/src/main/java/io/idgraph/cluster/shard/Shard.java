@@ -241,11 +241,7 @@ public final class Shard implements StateMachine {
     /** For a caller who has passed a read barrier, so that a tenant that is not here does not exist. */
     public TenantReplica knownTenant(int tenantId) {
         requireNotSetAside(tenantId);
-        TenantReplica tenant = tenants.get(tenantId);
-        if (tenant == null) {
-            throw HomeOwnership.unknownTenant();
-        }
-        return tenant;
+        return Optional.ofNullable(tenants.get(tenantId)).orElseThrow(HomeOwnership::unknownTenant);
     }
 
     /** Whether a command that failed may have left a tenant half changed. If so, the replica is loaded again. */
@@ -348,6 +344,7 @@ public final class Shard implements StateMachine {
             leapPast(seconds);
         }
         closure = Objects.requireNonNull(leap).seconds();
+        stopAnswering();
         histories.archived().doubtCount();
     }
 
@@ -422,6 +419,11 @@ public final class Shard implements StateMachine {
     public void leadershipChanged(boolean leading) {
         listener.leadershipChanged(this, leading);
         containment.reloadIfDamaged();
+    }
+
+    @Override
+    public void stopAnswering() {
+        tenants.values().forEach(tenant -> tenant.window().shut());
     }
 
     @Override

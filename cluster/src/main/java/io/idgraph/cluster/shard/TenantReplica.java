@@ -57,6 +57,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     private final TenantSizes.Share size;
     private final Waiters waiters;
+    private final ReadWindow window = new ReadWindow();
     private final JobQueue jobs;
     private final @Nullable FailedCommand failedBeforeReload;
     private @Nullable String whySetAside;
@@ -246,6 +247,9 @@ public final class TenantReplica implements WorkScheduler.Worker {
             return CompletableFuture.failedFuture(setAsideFailure());
         }
         stage = stage.after(command.kind());
+        if (stage == StandInStage.UNFINISHED) {
+            window.shut();
+        }
         if (command.kind() == Command.Kind.BEGIN_STAND_IN || command.kind() == Command.Kind.FINISH_STAND_IN) {
             return CompletableFuture.completedFuture(List.of());
         }
@@ -266,8 +270,35 @@ public final class TenantReplica implements WorkScheduler.Worker {
             done += step(budget - done);
         }
         isBehind = hasWork();
+        publish();
         waiters.recheck();
         return Math.max(1, done);
+    }
+
+    /** For a replica that may answer. The window is brought up to date, and stays so but for its freshness. */
+    public ReadWindow openWindow() {
+        window.open();
+        if (publish()) {
+            window.vouch(freshAt(shard.logFreshAt()));
+        }
+        return window;
+    }
+
+    ReadWindow window() {
+        return window;
+    }
+
+    /** Shows lookups the present state, if any are interested and it is a prefix of the log. Says whether it did. */
+    boolean publish() {
+        if (!window.isOpen()) {
+            return false;
+        }
+        HomeReplica home = ownership.active();
+        if (home != null && home.isWhole() ? runner.isMidChange() : runner.isChangingSlice()) {
+            return false;
+        }
+        window.show(slice, home);
+        return true;
     }
 
     /** Whether its last turn left work undone. */
@@ -443,6 +474,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     private void setAsideForGood(String cause) {
         if (!setAsideForGood) {
             setAsideForGood = true;
+            window.shut();
             whySetAside = cause;
             note(News.OTHER);
             shard.noteSetAside(this);
@@ -450,6 +482,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     }
 
     private void park(ServiceException why) {
+        window.shut();
         scheduler.forget(this);
         waiters.close();
         jobs.park(why);

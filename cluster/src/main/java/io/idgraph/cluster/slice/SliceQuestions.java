@@ -200,7 +200,7 @@ public final class SliceQuestions {
         }
 
         boolean isMetBy(SliceReplica slice) {
-            return slice.has(sliceEpoch) && slice.holdsAllItHadAt(viewEpoch) && slice.position() >= position;
+            return slice.has(sliceEpoch) && slice.epochs().holdsAllItHadAt(viewEpoch) && slice.position() >= position;
         }
     }
 

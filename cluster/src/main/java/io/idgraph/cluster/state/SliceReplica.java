@@ -25,8 +25,6 @@ public final class SliceReplica {
     private ByteReader unapplied = new ByteReader(new byte[0]);
     private long position;
     private long lostRangeEpoch;
-
-    // The epochs between these two were leapt over after a loss, so they belong to another history.
     private long leapFromEpoch;
     private long leapToEpoch;
 
@@ -53,7 +51,7 @@ public final class SliceReplica {
     }
 
     public boolean has(long epoch) {
-        return epoch <= epoch() && !wasLeaptOver(epoch);
+        return epochs().has(epoch);
     }
 
     /** The tenant's position when these records last changed. */
@@ -61,15 +59,14 @@ public final class SliceReplica {
         return position;
     }
 
-    /** False if a range has left or expiry has begun since then, when a missing record would prove nothing. */
-    public boolean holdsAllItHadAt(long viewEpoch) {
-        return lostRangeEpoch <= viewEpoch;
+    public SliceEpochs epochs() {
+        return new SliceEpochs(epoch(), leapFromEpoch, leapToEpoch, lostRangeEpoch);
     }
 
     /** Takes a chunk of the {@link WriteSet} of an epoch. After the last, it waits for {@link #applySome}. */
     public void receive(Chunk chunk, boolean isAtHome) {
         long epochBefore = epoch();
-        if (wasLeaptOver(chunk.serial())) {
+        if (epochs().leaptOver(chunk.serial())) {
             throw otherHistory();
         }
         if (!writeSets.admit(chunk)) {
@@ -181,10 +178,6 @@ public final class SliceReplica {
             throw otherHistory();
         }
         return writeSet;
-    }
-
-    private boolean wasLeaptOver(long epoch) {
-        return leapFromEpoch < epoch && epoch < leapToEpoch;
     }
 
     /** Whether a write set failed because it does not follow the slice's epoch. */

@@ -46,7 +46,7 @@ public interface Directory {
     Censuses censuses();
 
     /** Notes, for placement, that this node was asked to read from the tenant. */
-    void countLookup(int tenant);
+    void countLookups(int tenant, int count);
 
     /** Throws if the cluster is too small to give the tenant this many shards. */
     void requireRoomFor(String name, int partitions);

@@ -33,8 +33,8 @@ public final class LoadMeter {
         memory = source;
     }
 
-    void countLookup(int tenant) {
-        lookups.addTo(tenant, 1);
+    void countLookups(int tenant, int count) {
+        lookups.addTo(tenant, count);
     }
 
     /** Starts the next period. */

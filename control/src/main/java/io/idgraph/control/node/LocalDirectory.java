@@ -145,8 +145,8 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
-    public void countLookup(int tenant) {
-        meter.countLookup(tenant);
+    public void countLookups(int tenant, int count) {
+        meter.countLookups(tenant, count);
     }
 
     @Override

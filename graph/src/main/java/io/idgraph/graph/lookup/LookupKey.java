@@ -23,7 +23,7 @@ public record LookupKey(long key, long high, short low) {
     }
 
     /** The entry's name among those of its key. */
-    byte[] name() {
+    public byte[] name() {
         return new ByteWriter(Long.BYTES + Short.BYTES)
                 .i64(high)
                 .u8(low & 0xFF)

@@ -3,6 +3,8 @@ package io.idgraph.graph.profile;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.idgraph.graph.table.Keys;
+import io.idgraph.wire.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 
@@ -18,6 +20,7 @@ public final class ProfileIds {
     private static final Pattern TEXT = Pattern.compile(PREFIX + "[0-9a-f]{16}");
     private static final long COUNTER_END = 1L << 46;
     private static final int ROUNDS = 4;
+    private static final int DIGITS = 16;
 
     /** A counter's low bits only rise, and give the key of its record. The rest are its series. */
     private static final int NUMBER_BITS = Keys.BITS;
@@ -50,11 +53,29 @@ public final class ProfileIds {
     }
 
     public String text(long counter) {
+        return textOf(scrambled(counter));
+    }
+
+    /** The bits that the ID's text shows. */
+    public long scrambled(long counter) {
         long bits = counter;
         for (int round = 0; round < ROUNDS; round++) {
             bits = Long.rotateLeft(mix(bits, round), Integer.SIZE);
         }
-        return PREFIX + HexFormat.of().toHexDigits(bits);
+        return bits;
+    }
+
+    public static String textOf(long scrambled) {
+        ByteWriter text = writeText(scrambled, new ByteWriter(1 + DIGITS));
+        return new String(text.array(), 0, text.size(), StandardCharsets.ISO_8859_1);
+    }
+
+    public static ByteWriter writeText(long scrambled, ByteWriter out) {
+        out.u8(PREFIX.charAt(0));
+        for (int digit = DIGITS - 1; digit >= 0; digit--) {
+            out.u8(HexFormat.of().toLowHexDigit((int) (scrambled >>> (4 * digit))));
+        }
+        return out;
     }
 
     /** The counter behind an ID, or {@link #NONE} if the text cannot be an ID of this tenant. */

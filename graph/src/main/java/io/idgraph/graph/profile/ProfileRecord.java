@@ -76,15 +76,14 @@ public final class ProfileRecord {
         profile.formerIds().restore(in, members, profile.id());
     }
 
-    /** What users see of a packed record, without its members and without unpacking it. */
-    public static ProfileView viewOfPacked(ProfileIds ids, byte[] record, int length) {
-        int members = PackedProfile.size(record, 0);
-        int at = PackedProfile.headLength(record, 0);
+    /** Leaves the reader of a packed record at its ID, which its version follows. Returns the number of members. */
+    public static int skipToIdOfPacked(ByteReader in) {
+        int members = PackedProfile.size(in.array(), in.position());
+        in.skip(PackedProfile.headLength(in.array(), in.position()));
         for (int member = 0; member < members; member++) {
-            at += PackedIdentifier.length(record, at);
+            in.skip(PackedIdentifier.length(in.array(), in.position()));
         }
-        ByteReader in = new ByteReader(record, at, length - at);
-        return new ProfileView(ids.text(in.varint()), in.varint(), members, null);
+        return members;
     }
 
     /** A profile that fits the packed form must have no holes among its members. */

@@ -5,9 +5,7 @@ import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
-import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileRecord;
-import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -83,13 +81,6 @@ public final class ProfileReader {
         }
         ProfileRecord.read(reader(), spare);
         return spare;
-    }
-
-    /** The profile fetched last, without its members. */
-    public ProfileView view(ProfileIds ids) {
-        return live != null
-                ? new ProfileView(ids.text(live.id()), live.version(), live.size(), null)
-                : ProfileRecord.viewOfPacked(ids, record.array(), record.size());
     }
 
     @Nullable

@@ -338,6 +338,10 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
             raft.stop();
             raft = null;
         }
+        StateMachine machine = applier.machine();
+        if (machine != null) {
+            machine.stopAnswering();
+        }
         endLeadership();
     }
 
