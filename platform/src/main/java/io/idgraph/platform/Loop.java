@@ -31,10 +31,14 @@ public interface Loop extends Executor {
         return nanoTime() / 1_000_000;
     }
 
+    /** Should the running task hold the loop for long, the metrics name this enum constant, or this object's class. */
+    default void nameTaskAfter(Object work) {}
+
     /** Runs the task once a period, for as long as the loop lives. */
     default void every(long periodMillis, Runnable task) {
         schedule(periodMillis, () -> {
             every(periodMillis, task);
+            nameTaskAfter(task);
             task.run();
         });
     }

@@ -108,6 +108,7 @@ public final class Calls {
             return new CompletableFuture<>();
         }
         call.timeout().cancel();
+        loop.nameTaskAfter(call.method());
         return call.reply();
     }
 
@@ -203,6 +204,7 @@ public final class Calls {
         if (handler == null) {
             return ServiceException.failed(Failure.TRY_OTHER_NODE, "");
         }
+        loop.nameTaskAfter(method);
         try {
             return handler.handle(from, request, limit);
         } catch (RuntimeException e) {

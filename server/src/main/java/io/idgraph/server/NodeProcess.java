@@ -188,6 +188,8 @@ public final class NodeProcess implements AutoCloseable {
                 node::lookupsWaited);
         metrics.gauge("idgraph.disk.free.bytes", "Free space for the data directory", platformDisk::freeBytes);
         metrics.counter("idgraph.disk.syncs", "Syncs of the log and other files", platformDisk::syncs);
+        loop.onLongHold(
+                metrics.timesByTask("idgraph.loop.holds", "Tasks that held the protocol thread for 1 ms or more"));
         loop.execute(() -> node.reportProblems(network::problems));
         if (options.https() || !options.peer().getAddress().isLoopbackAddress()) {
             CertificateCheck certificate = credentials.checkCertificate();

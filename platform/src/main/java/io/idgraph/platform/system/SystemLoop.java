@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.LoggerFactory;
 
@@ -25,20 +26,31 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Tasks wait in a queue of our own and run in short turns. Left to Netty, a chain of tasks would keep the sockets
  * waiting for up to a second, and a task that throws would only be logged.
+ *
+ * <p>Sockets and timers are served between turns. A <i>round</i> is as many turns as empty the queue, up to a
+ * millisecond. Timers without a delay, and writes that gain by being shared, wait for its end.
  */
 public final class SystemLoop implements Loop, AutoCloseable {
-    private static final long TURN_NANOS = 1_000_000;
+    private static final long TURN_NANOS = 200_000;
+    private static final long ROUND_NANOS = 1_000_000;
     private static final int EXIT_TASK_FAILED = 70;
 
     private final EventLoop eventLoop;
     private final Consumer<Throwable> onFailure;
     private final Queue<Runnable> ready = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> afterTurn = new ArrayDeque<>();
+    private final Queue<Runnable> afterRound = new ArrayDeque<>();
+    private final Queue<Runnable> nextRound = new ArrayDeque<>();
+    private final Holds holds = new Holds();
     private final AtomicBoolean turnDue = new AtomicBoolean();
     private final Runnable turn = this::takeTurn;
     private final RandomGenerator random = new SecureRandom();
     private final long startNanos = BootClock.nanos();
     private volatile boolean stopped;
+    private long roundNanos;
+
+    /** How many of the timers without a delay were set before this round, and so are its first tasks. */
+    private int timersDue;
 
     /** A loop that halts the process when a task throws, since the node's state can no longer be trusted. */
     public SystemLoop() {
@@ -68,6 +80,12 @@ public final class SystemLoop implements Loop, AutoCloseable {
 
     @Override
     public Timer schedule(long delayMillis, Runnable task) {
+        if (delayMillis <= 0 && eventLoop.inEventLoop()) {
+            var prompt = new PromptTimer(task);
+            nextRound.add(prompt);
+            requestTurn();
+            return prompt;
+        }
         Future<?> timer = eventLoop.schedule(() -> runNow(task), delayMillis, MILLISECONDS);
         return () -> timer.cancel(false);
     }
@@ -95,6 +113,16 @@ public final class SystemLoop implements Loop, AutoCloseable {
         return random;
     }
 
+    @Override
+    public void nameTaskAfter(Object work) {
+        holds.blame(work);
+    }
+
+    /** The listener is told, on the loop, the name and the nanoseconds of each task that takes a millisecond or more. */
+    public void onLongHold(ObjLongConsumer<String> listener) {
+        execute(() -> holds.reportTo(listener));
+    }
+
     /** Drops waiting tasks, closes the sockets and ends the thread. Not to be called from the loop. */
     @Override
     public void close() {
@@ -108,13 +136,21 @@ public final class SystemLoop implements Loop, AutoCloseable {
         requestTurn();
     }
 
+    /** The same for this round. */
+    void afterRound(Runnable task) {
+        afterRound.add(task);
+        requestTurn();
+    }
+
     /** Runs protocol code from a Netty callback. */
     void runNow(Runnable task) {
         if (stopped) {
             return;
         }
         try {
+            long began = holds.begin(task);
             task.run();
+            holds.end(began);
         } catch (RuntimeException | Error failure) {
             stopped = true;
             onFailure.accept(failure);
@@ -132,18 +168,33 @@ public final class SystemLoop implements Loop, AutoCloseable {
     }
 
     private void takeTurn() {
+        long end = System.nanoTime() + TURN_NANOS;
+        for (; timersDue > 0 && System.nanoTime() < end; timersDue--) {
+            runNow(nextRound.remove());
+        }
+        // The timers' time is not the round's, or a chain of slow ones would leave the queue none.
         long start = System.nanoTime();
-        Runnable task;
-        while (System.nanoTime() - start < TURN_NANOS && (task = ready.poll()) != null) {
+        for (Runnable task; System.nanoTime() < end && (task = ready.poll()) != null; ) {
             runNow(task);
         }
-        while ((task = afterTurn.poll()) != null) {
-            runNow(task);
+        roundNanos += System.nanoTime() - start;
+        runAll(afterTurn);
+        if (timersDue == 0 && (ready.isEmpty() || roundNanos >= ROUND_NANOS)) {
+            runAll(afterRound);
+            roundNanos = 0;
+            timersDue = nextRound.size();
         }
         turnDue.set(false);
-        if (!stopped && !ready.isEmpty() && turnDue.compareAndSet(false, true)) {
+        boolean hasWork = !(ready.isEmpty() && nextRound.isEmpty() && afterTurn.isEmpty() && afterRound.isEmpty());
+        if (!stopped && hasWork && turnDue.compareAndSet(false, true)) {
             // Netty polls the sockets before it next looks at its timers.
             eventLoop.schedule(turn, 0, MILLISECONDS);
+        }
+    }
+
+    private void runAll(Queue<Runnable> tasks) {
+        for (Runnable task; (task = tasks.poll()) != null; ) {
+            runNow(task);
         }
     }
 
@@ -152,6 +203,28 @@ public final class SystemLoop implements Loop, AutoCloseable {
             LoggerFactory.getLogger(SystemLoop.class).error("Stopping: a task on the protocol thread failed", failure);
         } finally {
             Runtime.getRuntime().halt(EXIT_TASK_FAILED);
+        }
+    }
+
+    private final class PromptTimer implements Timer, Runnable {
+        private final Runnable task;
+        private boolean isCancelled;
+
+        PromptTimer(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void run() {
+            if (!isCancelled) {
+                nameTaskAfter(task);
+                task.run();
+            }
+        }
+
+        @Override
+        public void cancel() {
+            isCancelled = true;
         }
     }
 }

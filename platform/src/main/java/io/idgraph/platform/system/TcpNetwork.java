@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -199,7 +200,8 @@ public final class TcpNetwork implements Network {
     private void flushSoon(Peer peer) {
         if (!peer.flushDue) {
             peer.flushDue = true;
-            loop.afterTurn(() -> {
+            Executor when = peer.isExpress ? loop::afterTurn : loop::afterRound;
+            when.execute(() -> {
                 peer.flushDue = false;
                 flush(peer);
             });

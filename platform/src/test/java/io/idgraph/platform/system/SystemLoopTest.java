@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -66,6 +70,61 @@ class SystemLoopTest {
         assertThat(failure.get()).hasMessage("broken");
         loop.eventLoop().submit(() -> {}).get();
         assertThat(ranOn).isFalse();
+    }
+
+    @Test
+    void chainsOfSlowTimersAndOfTasksLeaveEachOtherTurns() throws Exception {
+        CountDownLatch timers = new CountDownLatch(20);
+        CountDownLatch tasks = new CountDownLatch(20);
+        loop.execute(() -> {
+            loop.schedule(0, () -> failure.complete(new AssertionError("cancelled")))
+                    .cancel();
+            chainSlowly(task -> loop.schedule(0, task), timers);
+            chainSlowly(loop, tasks);
+        });
+
+        timers.await();
+        tasks.await();
+        assertThat(failure).isNotDone();
+    }
+
+    @Test
+    void namesWhatHoldsIt() throws Exception {
+        Set<String> names = ConcurrentHashMap.newKeySet();
+        CompletableFuture<Void> allSeen = new CompletableFuture<>();
+        loop.onLongHold((name, _) -> {
+            names.add(name);
+            if (names.containsAll(List.of("SystemLoopTest", "DAYS", Holds.COLLECTOR))) {
+                allSeen.complete(null);
+            }
+        });
+
+        loop.execute(() -> {
+            loop.every(10, SystemLoopTest::hold);
+            loop.every(10, () -> {
+                loop.nameTaskAfter(TimeUnit.DAYS);
+                hold();
+            });
+            System.gc();
+            hold();
+        });
+
+        allSeen.get();
+        assertThat(failure).isNotDone();
+    }
+
+    private static void chainSlowly(Executor next, CountDownLatch runs) {
+        next.execute(() -> {
+            hold();
+            runs.countDown();
+            chainSlowly(next, runs);
+        });
+    }
+
+    private static void hold() {
+        for (long end = System.nanoTime() + 2_000_000; System.nanoTime() < end; ) {
+            Thread.onSpinWait();
+        }
     }
 
     private void chainUntil(CompletableFuture<Void> done) {

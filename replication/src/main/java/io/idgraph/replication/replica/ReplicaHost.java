@@ -228,6 +228,7 @@ public final class ReplicaHost implements Replicas {
             return;
         }
         Message message = envelope.message();
+        context.loop().nameTaskAfter(message);
         boolean invites = message instanceof Message.Probe
                 || message instanceof Message.Call
                 || message instanceof Message.Reopening;
@@ -269,6 +270,7 @@ public final class ReplicaHost implements Replicas {
             }
         }
         if (chosen != null) {
+            context.loop().nameTaskAfter(chosen);
             chosen.write();
         }
     }

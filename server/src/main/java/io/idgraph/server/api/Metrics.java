@@ -25,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -90,6 +91,18 @@ public final class Metrics {
                         .incrementAndGet();
             }
         });
+    }
+
+    /** Takes a task's name and its nanoseconds. For one thread. */
+    public ObjLongConsumer<String> timesByTask(String name, String description) {
+        Map<String, Timer> timers = new HashMap<>();
+        return (task, nanos) -> timers.computeIfAbsent(
+                        task,
+                        _ -> Timer.builder(name)
+                                .description(description)
+                                .tag("task", task)
+                                .register(registry))
+                .record(nanos, TimeUnit.NANOSECONDS);
     }
 
     /** To be called on the loop, before a scrape. */
