@@ -54,10 +54,19 @@ final class FillerDigests {
     /** Eight bytes tell a digest from any other. */
     private static final LongSet STARTS = digestStarts();
 
+    private static final int FILTER_MASK = (1 << 19) - 1;
+    /** Every hashed login is looked up. This stays in the cache, and the set does not. */
+    private static final BitSet FILTER = new BitSet(FILTER_MASK + 1);
+
+    static {
+        STARTS.forEach(start -> FILTER.set((int) start & FILTER_MASK));
+    }
+
     private FillerDigests() {}
 
     static boolean contains(byte[] digest, int offset) {
-        return STARTS.contains(LittleEndian.getLong(digest, offset));
+        long start = LittleEndian.getLong(digest, offset);
+        return FILTER.get((int) start & FILTER_MASK) && STARTS.contains(start);
     }
 
     private static LongSet digestStarts() {

@@ -137,7 +137,7 @@ public final class PhoneScreen {
         return at;
     }
 
-    private static String regionOf(String number, int nationalStart) {
+    static String regionOf(String number, int nationalStart) {
         return NUMBERS.getRegionCodeForCountryCode(Integer.parseInt(number, 1, nationalStart, 10));
     }
 

@@ -1,4 +1,5 @@
 package io.idgraph.graph.identifier;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.i18n.phonenumbers.NumberParseException;
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Phones {
     private static final int DIGITS_MIN = 7;
     private static final int DIGITS_MAX = 15;
+    private static final int PLAIN_CHARS_MAX = 24;
 
     /**
      * libphonenumber skips words and turns letters into digits. That would make one number of two extensions, or of a
@@ -37,22 +39,34 @@ final class Phones {
 
     /** Null if the spelling is no whole number. Without a region, only one with a country code converts. */
     static @Nullable String toE164(String spelling, @Nullable String region) {
-        String common = "US".equals(region) || "CA".equals(region) ? northAmerican(spelling) : null;
+        String common = byPlan(spelling, region);
         return common != null ? common : byLibrary(spelling, region);
     }
 
-    /** Ten digits among plain punctuation, which libphonenumber converts alike but at many times an event's cost. */
-    private static @Nullable String northAmerican(String spelling) {
-        StringBuilder number = new StringBuilder("+1");
-        for (int i = 0; i < spelling.length(); i++) {
+    /** Null unless it is an ordinary number, in plain digits and punctuation. */
+    static @Nullable String byPlan(String spelling, @Nullable String region) {
+        if (spelling.length() > PLAIN_CHARS_MAX) {
+            return null;
+        }
+        boolean hasPlus = spelling.startsWith("+");
+        byte[] number = new byte[PLAIN_CHARS_MAX + 1];
+        int end = 1;
+        for (int i = hasPlus ? 1 : 0; i < spelling.length(); i++) {
             char c = spelling.charAt(i);
             if (Ascii.isDigit(c)) {
-                number.append(c);
+                number[end++] = (byte) c;
             } else if (" ()-.".indexOf(c) < 0) {
                 return null;
             }
         }
-        return spelling.length() <= 20 && number.length() == 12 && number.charAt(2) >= '2' ? number.toString() : null;
+        if (end <= DIGITS_MIN || (hasPlus && number[1] == '0')) {
+            return null;
+        }
+        String text = new String(number, 0, end, ISO_8859_1);
+        int national = hasPlus ? PhoneScreen.nationalStart(number, 0) : 1;
+        DiallingPlan plan = DiallingPlan.of(hasPlus ? PhoneScreen.regionOf(text, national) : region);
+        String digits = text.substring(national);
+        return plan == null ? null : hasPlus ? plan.fromNational(digits) : plan.fromDialled(digits);
     }
 
     static @Nullable String byLibrary(String spelling, @Nullable String region) {

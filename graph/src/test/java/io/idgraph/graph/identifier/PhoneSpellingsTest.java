@@ -1,4 +1,9 @@
 package io.idgraph.graph.identifier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Objects;
+import java.util.List;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,5 +34,37 @@ class PhoneSpellingsTest {
             }
         }
         assertThat(converted + " " + all.getValue()).isEqualTo("11527 3483025035");
+    }
+
+    @Test
+    void everyRegionsPlanAgreesWithTheLibrary() {
+        var random = new Random(1);
+        var numbers = PhoneNumberUtil.getInstance();
+        int converted = 0;
+        for (String region : new TreeSet<>(numbers.getSupportedRegions())) {
+            String code = Integer.toString(numbers.getCountryCodeForRegion(region));
+            String trunk = Objects.requireNonNullElse(numbers.getNddPrefixForRegion(region, true), "");
+            String example = numbers.getNationalSignificantNumber(numbers.getExampleNumber(region));
+            List<String> starts = List.of("", "0", "+", trunk, trunk, code, "+" + code, "+" + code + trunk, "00" + code);
+            for (int i = 0; i < 1_000; i++) {
+                var spelling = new StringBuilder(starts.get(i % starts.size()));
+                spelling.append(example, 0, random.nextInt(4));
+                random.ints(3 + random.nextInt(9), 0, i % 50 == 0 ? 1 : 10).forEach(spelling::append);
+                random.ints(random.nextInt(4), 0, 5)
+                        .forEach(mark -> spelling.insert(random.nextInt(spelling.length() + 1), " ()-.".charAt(mark)));
+                String number = Phones.byPlan(spelling.toString(), region);
+                if (number != null) {
+                    converted++;
+                    assertThat(number).as("%s in %s", spelling, region).isEqualTo(Phones.byLibrary(spelling.toString(), region));
+                }
+            }
+        }
+        assertThat(converted).isGreaterThan(30_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GB, 07700 900123", "DE, 0151 23456789", "FR, 06 12 34 56 78", "IT, 02 1234 5678", "US, (415) 555-2671", ", +44 7700 900123"})
+    void usualSpellingsNeedNoParser(@Nullable String region, String spelling) {
+        assertThat(Phones.byPlan(spelling, region)).isNotNull();
     }
 }
