@@ -51,7 +51,8 @@ final class DiallingPlan {
     String fromNational(String digits) {
         Matcher prefix = nationalPrefix.matcher(digits);
         int start = prefix.lookingAt() ? prefix.end() : 0;
-        if (start > 0 && (capturesDigits(prefix) || nationalNumber.matcher(digits).matches())) {
+        if (start > 0
+                && (capturesDigits(prefix) || nationalNumber.matcher(digits).matches())) {
             return null;
         }
         // The parser shortens a long run of leading zeros.

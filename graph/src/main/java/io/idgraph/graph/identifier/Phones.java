@@ -1,4 +1,5 @@
 package io.idgraph.graph.identifier;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.i18n.phonenumbers.NumberParseException;

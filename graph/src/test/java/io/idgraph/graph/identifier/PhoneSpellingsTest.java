@@ -1,18 +1,18 @@
 package io.idgraph.graph.identifier;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Objects;
-import java.util.List;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * libphonenumber's version is part of the stored format: with other tables, a redelivered event could name a new
@@ -45,7 +45,8 @@ class PhoneSpellingsTest {
             String code = Integer.toString(numbers.getCountryCodeForRegion(region));
             String trunk = Objects.requireNonNullElse(numbers.getNddPrefixForRegion(region, true), "");
             String example = numbers.getNationalSignificantNumber(numbers.getExampleNumber(region));
-            List<String> starts = List.of("", "0", "+", trunk, trunk, code, "+" + code, "+" + code + trunk, "00" + code);
+            List<String> starts =
+                    List.of("", "0", "+", trunk, trunk, code, "+" + code, "+" + code + trunk, "00" + code);
             for (int i = 0; i < 1_000; i++) {
                 var spelling = new StringBuilder(starts.get(i % starts.size()));
                 spelling.append(example, 0, random.nextInt(4));
@@ -55,7 +56,9 @@ class PhoneSpellingsTest {
                 String number = Phones.byPlan(spelling.toString(), region);
                 if (number != null) {
                     converted++;
-                    assertThat(number).as("%s in %s", spelling, region).isEqualTo(Phones.byLibrary(spelling.toString(), region));
+                    assertThat(number)
+                            .as("%s in %s", spelling, region)
+                            .isEqualTo(Phones.byLibrary(spelling.toString(), region));
                 }
             }
         }
@@ -63,7 +66,14 @@ class PhoneSpellingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"GB, 07700 900123", "DE, 0151 23456789", "FR, 06 12 34 56 78", "IT, 02 1234 5678", "US, (415) 555-2671", ", +44 7700 900123"})
+    @CsvSource({
+        "GB, 07700 900123",
+        "DE, 0151 23456789",
+        "FR, 06 12 34 56 78",
+        "IT, 02 1234 5678",
+        "US, (415) 555-2671",
+        ", +44 7700 900123"
+    })
     void usualSpellingsNeedNoParser(@Nullable String region, String spelling) {
         assertThat(Phones.byPlan(spelling, region)).isNotNull();
     }
