@@ -69,6 +69,16 @@ public final class ByteReader {
     }
 
     public long varint() {
+        long word = bytes.length - position < Long.BYTES ? -1 : LittleEndian.getLong(bytes, position);
+        int length = VarintWords.length(word);
+        if (length > Long.BYTES) {
+            return varintByBytes();
+        }
+        skip(length);
+        return VarintWords.value(word);
+    }
+
+    private long varintByBytes() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             int next = u8();
@@ -82,6 +92,9 @@ public final class ByteReader {
 
     /** A varint that must be a non-negative int. */
     public int smallVarint() {
+        if (position < end && bytes[position] >= 0) {
+            return bytes[position++];
+        }
         long value = varint();
         if (value < 0 || value > Integer.MAX_VALUE) {
             throw new MalformedException("number is out of range");

@@ -56,6 +56,16 @@ public final class ByteWriter {
     /** Seven bits a byte, low bits first. A negative value takes ten bytes. */
     public ByteWriter varint(long value) {
         reserve(10);
+        if (!VarintWords.fits(value)) {
+            return varintByBytes(value);
+        }
+        long word = VarintWords.of(value);
+        LittleEndian.putLong(bytes, size, word);
+        size += VarintWords.length(word);
+        return this;
+    }
+
+    private ByteWriter varintByBytes(long value) {
         long rest = value;
         while ((rest & ~0x7FL) != 0) {
             bytes[size++] = (byte) (rest | 0x80);

@@ -1,5 +1,8 @@
 package io.idgraph.graph.event;
 
+import io.idgraph.wire.VarintWords;
+import io.idgraph.wire.LittleEndian;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.PackedText;
@@ -88,12 +91,21 @@ public final class EventCursor {
     }
 
     private long readTime() {
-        long zigzag = 0;
-        for (int shift = 0, next = -1; next < 0; shift += 7) {
-            next = bytes[nextOffset++];
-            zigzag |= (next & 0x7FL) << shift;
+        long word = bytes.length - nextOffset < Long.BYTES ? -1 : LittleEndian.getLong(bytes, nextOffset);
+        int length = VarintWords.length(word);
+        if (length > Long.BYTES) {
+            return readRareTime();
         }
+        nextOffset += length;
+        long zigzag = VarintWords.value(word);
         return zigzag >>> 1 ^ -(zigzag & 1);
+    }
+
+    private long readRareTime() {
+        var in = new ByteReader(bytes, nextOffset, end - nextOffset);
+        long time = in.zigzag();
+        nextOffset = in.position();
+        return time;
     }
 
     /** The event's place in its batch, from 0. */

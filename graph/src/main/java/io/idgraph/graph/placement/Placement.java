@@ -21,6 +21,7 @@ public final class Placement {
     private static final int TOLERANCE_DIVISOR = 64;
 
     private final long[] starts;
+    private final long[] ends;
     private final int[] owners;
     private final List<Integer> shards;
     /** For each range, its owner's index in {@link #shards}. */
@@ -33,6 +34,8 @@ public final class Placement {
     private Placement(long[] starts, int[] owners) {
         this.starts = starts;
         this.owners = owners;
+        ends = Arrays.copyOfRange(starts, 1, starts.length + 1);
+        ends[starts.length - 1] = Keys.POINTS;
         int[] distinct = Arrays.stream(owners).distinct().sorted().toArray();
         shards = Arrays.stream(distinct).boxed().toList();
         ownerIndexes = Arrays.stream(owners)
@@ -214,6 +217,6 @@ public final class Placement {
     }
 
     private long end(int range) {
-        return range + 1 < starts.length ? starts[range + 1] : Keys.POINTS;
+        return ends[range];
     }
 }
