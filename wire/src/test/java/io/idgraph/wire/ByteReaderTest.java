@@ -45,6 +45,27 @@ class ByteReaderTest {
     }
 
     @Test
+    void aVarintOfEveryLengthHasSevenBitsAByteWhateverFollowsIt() {
+        for (int bits = 0; bits < Long.SIZE; bits++) {
+            for (long value : new long[] {(1L << bits) - 1, 1L << bits, 0x9E3779B97F4A7C15L >>> bits}) {
+                var expected = new ByteWriter();
+                long rest = value;
+                for (; rest >>> 7 != 0; rest >>>= 7) {
+                    expected.u8((int) rest | 0x80);
+                }
+                byte[] bytes = expected.u8((int) rest).toBytes();
+                byte[] followed = expected.i64(-1).toBytes();
+
+                assertThat(new ByteWriter(0).varint(value).toBytes()).isEqualTo(bytes);
+                assertThat(new ByteReader(bytes).varint()).isEqualTo(value);
+                assertThat(new ByteReader(followed).varint()).isEqualTo(value);
+                assertThatExceptionOfType(MalformedException.class)
+                        .isThrownBy(new ByteReader(followed, 0, bytes.length - 1)::varint);
+            }
+        }
+    }
+
+    @Test
     void keepsTheStoredLayout() {
         assertThat(new ByteWriter()
                         .i32(0x0102)

@@ -31,6 +31,8 @@ public final class EpochPlan {
     private static final int BYTES_PER_PART = 10;
 
     private final List<EventBatch> batches;
+    private final int events;
+    private final int settledRepeats;
 
     /** A bit for each event, counting through all batches. */
     final BitSet settled;
@@ -61,6 +63,8 @@ public final class EpochPlan {
         this.readSet = readSet;
         this.marks = marks;
         this.move = move;
+        events = EventBatch.count(batches);
+        settledRepeats = settled.cardinality();
     }
 
     static EpochPlan ofEvents(List<EventBatch> batches, BitSet settled, ByteReader repeats, List<ByteReader> readSet) {
@@ -112,20 +116,17 @@ public final class EpochPlan {
     }
 
     public int events() {
-        return batches.stream().mapToInt(EventBatch::count).sum();
+        return events;
     }
 
     /** How many links will not go through the rules. */
     public int settledRepeats() {
-        return settled.cardinality();
+        return settledRepeats;
     }
 
     /** At least as much as {@link #writeTo} writes. */
     public int byteSize() {
-        return findingsByteSize()
-                + batches.stream()
-                        .mapToInt(batch -> batch.byteSize() + BYTES_PER_PART)
-                        .sum();
+        return findingsByteSize() + EventBatch.byteSize(batches) + batches.size() * BYTES_PER_PART;
     }
 
     public void writeTo(ByteWriter out) {
@@ -139,11 +140,21 @@ public final class EpochPlan {
 
     /** The findings are all but the batches. */
     int findingsByteSize() {
-        return (8 + readSet.size() + marks.size()) * BYTES_PER_PART
+        int bytes = (8 + readSet.size() + marks.size()) * BYTES_PER_PART
                 + settled.length() / Byte.SIZE
-                + repeats.remaining()
-                + readSet.stream().mapToInt(ByteReader::remaining).sum()
-                + marks.stream().mapToInt(part -> part.mutations().length).sum();
+                + repeats.remaining();
+        for (ShardMarks part : marks) {
+            bytes += part.mutations().length;
+        }
+        return Math.toIntExact(bytes + bytesIn(readSet));
+    }
+
+    static long bytesIn(List<ByteReader> readSet) {
+        long bytes = 0;
+        for (ByteReader part : readSet) {
+            bytes += part.remaining();
+        }
+        return bytes;
     }
 
     void writeFindings(ByteWriter out) {

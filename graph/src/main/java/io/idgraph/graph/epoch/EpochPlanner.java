@@ -17,7 +17,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -69,6 +68,9 @@ public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
     private final LongArrayList handles = new LongArrayList();
 
     private int[] firstHandles = {};
+    /** All the keys that the unsettled events look up. */
+    private final LongArrayList keysRead = new LongArrayList();
+
     private final BitSet settled = new BitSet();
     private final SortedMap<Integer, ByteReader> pairsAndOps = new TreeMap<>();
     private final SortedMap<Integer, ByteReader> profiles = new TreeMap<>();
@@ -80,7 +82,7 @@ public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
     }
 
     public EpochPlanner(Keys keys, Placement placement, List<EventBatch> batches, int readSetBytesMax) {
-        int events = batches.stream().mapToInt(EventBatch::count).sum();
+        int events = EventBatch.count(batches);
         this.keys = keys;
         this.placement = placement;
         this.batches = List.copyOf(batches);
@@ -91,8 +93,11 @@ public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
         firstIdentifiers = new IntArrayList(events + 1);
         probes = new IndexProbe[placement.shards().size()];
         fetches = new ProfileRequest[probes.length];
-        Arrays.setAll(probes, _ -> new IndexProbe());
-        Arrays.setAll(fetches, _ -> new ProfileRequest());
+        int bytesEach = EventBatch.byteSize(batches) / probes.length;
+        for (int slice = 0; slice < probes.length; slice++) {
+            probes[slice] = new IndexProbe(events / probes.length);
+            fetches[slice] = new ProfileRequest(events / probes.length, bytesEach);
+        }
     }
 
     /** Plans a move, or as much of its start as comes to about {@code bytesMax}. */
@@ -148,13 +153,13 @@ public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
         readSet.addAll(profiles.values());
         readSet.add(indexEntriesOfUnsettledEvents());
         readSet.removeIf(part -> !part.hasMore());
-        long readSetBytes = readSet.stream().mapToLong(ByteReader::remaining).sum();
+        long readSetBytes = EpochPlan.bytesIn(readSet);
         if (tooLarge || readSetBytes > readSetBytesMax) {
             return Optional.empty();
         }
         EpochPlan plan = EpochPlan.ofEvents(batches, settled, settledRepeats(), readSet);
         // Events of many identifiers have so many pairs that their footprint counts too.
-        return Optional.of(new EpochDraft(plan, Footprint.of(keys, plan)))
+        return Optional.of(new EpochDraft(plan, Footprint.of(keys, keysRead, readSet)))
                 .filter(draft -> readSetBytes + draft.footprint().byteSize() <= readSetBytesMax);
     }
 
@@ -181,6 +186,8 @@ public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
     private void probe(Table table, long key) {
         if (table == Table.INDEX) {
             identifierKeys.add(key);
+        } else if (table == Table.OPS) {
+            keysRead.add(key);
         }
         probeOf(key).ask(table, key);
     }
@@ -233,12 +240,18 @@ public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
     }
 
     private ByteReader indexEntriesOfUnsettledEvents() {
-        ByteWriter entries = new ByteWriter();
         int events = firstIdentifiers.size() - 1;
-        LongOpenHashSet copied = new LongOpenHashSet(2 * (events - settled.cardinality()));
+        int unsettled = events - settled.cardinality();
+        ByteWriter entries = new ByteWriter(16 * unsettled);
+        LongOpenHashSet copied = new LongOpenHashSet(unsettled);
+        keysRead.ensureCapacity(6 * unsettled);
         for (int event = settled.nextClearBit(0); event < events; event = settled.nextClearBit(event + 1)) {
             for (int i = firstIdentifiers.getInt(event); i < firstIdentifiers.getInt(event + 1); i++) {
                 long key = identifierKeys.getLong(i);
+                keysRead.add(key);
+                for (int other = firstIdentifiers.getInt(event); other < i; other++) {
+                    keysRead.add(keys.pair(identifierKeys.getLong(other), key));
+                }
                 if (firstHandles[i] < firstHandles[i + 1] && copied.add(key)) {
                     for (int h = firstHandles[i]; h < firstHandles[i + 1]; h++) {
                         Mutations.addToIndex(entries, key, handles.getLong(h));

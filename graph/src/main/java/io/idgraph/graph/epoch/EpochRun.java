@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,7 @@ public final class EpochRun implements AutoCloseable {
     /** Loading this much of a read set counts as one unit of work. */
     private static final int BYTES_PER_WORK = 64;
 
-    private static final int MUTATIONS_PER_WORK = 4;
+    private static final int RAISES_PER_WORK = 4;
     private static final int BYTES_PER_RAISE = 18;
 
     /** Hears the result of each run of events, in order. A run is empty if its last event has paused. */
@@ -52,7 +53,7 @@ public final class EpochRun implements AutoCloseable {
     // Not saved: a restored run makes its write sets from the start.
     private final ByteWriter[] streams;
     private final SortedMap<Integer, Stash> overflows = new TreeMap<>();
-    private @Nullable Iterator<Runnable> writeSetSteps;
+    private @Nullable Iterator<LongSupplier> writeSetSteps;
 
     /** As they are at the event that {@link #raiseMarks} has got to. */
     private Horizons horizons = Horizons.NONE;
@@ -93,9 +94,8 @@ public final class EpochRun implements AutoCloseable {
             writeSetSteps = beginWriteSets();
         }
         while (left > 0 && writeSetSteps != null && writeSetSteps.hasNext()) {
-            writeSetSteps.next().run();
+            left -= writeSetSteps.next().getAsLong();
             stashFullStreams();
-            left -= ScratchSlice.MUTATIONS_PER_STEP / MUTATIONS_PER_WORK;
         }
         return isDone();
     }
@@ -169,8 +169,11 @@ public final class EpochRun implements AutoCloseable {
     }
 
     private void stashFullStreams() {
-        if (overflows.isEmpty()
-                && Arrays.stream(streams).mapToLong(ByteWriter::size).sum() <= heapBytesMax()) {
+        long bytes = 0;
+        for (ByteWriter stream : streams) {
+            bytes += stream.size();
+        }
+        if (overflows.isEmpty() && bytes <= heapBytesMax()) {
             return;
         }
         for (int i = 0; i < streams.length; i++) {
@@ -218,14 +221,16 @@ public final class EpochRun implements AutoCloseable {
         return work;
     }
 
-    private Iterator<Runnable> beginWriteSets() {
-        long bytes = Math.min(heapBytesMax(), scratch.writeSetBytes() + (long) plan.settledRepeats() * BYTES_PER_RAISE);
+    private Iterator<LongSupplier> beginWriteSets() {
+        // Lookup entries come to about as much as the profiles that they are made from.
+        long bytes =
+                Math.min(heapBytesMax(), 2 * scratch.writeSetBytes() + (long) plan.settledRepeats() * BYTES_PER_RAISE);
         // A little over an even share, so that few have to grow.
         Arrays.setAll(streams, _ -> new ByteWriter((int) (bytes * 9 / 8 / streams.length)));
         for (EpochPlan.ShardMarks marks : plan.marks) {
             streams[Collections.binarySearch(before.shards(), marks.shard())].raw(marks.mutations());
         }
-        List<Runnable> steps = new ArrayList<>();
+        List<LongSupplier> steps = new ArrayList<>();
         if (plan.repeats.hasMore()) {
             SettledRepeats repeats = new SettledRepeats(plan.repeats);
             horizons = horizonsBefore;
@@ -242,11 +247,14 @@ public final class EpochRun implements AutoCloseable {
     }
 
     /** The coverage changes last, since a restored run makes its write sets from the start. */
-    private List<Runnable> lookupTableSteps() {
+    private List<LongSupplier> lookupTableSteps() {
         LookupCoverage fill = plan.fill;
         if (fill != null) {
-            List<Runnable> steps = new LookupWrites(home, fill.copiedSizeMax(), this::streamOf).toFill(plan);
-            steps.add(() -> home.setLookupCoverage(fill));
+            List<LongSupplier> steps = new LookupWrites(home, fill.copiedSizeMax(), this::streamOf).toFill(plan);
+            steps.add(() -> {
+                home.setLookupCoverage(fill);
+                return 1;
+            });
             return steps;
         }
         LookupCoverage coverage = home.lookupCoverage();
@@ -255,7 +263,7 @@ public final class EpochRun implements AutoCloseable {
                 : List.of();
     }
 
-    private void raiseMarks(EventBatch batch, int eventsBefore, SettledRepeats repeats) {
+    private long raiseMarks(EventBatch batch, int eventsBefore, SettledRepeats repeats) {
         for (EventCursor event = batch.cursor(); event.next(); ) {
             if (plan.settled.get(eventsBefore + event.index())) {
                 long key = home.keys().profile(repeats.next());
@@ -265,6 +273,7 @@ public final class EpochRun implements AutoCloseable {
                 horizons = horizons.raised(Objects.requireNonNull(event.id()), event.ts());
             }
         }
+        return 1 + batch.count() / RAISES_PER_WORK;
     }
 
     private ByteWriter streamOf(long key) {

@@ -2,8 +2,7 @@ package io.idgraph.graph.epoch;
 
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
-import io.idgraph.graph.profile.Profile;
-import io.idgraph.graph.profile.ProfileRecord;
+import io.idgraph.graph.profile.Roster;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.Keys;
@@ -11,6 +10,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
@@ -42,13 +42,20 @@ public final class Footprint {
                 }
             }
         }
+        return of(keys, found, plan.readSet);
+    }
+
+    /** Adds to the list of the keys that the unsettled events look up. */
+    static Footprint of(Keys keys, LongArrayList found, List<ByteReader> readSet) {
         boolean hasGiants = false;
-        for (ByteReader part : plan.readSet) {
+        for (ByteReader part : readSet) {
             hasGiants |= forEachMember(keys, part, found::add);
         }
         Footprint footprint =
                 new Footprint(new byte[(found.size() + SPARE_KEYS) * BITS_PER_KEY / Byte.SIZE], hasGiants);
-        found.forEach((LongConsumer) footprint::add);
+        for (int i = 0; i < found.size(); i++) {
+            footprint.add(found.getLong(i));
+        }
         return footprint;
     }
 
@@ -105,7 +112,7 @@ public final class Footprint {
 
     /** Returns whether an index entry leads to a giant. */
     private static boolean forEachMember(Keys keys, ByteReader readSetPart, LongConsumer action) {
-        Profile profile = new Profile(keys);
+        Roster profile = new Roster(keys);
         boolean[] giants = {false};
         Mutations.forEach(readSetPart, (meaning, _, value) -> {
             if (meaning == Mutations.Meaning.POINTS_AT_HANDLE) {
@@ -113,7 +120,7 @@ public final class Footprint {
             } else if (meaning == Mutations.Meaning.RESHAPES_PROFILE || meaning == Mutations.Meaning.REPLACES_MARKS) {
                 ByteReader record = Mutations.recordAt(readSetPart.array(), (int) value);
                 if (record.hasMore()) {
-                    ProfileRecord.read(record, profile);
+                    profile.read(record);
                     for (int member = 0; member < profile.size(); member++) {
                         action.accept(profile.members().hash(member));
                     }

@@ -16,10 +16,15 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
  * the usual case, is one odd number. Otherwise an even number counts the handles that follow.
  */
 final class IndexProbe {
-    private final ByteWriter identifierKeys = new ByteWriter();
-    private final ByteWriter pairKeys = new ByteWriter();
+    private final ByteWriter identifierKeys;
+    private final ByteWriter pairKeys;
     private final ByteWriter opKeys = new ByteWriter(0);
     private ByteReader reply = new ByteReader(new byte[0]);
+
+    IndexProbe(int expectedEvents) {
+        identifierKeys = new ByteWriter(64 + 14 * expectedEvents);
+        pairKeys = new ByteWriter(64 + 7 * expectedEvents);
+    }
 
     void ask(Table table, long key) {
         Mutations.writeKey(table == Table.INDEX ? identifierKeys : table == Table.PAIRS ? pairKeys : opKeys, key);
@@ -30,12 +35,12 @@ final class IndexProbe {
     }
 
     byte[] question() {
-        ByteWriter out = new ByteWriter(identifierKeys.size() + pairKeys.size() + opKeys.size() + 32);
-        return out.constant(PlannerOp.PROBE)
-                .blob(pairKeys.toBytes())
-                .blob(opKeys.toBytes())
-                .blob(identifierKeys.toBytes())
-                .toBytes();
+        return new ByteWriter(pairKeys.size() + opKeys.size() + 32)
+                .constant(PlannerOp.PROBE)
+                .nested(pairKeys.reader())
+                .nested(opKeys.reader())
+                .varint(identifierKeys.size())
+                .followedBy(identifierKeys.reader());
     }
 
     /** Takes the reply, and returns its part of the read set. */

@@ -12,6 +12,7 @@ import io.idgraph.graph.lookup.LookupKey;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileRecord;
+import io.idgraph.graph.profile.Roster;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.ScratchSlice;
@@ -27,10 +28,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,6 @@ import org.jspecify.annotations.Nullable;
  * a copy or has changed profiles, unless it went from one giant to another: those are not listed.
  */
 final class LookupWrites {
-    // A step is charged as a few hundred plain mutations, and an entry costs several of those.
     private static final int PROFILES_PER_STEP = 16;
     private static final int MEMBERS_PER_STEP = 128;
 
@@ -48,8 +48,14 @@ final class LookupWrites {
     private final int copiedSizeMax;
     private final LongFunction<ByteWriter> streamOfKey;
     private final LookupHasher hasher;
-    private final Profile unpacked;
-    private final List<Runnable> steps = new ArrayList<>();
+    private final Roster roster;
+    private final ProfileReader reader = new ProfileReader();
+    private final ByteWriter entry = new ByteWriter(32);
+    private final List<LongSupplier> steps = new ArrayList<>();
+
+    /** Of the step under way. A member counts as one unit. */
+    private long work;
+
     private boolean erases;
 
     LookupWrites(Home home, int copiedSizeMax, LongFunction<ByteWriter> streamOfKey) {
@@ -58,33 +64,34 @@ final class LookupWrites {
         this.streamOfKey = streamOfKey;
         keys = home.keys();
         hasher = new LookupHasher(keys);
-        unpacked = new Profile(keys);
+        roster = new Roster(keys);
     }
 
     /** Steps for an epoch of events that has run. Copies and removals come last, so that they replace any pointer. */
-    List<Runnable> afterEvents(EpochPlan plan, ScratchSlice scratch) {
+    List<LongSupplier> afterEvents(EpochPlan plan, ScratchSlice scratch) {
         long[] reshaped = scratch.reshapedProfileKeys();
         boolean anyGiant = scratch.anyJoinedGiant();
-        boolean needsPointers =
-                anyGiant || Arrays.stream(reshaped).anyMatch(key -> scratch.profileSizeAt(key) > copiedSizeMax);
+        boolean needsPointers = anyGiant;
+        for (long key : reshaped) {
+            needsPointers |= scratch.profileSizeAt(key) > copiedSizeMax;
+        }
         Long2LongMap newHandles = needsPointers ? scratch.newHandles() : Long2LongMaps.EMPTY_MAP;
         long positionBefore = home.position() - plan.events();
         erases = home.erasures().latest() > positionBefore;
-        ProfileReader reader = new ProfileReader();
-        LongFunction<@Nullable Profile> written = key -> reader.peek(scratch, key) ? reader.unpack(unpacked) : null;
         if (needsPointers) {
+            Profile spare = new Profile(keys);
+            LongFunction<@Nullable Profile> written = key -> reader.peek(scratch, key) ? reader.unpack(spare) : null;
             LongOpenHashSet copiedAges = new LongOpenHashSet();
             addSteps(reshaped, key -> noteOrPoint(key, written.apply(key), newHandles, copiedAges));
             Long2ObjectMap<ByteReader> before = profilesIn(plan.readSet);
-            addSteps(reshaped, key -> pointFormerMembers(key, before.get(key), newHandles, copiedAges));
+            addSteps(reshaped, key -> pointFormerMembers(key, before.get(key), spare, newHandles, copiedAges));
         }
         if (anyGiant) {
-            plan.batches().forEach(batch -> steps.add(() -> pointNewcomersToGiants(batch, newHandles)));
+            plan.batches().forEach(batch -> addStep(() -> pointNewcomersToGiants(batch, newHandles)));
         }
         addSteps(reshaped, key -> {
-            Profile profile = written.apply(key);
-            if (profile != null && isSmall(profile) && profile.version() > positionBefore) {
-                putAll(profile, 0, profile.members().slots(), copyOf(profile));
+            if (reader.peek(scratch, key) && isSmall(reader.list(roster)) && roster.version() > positionBefore) {
+                putAll(copyOf(roster));
             }
         });
         if (home.counters().lastRemoval > positionBefore) {
@@ -98,12 +105,13 @@ final class LookupWrites {
         for (EventCursor event = batch.cursor(); event.next(); ) {
             if (event.op() == Op.EXPIRE) {
                 List<Identifier> named = event.event().identifiers();
-                steps.add(() -> named.forEach(identifier -> removeUnlessStored(identifier, scratch)));
+                addStep(() -> named.forEach(identifier -> removeUnlessStored(identifier, scratch)));
             }
         }
     }
 
     private void removeUnlessStored(Identifier identifier, ScratchSlice scratch) {
+        work++;
         byte[] packed = identifier.packed();
         if (!new ProfileReader().lookFor(packed, keys.identifier(packed), scratch, home.giants())) {
             LookupKey key = hasher.keyOf(identifier);
@@ -112,7 +120,7 @@ final class LookupWrites {
     }
 
     /** Steps for an epoch that fills the table. The first such epoch also points at all giants. */
-    List<Runnable> toFill(EpochPlan plan) {
+    List<LongSupplier> toFill(EpochPlan plan) {
         if (!home.lookupCoverage().hasBegun()) {
             for (long cursor = 0; cursor < Keys.END; ) {
                 cursor = home.giants().walk(Table.PROFILES, cursor, PROFILES_PER_STEP, this::addStepsForGiant);
@@ -120,60 +128,63 @@ final class LookupWrites {
         }
         Long2ObjectMap<ByteReader> records = profilesIn(plan.readSet);
         addSteps(records.keySet().toLongArray(), key -> {
-            Profile profile = unpack(records.get(key));
-            LookupEntry entry = isSmall(profile) ? copyOf(profile) : new Pointer(keys.handleOf(key));
-            putAll(profile, 0, profile.members().slots(), entry);
+            roster.read(records.get(key).fork());
+            putAll(isSmall(roster) ? copyOf(roster) : new Pointer(keys.handleOf(key)));
         });
         return steps;
     }
 
     private void addStepsForGiant(long key) {
-        ProfileReader reader = new ProfileReader();
         reader.peek(home.giants(), key);
         Profile giant = reader.unpack(new Profile(keys));
         // Replicas differ in their holes, but not in the order of their members.
         for (int first = 0; first < giant.members().slots(); first += MEMBERS_PER_STEP) {
             int from = first;
             int to = Math.min(giant.members().slots(), first + MEMBERS_PER_STEP);
-            steps.add(() -> putAll(giant, from, to, new Pointer(keys.handleOf(key))));
+            addStep(() -> point(giant.members(), from, to, keys.handleOf(key)));
         }
     }
 
     private void noteOrPoint(long key, @Nullable Profile profile, Long2LongMap newHandles, LongOpenHashSet copiedAges) {
-        for (int member = 0; profile != null && member < profile.members().slots(); member++) {
+        for (int member = 0; profile != null && member < profile.members().slots(); member++, work++) {
             if (profile.members().isHole(member)) {
                 continue;
             }
             if (isSmall(profile)) {
                 copiedAges.add(profile.age(member));
             } else if (newHandles.containsKey(profile.members().hash(member))) {
-                putAll(profile, member, member + 1, new Pointer(keys.handleOf(key)));
+                point(profile.members(), member, member + 1, keys.handleOf(key));
             }
         }
     }
 
     private void pointFormerMembers(
-            long key, @Nullable ByteReader record, Long2LongMap newHandles, LongOpenHashSet copiedAges) {
+            long key,
+            @Nullable ByteReader record,
+            Profile former,
+            Long2LongMap newHandles,
+            LongOpenHashSet copiedAges) {
         if (record == null || !record.hasMore()) {
             return;
         }
-        Profile former = unpack(record);
+        ProfileRecord.read(record.fork(), former);
+        work += former.size();
         for (int member = 0; member < former.members().slots(); member++) {
             long handle = newHandles.getOrDefault(former.members().hash(member), keys.handleOf(key));
             if (!copiedAges.contains(former.age(member)) && (isSmall(former) || Slice.isGiant(handle))) {
-                putAll(former, member, member + 1, new Pointer(handle));
+                point(former.members(), member, member + 1, handle);
             }
         }
     }
 
     /** An identifier that merely shares its key with a newcomer gets a pointer too, which does no harm. */
     private void pointNewcomersToGiants(EventBatch batch, Long2LongMap newHandles) {
-        for (EventCursor event = batch.cursor(); event.next(); ) {
+        for (EventCursor event = batch.cursor(); event.next(); work++) {
             for (int i = 0; i < event.identifierCount(); i++) {
                 long key = keys.identifier(event.array(), event.identifierOffset(i), event.identifierLength(i));
                 long handle = newHandles.getOrDefault(key, 0);
                 if (Slice.isGiant(handle)) {
-                    put(event.array(), event.identifierOffset(i), new Pointer(handle));
+                    put(event.array(), event.identifierOffset(i), encoded(new Pointer(handle)));
                 }
             }
         }
@@ -196,37 +207,62 @@ final class LookupWrites {
         for (int first = 0; first < profileKeys.length; first += PROFILES_PER_STEP) {
             int from = first;
             int to = Math.min(profileKeys.length, first + PROFILES_PER_STEP);
-            steps.add(() -> Arrays.stream(profileKeys, from, to).forEach(action));
+            addStep(() -> {
+                for (int i = from; i < to; i++, work++) {
+                    action.accept(profileKeys[i]);
+                }
+            });
         }
     }
 
-    private Profile unpack(ByteReader record) {
-        ProfileRecord.read(record.fork(), unpacked);
-        return unpacked;
+    private void addStep(Runnable step) {
+        steps.add(() -> {
+            work = 1;
+            step.run();
+            return work;
+        });
     }
 
     private boolean isSmall(Profile profile) {
         return profile.size() <= copiedSizeMax;
     }
 
-    private static Copy copyOf(Profile profile) {
+    private boolean isSmall(Roster profile) {
+        return profile.size() <= copiedSizeMax;
+    }
+
+    private static Copy copyOf(Roster profile) {
         return new Copy(profile.id(), profile.version(), profile.size());
     }
 
-    private void putAll(Profile profile, int from, int to, LookupEntry entry) {
-        IdentifierList members = profile.members();
-        for (int member = from; member < to; member++) {
+    /** For every member on the roster. */
+    private void putAll(LookupEntry value) {
+        put(roster.members(), 0, roster.members().slots(), encoded(value));
+    }
+
+    private void point(IdentifierList members, int from, int to, long handle) {
+        put(members, from, to, encoded(new Pointer(handle)));
+    }
+
+    private ByteWriter encoded(LookupEntry value) {
+        entry.resize(0);
+        value.writeTo(entry);
+        return entry;
+    }
+
+    private void put(IdentifierList members, int from, int to, ByteWriter value) {
+        for (int member = from; member < to; member++, work++) {
             if (!members.isHole(member)) {
-                put(members.array(), members.offset(member), entry);
+                put(members.array(), members.offset(member), value);
             }
         }
     }
 
-    private void put(byte[] packed, int offset, LookupEntry entry) {
+    private void put(byte[] packed, int offset, ByteWriter value) {
         if (erases && home.erasures().isErased(packed, offset)) {
             return; // The rules have removed its entry.
         }
         LookupKey key = hasher.keyOf(packed, offset);
-        entry.writeMutation(key, streamOfKey.apply(key.key()));
+        LookupEntry.writeMutation(key, value, streamOfKey.apply(key.key()));
     }
 }

@@ -21,8 +21,8 @@ final class ProfileReply {
     /** For each link, where its members start in {@link #marks}; then the end of the last. */
     private final int[] marksStarts;
 
-    private final ByteWriter marks = new ByteWriter();
-    private final LongLinkedOpenHashSet keysToSend = new LongLinkedOpenHashSet();
+    private final ByteWriter marks;
+    private final LongLinkedOpenHashSet keysToSend;
     private final long[] keysAhead = new long[Slice.TOUCH_KEYS];
 
     private ProfileReply(Slice slice, EventBatch links) {
@@ -30,13 +30,17 @@ final class ProfileReply {
         this.links = links;
         profileKeys = new long[links.count()];
         marksStarts = new int[links.count() + 1];
+        marks = new ByteWriter(16 + 4 * links.count());
+        keysToSend = new LongLinkedOpenHashSet(links.count() / 4);
     }
 
     static byte[] to(ByteReader question, Slice slice) {
         int profileBytesMax = question.smallVarint();
+        ByteReader linkHandles = question.nested();
+        ByteReader wanted = question.nested();
         ProfileReply answer = new ProfileReply(slice, EventBatch.of(question));
-        answer.checkLinks(question.nested());
-        for (ByteReader wanted = question.nested(); wanted.hasMore(); ) {
+        answer.checkLinks(linkHandles);
+        while (wanted.hasMore()) {
             answer.keysToSend.add(slice.keys().profile(wanted.varint()));
         }
         return answer.reply(profileBytesMax);
@@ -60,7 +64,7 @@ final class ProfileReply {
     }
 
     private byte[] reply(int profileBytesMax) {
-        ByteWriter profiles = new ByteWriter();
+        ByteWriter profiles = new ByteWriter(Math.min(profileBytesMax, 256 * keysToSend.size()));
         long[] keys = keysToSend.toLongArray();
         for (int i = 0; i < keys.length; i++) {
             touchNext(keys, i);

@@ -13,11 +13,17 @@ import java.util.BitSet;
  */
 final class ProfileRequest {
     private final ByteWriter wanted = new ByteWriter();
-    private final EventBatch.Builder links = new EventBatch.Builder();
-    private final ByteWriter linkHandles = new ByteWriter();
-    private final IntArrayList linkNumbers = new IntArrayList();
+    private final EventBatch.Builder links;
+    private final ByteWriter linkHandles;
+    private final IntArrayList linkNumbers;
 
     private ByteReader settledMembers = new ByteReader(new byte[0]);
+
+    ProfileRequest(int expectedLinks, int expectedBytes) {
+        links = new EventBatch.Builder(64 + expectedBytes);
+        linkHandles = new ByteWriter(64 + 5 * expectedLinks);
+        linkNumbers = new IntArrayList(expectedLinks);
+    }
 
     void askProfile(long handle) {
         wanted.varint(handle);
@@ -35,10 +41,13 @@ final class ProfileRequest {
     }
 
     byte[] question(int profileBytesMax) {
-        EventBatch batch = links.build();
-        ByteWriter out = new ByteWriter(batch.byteSize() + linkHandles.size() + wanted.size() + 48);
-        batch.writeTo(out.constant(PlannerOp.FETCH).varint(profileBytesMax));
-        return out.blob(linkHandles.toBytes()).blob(wanted.toBytes()).toBytes();
+        return new ByteWriter(linkHandles.size() + wanted.size() + 48)
+                .constant(PlannerOp.FETCH)
+                .varint(profileBytesMax)
+                .nested(linkHandles.reader())
+                .nested(wanted.reader())
+                .varint(links.byteSize())
+                .followedBy(links.bytesSoFar());
     }
 
     /** Reads which of the links were not settled, and clears their events' bits. */

@@ -11,7 +11,6 @@ import io.idgraph.wire.ByteWriter;
  */
 final class SettledRepeats {
     private final ByteReader in;
-    private final ByteWriter marks = new ByteWriter();
     private int start;
     private int membersStart;
     private boolean marksRise;
@@ -43,15 +42,18 @@ final class SettledRepeats {
     /** Writes the repeat's effect, if it has any. {@code leftOut} has a bit for each identifier below its horizon. */
     void writeMutation(long profileKey, long ts, int leftOut, ByteWriter out) {
         if (marksRise) {
-            marks.resize(0);
-            marks.zigzag(ts);
-            if (leftOut == 0) {
-                marks.raw(in.array(), membersStart, in.position() - membersStart);
-            } else {
-                Marks.copyMembers(
-                        new ByteReader(in.array(), membersStart, in.position() - membersStart), leftOut, marks);
-            }
-            Mutations.raiseMarks(out, profileKey, marks);
+            int marksStart = Mutations.startRaisingMarks(out, profileKey).u8(0).size();
+            copyMembers(leftOut, out.zigzag(ts));
+            // An event has so few identifiers that the length is a varint of one byte.
+            out.array()[marksStart - 1] = (byte) (out.size() - marksStart);
+        }
+    }
+
+    private void copyMembers(int leftOut, ByteWriter out) {
+        if (leftOut == 0) {
+            out.raw(in.array(), membersStart, in.position() - membersStart);
+        } else {
+            Marks.copyMembers(new ByteReader(in.array(), membersStart, in.position() - membersStart), leftOut, out);
         }
     }
 }

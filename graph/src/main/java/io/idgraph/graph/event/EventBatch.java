@@ -100,6 +100,22 @@ public final class EventBatch {
         return length;
     }
 
+    public static int count(List<EventBatch> batches) {
+        int events = 0;
+        for (EventBatch batch : batches) {
+            events += batch.count();
+        }
+        return events;
+    }
+
+    public static int byteSize(List<EventBatch> batches) {
+        int size = 0;
+        for (EventBatch batch : batches) {
+            size += batch.length;
+        }
+        return size;
+    }
+
     public boolean hasLinks() {
         return (bytes[offset] & 1) != 0;
     }
@@ -140,10 +156,8 @@ public final class EventBatch {
     }
 
     public static EventBatch concat(List<EventBatch> batches) {
-        var out = new ByteWriter(batches.stream().mapToInt(EventBatch::byteSize).sum())
-                .i32(header(
-                        batches.stream().mapToInt(EventBatch::count).sum(),
-                        batches.stream().anyMatch(EventBatch::hasLinks)));
+        var out = new ByteWriter(byteSize(batches))
+                .i32(header(count(batches), batches.stream().anyMatch(EventBatch::hasLinks)));
         batches.forEach(batch -> out.raw(batch.bytes, batch.offset + HEADER_BYTES, batch.length - HEADER_BYTES));
         return new EventBatch(out.array(), 0, out.size());
     }
@@ -248,10 +262,15 @@ public final class EventBatch {
             return out.size();
         }
 
+        /** The batch's bytes, which are valid until the next change. */
+        public ByteReader bytesSoFar() {
+            LittleEndian.putInt(out.array(), 0, header(count, hasLinks));
+            return out.reader();
+        }
+
         /** Hands over the events added so far, and starts afresh. */
         public EventBatch build() {
-            LittleEndian.putInt(out.array(), 0, header(count, hasLinks));
-            EventBatch batch = of(out.toBytes());
+            EventBatch batch = of(bytesSoFar().raw(byteSize()));
             clear();
             return batch;
         }

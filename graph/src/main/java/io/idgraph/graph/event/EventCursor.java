@@ -1,12 +1,12 @@
 package io.idgraph.graph.event;
 
-import io.idgraph.wire.VarintWords;
-import io.idgraph.wire.LittleEndian;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.PackedText;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.LittleEndian;
 import io.idgraph.wire.MalformedException;
+import io.idgraph.wire.VarintWords;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

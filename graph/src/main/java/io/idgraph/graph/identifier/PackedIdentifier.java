@@ -127,6 +127,15 @@ public final class PackedIdentifier {
         return PackedText.unpack(encoding(bytes, offset), bytes, valueOffset(bytes, offset));
     }
 
+    /** Puts the value, with its ASCII letters in lower case, in an array of {@link PackedText#BYTES_MAX}. Returns its length. */
+    public static int valueInLowerCase(byte[] bytes, int offset, byte[] text) {
+        int length = PackedText.unpack(encoding(bytes, offset), bytes, valueOffset(bytes, offset), text);
+        for (int i = isKnownLowerCase(bytes, offset) ? length : 0; i < length; i++) {
+            text[i] |= (byte) (text[i] >= 'A' && text[i] <= 'Z' ? 'a' - 'A' : 0);
+        }
+        return length;
+    }
+
     /** The identifier as {@code type:value}. */
     public static String text(byte[] bytes, int offset) {
         return type(bytes, offset) + ':' + value(bytes, offset);

@@ -31,10 +31,6 @@ public final class PackedText {
 
     private static final int UUID_LENGTH = 36;
     private static final int UUID_BYTES = 16;
-    private static final int[] UUID_DIGIT_PLACES = {
-        0, 1, 2, 3, 4, 5, 6, 7, 9, 10, 11, 12, 14, 15, 16, 17, 19, 20, 21, 22, 24, 25, 26, 27, 28, 29, 30, 31, 32, 33,
-        34, 35
-    };
     private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
     private static final byte[] BASE_40_DIGITS = "-.0123456789@_abcdefghijklmnopqrstuvwxyz".getBytes(US_ASCII);
     private static final byte[] HEX_VALUES = valuesOf(HEX_DIGITS);
@@ -140,26 +136,29 @@ public final class PackedText {
     }
 
     static byte[] unpack(int encoding, byte[] bytes, int offset) {
+        byte[] text = new byte[encoding == UUID ? UUID_LENGTH : textLength(bytes, offset)];
+        unpack(encoding, bytes, offset, text);
+        return text;
+    }
+
+    /** Returns the text's length. */
+    static int unpack(int encoding, byte[] bytes, int offset, byte[] text) {
         if (encoding == UUID) {
-            byte[] text = new byte[UUID_LENGTH];
-            Arrays.fill(text, (byte) '-');
-            for (int i = 0; i < UUID_DIGIT_PLACES.length; i++) {
-                text[UUID_DIGIT_PLACES[i]] = hexDigit(bytes, offset, i);
-            }
-            return text;
+            unpackUuid(bytes, offset, text);
+            return UUID_LENGTH;
         }
-        byte[] text = new byte[textLength(bytes, offset)];
-        int payload = offset + lengthBytes(text.length);
+        int length = textLength(bytes, offset);
+        int payload = offset + lengthBytes(length);
         switch (encoding) {
-            case HEX -> unpackHex(bytes, payload, text, 0);
+            case HEX -> unpackHex(bytes, payload, text, 0, length);
             case PLUS_HEX -> {
                 text[0] = '+';
-                unpackHex(bytes, payload, text, 1);
+                unpackHex(bytes, payload, text, 1, length);
             }
-            case BASE_40 -> unpackBase40(bytes, payload, text);
-            default -> System.arraycopy(bytes, payload, text, 0, text.length);
+            case BASE_40 -> unpackBase40(bytes, payload, text, length);
+            default -> System.arraycopy(bytes, payload, text, 0, length);
         }
-        return text;
+        return length;
     }
 
     // Each writer fills reserved room and keeps it only if the whole text fits its alphabet.
@@ -246,28 +245,50 @@ public final class PackedText {
         return HEX_VALUES[text[at] & 0xFF] << 4 | HEX_VALUES[text[at + 1] & 0xFF];
     }
 
-    private static void unpackHex(byte[] bytes, int payload, byte[] text, int start) {
-        for (int i = start; i < text.length; i++) {
+    private static void unpackUuid(byte[] bytes, int offset, byte[] text) {
+        LittleEndian.putLong(text, 0, eightDigits(bytes, offset));
+        putAroundDash(eightDigits(bytes, offset + 4), text, 9);
+        putAroundDash(eightDigits(bytes, offset + 8), text, 19);
+        LittleEndian.putLong(text, 28, eightDigits(bytes, offset + 12));
+    }
+
+    private static void putAroundDash(long digits, byte[] text, int at) {
+        text[at - 1] = '-';
+        LittleEndian.putInt(text, at, (int) digits);
+        text[at + 4] = '-';
+        LittleEndian.putInt(text, at + 5, (int) (digits >>> Integer.SIZE));
+    }
+
+    private static void unpackHex(byte[] bytes, int payload, byte[] text, int start, int end) {
+        int i = start;
+        for (; i + Long.BYTES <= end; i += Long.BYTES) {
+            LittleEndian.putLong(text, i, eightDigits(bytes, payload + (i - start) / 2));
+        }
+        for (; i < end; i++) {
             text[i] = hexDigit(bytes, payload, i - start);
         }
+    }
+
+    private static long eightDigits(byte[] bytes, int at) {
+        return HexWords.unpack(LittleEndian.getInt(bytes, at));
     }
 
     private static byte hexDigit(byte[] bytes, int payload, int index) {
         return HEX_DIGITS[bytes[payload + index / 2] >> (index % 2 == 0 ? 4 : 0) & 0xF];
     }
 
-    private static void unpackBase40(byte[] bytes, int payload, byte[] text) {
+    private static void unpackBase40(byte[] bytes, int payload, byte[] text, int length) {
         int at = payload;
         int i = 0;
-        for (; i + 1 < text.length; i += 3, at += 2) {
+        for (; i + 1 < length; i += 3, at += 2) {
             int group = (bytes[at] & 0xFF) << 8 | (bytes[at + 1] & 0xFF);
             text[i] = BASE_40_DIGITS[group / 1600];
             text[i + 1] = BASE_40_DIGITS[group / 40 % 40];
-            if (i + 2 < text.length) {
+            if (i + 2 < length) {
                 text[i + 2] = BASE_40_DIGITS[group % 40];
             }
         }
-        if (i < text.length) {
+        if (i < length) {
             text[i] = BASE_40_DIGITS[bytes[at]];
         }
     }

@@ -47,15 +47,12 @@ public sealed interface LookupEntry {
     }
 
     static void writeRemoval(LookupKey key, ByteWriter out) {
-        Mutations.putLookupEntry(out, key.key(), key.name(), null);
+        Mutations.deleteLookupEntry(out, key.key(), key.name());
     }
 
-    /** Writes the mutation that gives an identifier this entry. */
-    default void writeMutation(LookupKey key, ByteWriter out) {
-        Mutations.putLookupEntry(
-                out,
-                key.key(),
-                key.name(),
-                new ByteWriter(16).add(this::writeTo).toBytes());
+    /** Writes the mutation that gives an identifier an entry, as {@link #writeTo} has put that. */
+    static void writeMutation(LookupKey key, ByteWriter entry, ByteWriter out) {
+        key.writeName(Mutations.startLookupEntry(out, key.key()).u8(LookupKey.NAME_BYTES));
+        out.varint(entry.size()).raw(entry.array(), 0, entry.size());
     }
 }

@@ -3,6 +3,7 @@ package io.idgraph.graph.lookup;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.identifier.PackedText;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.OpHash;
 import java.security.MessageDigest;
@@ -11,21 +12,17 @@ import java.security.NoSuchAlgorithmException;
 /**
  * Gives identifiers their {@link LookupKey}s. This is part of the stored format, and the slot is part of the API: the
  * first 16 bits of the SHA-256 of the value in lower case. So an address and its hash have one slot, and any language
- * can work it out. Whoever chooses identifiers can crowd a slot, but not a place in a table. For one thread.
+ * can work it out. Whoever chooses identifiers can crowd a slot, but not a place in a table.
  */
 public final class LookupHasher {
     public static final int SLOT_BITS = 16;
 
+    private static final ThreadLocal<ValueHasher> VALUE_HASHERS = ThreadLocal.withInitial(ValueHasher::new);
+
     private final Keys keys;
-    private final MessageDigest sha256;
 
     public LookupHasher(Keys keys) {
         this.keys = keys;
-        try {
-            sha256 = MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every Java platform has SHA-256", e);
-        }
     }
 
     public LookupKey keyOf(Identifier identifier) {
@@ -43,20 +40,31 @@ public final class LookupHasher {
         return new LookupKey(key, fingerprint.high(), (short) fingerprint.low());
     }
 
-    private int slotOf(byte[] packed, int offset) {
+    private static int slotOf(byte[] packed, int offset) {
         return HashedEmails.isHash(packed, offset)
                 ? slotAt(packed, offset + HashedEmails.DIGEST_AT)
-                : slotAt(sha256.digest(inLowerCase(PackedIdentifier.valueBytes(packed, offset))), 0);
+                : slotAt(VALUE_HASHERS.get().digestOf(packed, offset), 0);
     }
 
     private static int slotAt(byte[] digest, int start) {
         return (digest[start] & 0xFF) << Byte.SIZE | (digest[start + 1] & 0xFF);
     }
 
-    private static byte[] inLowerCase(byte[] text) {
-        for (int i = 0; i < text.length; i++) {
-            text[i] |= (byte) (text[i] >= 'A' && text[i] <= 'Z' ? 'a' - 'A' : 0);
+    private static final class ValueHasher {
+        private final byte[] text = new byte[PackedText.BYTES_MAX];
+        private final MessageDigest sha256;
+
+        ValueHasher() {
+            try {
+                sha256 = MessageDigest.getInstance("SHA-256");
+            } catch (NoSuchAlgorithmException e) {
+                throw new IllegalStateException("every Java platform has SHA-256", e);
+            }
         }
-        return text;
+
+        byte[] digestOf(byte[] packed, int offset) {
+            sha256.update(text, 0, PackedIdentifier.valueInLowerCase(packed, offset, text));
+            return sha256.digest();
+        }
     }
 }

@@ -13,21 +13,23 @@ import io.idgraph.wire.ByteWriter;
  * @param low the rest of it
  */
 public record LookupKey(long key, long high, short low) {
+    static final int NAME_BYTES = Long.BYTES + Short.BYTES;
+
     public static LookupKey read(ByteReader in) {
         return new LookupKey(Mutations.readKey(in), in.i64(), (short) (in.u8() | in.u8() << Byte.SIZE));
     }
 
     public void writeTo(ByteWriter out) {
         Mutations.writeKey(out, key);
-        out.raw(name());
+        writeName(out);
     }
 
     /** The entry's name among those of its key. */
     public byte[] name() {
-        return new ByteWriter(Long.BYTES + Short.BYTES)
-                .i64(high)
-                .u8(low & 0xFF)
-                .u8(low >> Byte.SIZE & 0xFF)
-                .array();
+        return writeName(new ByteWriter(NAME_BYTES)).array();
+    }
+
+    ByteWriter writeName(ByteWriter out) {
+        return out.i64(high).u8(low & 0xFF).u8(low >> Byte.SIZE & 0xFF);
     }
 }

@@ -18,7 +18,7 @@ final class Bucket {
     /** The same, read in place. */
     static @Nullable ByteReader find(ByteReader bucket, byte[] name) {
         while (bucket.hasMore()) {
-            if (compareName(bucket, name) == 0) {
+            if (compareName(bucket, name, 0, name.length) == 0) {
                 return bucket.nested();
             }
             bucket.skip(bucket.count());
@@ -27,20 +27,20 @@ final class Bucket {
     }
 
     /** Writes the bucket with this entry put in, or taken out if the value is null. */
-    static void writeWith(ByteReader bucket, byte[] name, byte @Nullable [] value, ByteWriter out) {
+    static void writeWith(ByteReader bucket, ByteReader name, @Nullable ByteReader value, ByteWriter out) {
         int start = bucket.position();
         int end = start + bucket.remaining();
         int endOfLower = start;
         int startOfHigher = start;
         for (int order = -1; order < 0 && bucket.hasMore(); ) {
-            order = compareName(bucket, name);
+            order = compareName(bucket, name.array(), name.position(), name.remaining());
             bucket.skip(bucket.count());
             endOfLower = order < 0 ? bucket.position() : endOfLower;
             startOfHigher = order <= 0 ? bucket.position() : startOfHigher;
         }
         out.raw(bucket.array(), start, endOfLower - start);
         if (value != null) {
-            out.blob(name).blob(value);
+            out.nested(name).nested(value);
         }
         out.raw(bucket.array(), startOfHigher, end - startOfHigher);
     }
@@ -52,9 +52,9 @@ final class Bucket {
     }
 
     /** Reads an entry's name, and compares it with the one given. */
-    private static int compareName(ByteReader bucket, byte[] name) {
+    private static int compareName(ByteReader bucket, byte[] name, int nameStart, int nameLength) {
         int length = bucket.count();
         int at = bucket.skip(length);
-        return Arrays.compare(bucket.array(), at, at + length, name, 0, name.length);
+        return Arrays.compare(bucket.array(), at, at + length, name, nameStart, nameStart + nameLength);
     }
 }

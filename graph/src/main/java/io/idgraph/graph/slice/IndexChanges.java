@@ -6,7 +6,6 @@ import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 
 /**
  * An epoch's additions to and removals from the index, in order. When the same members keep changing profiles, the
@@ -38,7 +37,12 @@ final class IndexChanges {
     }
 
     boolean addsToGiant() {
-        return IntStream.range(0, size()).anyMatch(i -> !isRemoval(i) && Slice.isGiant(handle(i)));
+        for (int i = 0; i < size(); i++) {
+            if (Slice.isGiant(handle(i)) && !isRemoval(i)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** For each key with an addition, one of the handles that it was given. */

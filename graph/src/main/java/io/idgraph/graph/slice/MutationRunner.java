@@ -71,8 +71,8 @@ final class MutationRunner {
                 store.put(table, key, in.array(), in.skip(length), length);
             }
             case DELETE -> store.delete(table, key);
-            case PUT_ENTRY -> store.setEntry(table, key, in.blob(), in.blob());
-            case DELETE_ENTRY -> store.setEntry(table, key, in.blob(), null);
+            case PUT_ENTRY -> store.setEntry(table, key, in.nested(), in.nested());
+            case DELETE_ENTRY -> store.setEntry(table, key, in.nested(), null);
             case DROP_RANGE -> store.dropRange(key, in.varint());
             case RAISE_MARKS -> store.raiseMarks(key, in.nested());
             case EXPECT -> store.expect(table, key, in.varint(), Math.min(in.smallVarint(), EXPECTED_MAX));

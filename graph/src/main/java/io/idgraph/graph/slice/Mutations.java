@@ -93,9 +93,13 @@ public final class Mutations {
         }
     }
 
-    /** A null value removes the entry. */
-    public static void putLookupEntry(ByteWriter out, long key, byte[] name, byte @Nullable [] value) {
-        setEntry(out, Table.LOOKUP, key, name, value);
+    /** The entry's name and value must follow, each as a blob. */
+    public static ByteWriter startLookupEntry(ByteWriter out, long key) {
+        return start(out, Kind.PUT_ENTRY, Table.LOOKUP, key);
+    }
+
+    public static void deleteLookupEntry(ByteWriter out, long key, byte[] name) {
+        setEntry(out, Table.LOOKUP, key, name, null);
     }
 
     /** Removes from every table the keys from {@code from} up to but not including {@code to}. */
@@ -108,11 +112,9 @@ public final class Mutations {
         start(out, Kind.EXPECT, table, from).varint(to).varint(count);
     }
 
-    /** Raises marks in a profile, as {@code Marks.write} put them. */
-    public static void raiseMarks(ByteWriter out, long profileKey, ByteWriter marks) {
-        start(out, Kind.RAISE_MARKS, Table.PROFILES, profileKey)
-                .varint(marks.size())
-                .raw(marks.array(), 0, marks.size());
+    /** A blob of what {@code Marks.write} writes must follow. */
+    public static ByteWriter startRaisingMarks(ByteWriter out, long profileKey) {
+        return start(out, Kind.RAISE_MARKS, Table.PROFILES, profileKey);
     }
 
     /** Throws a {@link MalformedException} unless this is a write set in form. It does not look inside records. */

@@ -6,6 +6,7 @@ import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileRecord;
+import io.idgraph.graph.profile.Roster;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,11 @@ public final class ProfileReader {
         }
         ProfileRecord.read(reader(), spare);
         return spare;
+    }
+
+    /** Fills the roster from the profile fetched last. */
+    public Roster list(Roster roster) {
+        return live != null ? roster.of(live) : roster.read(reader());
     }
 
     @Nullable

@@ -193,10 +193,13 @@ final class ScratchProfiles {
     }
 
     private Slot slot(long key) {
-        return slots.computeIfAbsent(key, (long _) -> {
+        Slot slot = slots.get(key);
+        if (slot == null) {
             Slot found = outgrewHeap() ? find(key) : null;
-            return found == null ? new Slot(key) : found;
-        });
+            slot = found == null ? new Slot(key) : found;
+            slots.put(key, slot);
+        }
+        return slot;
     }
 
     final class Slot {

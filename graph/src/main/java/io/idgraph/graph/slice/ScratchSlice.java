@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * others that may not have been read, so their writes are kept as changes. So are IDs, which the rules never read.
  */
 public final class ScratchSlice extends Slice {
-    public static final int MUTATIONS_PER_STEP = 512;
+    private static final int MUTATIONS_PER_STEP = 512;
+    private static final int MUTATIONS_PER_WORK = 4;
 
     private static final int BYTES_PER_INDEX_CHANGE = 12;
 
@@ -148,10 +150,14 @@ public final class ScratchSlice extends Slice {
 
     /** The keys of the profiles in which more than marks has changed, deleted ones too. */
     public long[] reshapedProfileKeys() {
-        return profiles.changed()
-                .filter(slot -> slot.isReshaped)
-                .mapToLong(slot -> slot.key)
-                .toArray();
+        LongArrayList reshaped = new LongArrayList(profiles.changedCount());
+        for (int i = 0; i < profiles.changedCount(); i++) {
+            ScratchProfiles.Slot slot = profiles.changed(i);
+            if (slot.isReshaped) {
+                reshaped.add(slot.key);
+            }
+        }
+        return reshaped.toLongArray();
     }
 
     /** 0 if there is no such profile. */
@@ -170,17 +176,18 @@ public final class ScratchSlice extends Slice {
 
     /** About as much as the {@link #writeSetSteps} write. */
     public long writeSetBytes() {
-        return (long) indexChanges.size() * BYTES_PER_INDEX_CHANGE
-                + profiles.changed()
-                        .mapToLong(ScratchProfiles.Slot::mutationBytes)
-                        .sum()
+        long bytes = (long) indexChanges.size() * BYTES_PER_INDEX_CHANGE
                 + idChanges.bytes.size()
                 + entryChanges.bytes.size();
+        for (int i = 0; i < profiles.changedCount(); i++) {
+            bytes += profiles.changed(i).mutationBytes();
+        }
+        return bytes;
     }
 
-    /** Steps that, run in order, put the outcome of all writes as mutations, each in the stream of its key. */
-    public List<Runnable> writeSetSteps(LongFunction<ByteWriter> streamOfKey) {
-        List<Runnable> steps = new ArrayList<>();
+    /** Steps that, run in order, put the outcome of all writes as mutations, each in the stream of its key. Each returns its work. */
+    public List<LongSupplier> writeSetSteps(LongFunction<ByteWriter> streamOfKey) {
+        List<LongSupplier> steps = new ArrayList<>();
         addSteps(steps, indexChanges.size(), i -> indexChanges.writeMutation(i, streamOfKey));
         addSteps(steps, profiles.changedCount(), i -> {
             ScratchProfiles.Slot slot = profiles.changed(i);
@@ -260,7 +267,7 @@ public final class ScratchSlice extends Slice {
         indexChanges.readRuns(in);
     }
 
-    private static void addSteps(List<Runnable> steps, int mutations, IntConsumer write) {
+    private static void addSteps(List<LongSupplier> steps, int mutations, IntConsumer write) {
         for (int first = 0; first < mutations; first += MUTATIONS_PER_STEP) {
             int from = first;
             int to = Math.min(mutations, first + MUTATIONS_PER_STEP);
@@ -268,6 +275,7 @@ public final class ScratchSlice extends Slice {
                 for (int i = from; i < to; i++) {
                     write.accept(i);
                 }
+                return Math.ceilDiv(to - from, MUTATIONS_PER_WORK);
             });
         }
     }

@@ -350,7 +350,7 @@ public class Slice implements AutoCloseable {
     }
 
     void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {
-        store.setEntry(table, key, name, value);
+        store.setEntry(table, key, new ByteReader(name), value == null ? null : new ByteReader(value));
     }
 
     private static byte[] nameOf(OpHash op) {

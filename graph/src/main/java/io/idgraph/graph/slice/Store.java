@@ -147,7 +147,7 @@ final class Store {
         records(table).delete(key);
     }
 
-    void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {
+    void setEntry(Table table, long key, ByteReader name, @Nullable ByteReader value) {
         bucket.resize(0);
         Bucket.writeWith(read(table, key), name, value, bucket);
         if (bucket.size() == 0) {
@@ -207,7 +207,7 @@ final class Store {
         }
         if (PackedProfile.isPacked(stored.array(), 0)) {
             Marks.raise(stored.array(), 0, marks);
-            profiles.patch(key, 0, stored.array(), 0, stored.remaining());
+            profiles.patch(key, 0, stored.array(), 0, PackedProfile.headLength(stored.array(), 0));
         } else {
             Profile profile = Profile.read(keys, stored);
             Marks.raise(profile, marks);

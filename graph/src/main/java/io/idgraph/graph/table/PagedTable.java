@@ -32,6 +32,10 @@ public final class PagedTable implements Records {
     private long[] pageKeys = {};
     private long paged;
 
+    // What the last search found in the loaded page. A record is mostly read just before it is replaced.
+    private long foundKey = ABSENT;
+    private int foundAt;
+
     // Pages from this key on are this many bits wide, and those below it one less.
     private long splitTo;
     private int widthBits = WIDEST_BITS;
@@ -92,6 +96,12 @@ public final class PagedTable implements Records {
     @Override
     public void put(long key, byte[] source, int offset, int length) {
         lock.beforeWrite();
+        int at = find(key);
+        if (at != ABSENT && end(at) == at + HEADER_BYTES + length) {
+            pages.patch(pageKey(key), at + HEADER_BYTES, source, offset, length);
+            foundKey = ABSENT;
+            return;
+        }
         takeOut(key);
         if (length <= RECORD_BYTES_MAX && page.size() + HEADER_BYTES + length <= PAGE_BYTES_MAX) {
             page.i32((int) key).u8(length).raw(source, offset, length);
@@ -150,6 +160,7 @@ public final class PagedTable implements Records {
 
     @Override
     public void clear() {
+        foundKey = ABSENT;
         pages.clear();
         singles.clear();
         paged = 0;
@@ -205,6 +216,7 @@ public final class PagedTable implements Records {
     /** Leaves the key's page loaded, without the key's record and not yet stored. */
     private void takeOut(long key) {
         int at = find(key);
+        foundKey = ABSENT;
         if (at != ABSENT) {
             int end = end(at);
             System.arraycopy(page.array(), end, page.array(), at, page.size() - end);
@@ -217,8 +229,12 @@ public final class PagedTable implements Records {
 
     /** Loads the key's page, and gives where its record starts there. */
     private int find(long key) {
-        load(pageKey(key));
-        return find(key, page.array(), page.size());
+        if (key != foundKey) {
+            load(pageKey(key));
+            foundAt = find(key, page.array(), page.size());
+            foundKey = key;
+        }
+        return foundAt;
     }
 
     private static int find(long key, byte[] page, int pageBytes) {
@@ -231,6 +247,7 @@ public final class PagedTable implements Records {
     }
 
     private void load(long pageKey) {
+        foundKey = ABSENT;
         page.resize(0);
         pages.read(pageKey, page);
     }

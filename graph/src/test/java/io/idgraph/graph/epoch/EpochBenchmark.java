@@ -12,6 +12,7 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.testkit.traffic.FieldTraffic;
 import io.idgraph.testkit.traffic.Population;
+import io.idgraph.testkit.traffic.Visit;
 import io.idgraph.testkit.traffic.Visitor;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -72,7 +73,7 @@ final class EpochBenchmark {
         var population = new Population(1, "shop", TENANTS, PEOPLE);
         population.tenants().forEach(tenant -> tenants.put(tenant.name(), new Tenant(new Keys(tenant.key()))));
         for (int driver = 0; driver < DRIVERS; driver++) {
-            drivers.add(new FieldTraffic(population, 1, driver));
+            drivers.add(new FieldTraffic(population, FieldTraffic.Mix.PLAIN, 1, driver));
         }
         for (int round = 0; round < ROUNDS; round++) {
             Arrays.fill(nanos, 0);
@@ -101,7 +102,9 @@ final class EpochBenchmark {
                             Op.LINK,
                             new UUID(serial, ~serial).toString(),
                             1_700_000_000_000L + serial,
-                            event.signedIn() ? List.of(cookie, Identifier.of(visitor.login())) : List.of(cookie));
+                            event.step() == Visit.Step.LOGIN
+                                    ? List.of(cookie, Identifier.of(visitor.login()))
+                                    : List.of(cookie));
         }
         tenants.values().forEach(tenant -> tenant.waiting.add(tenant.arriving.build()));
     }

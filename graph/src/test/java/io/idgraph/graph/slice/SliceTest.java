@@ -12,6 +12,7 @@ import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,7 +135,7 @@ class SliceTest {
             }
         }
         ByteWriter effects = new ByteWriter();
-        scratch.writeSetSteps(key -> effects).forEach(Runnable::run);
+        scratch.writeSetSteps(key -> effects).forEach(LongSupplier::getAsLong);
         slice.apply(effects.toBytes());
 
         assertThat(SliceContent.of(slice)).isEqualTo(SliceContent.of(direct));
@@ -149,7 +150,7 @@ class SliceTest {
             scratch.moveInIndex(1, handle, handle + 1);
         }
         ByteWriter effects = new ByteWriter();
-        scratch.writeSetSteps(key -> effects).forEach(Runnable::run);
+        scratch.writeSetSteps(key -> effects).forEach(LongSupplier::getAsLong);
         slice.apply(effects.toBytes());
 
         assertThat(slice.size(Table.INDEX)).isOne();
