@@ -42,6 +42,7 @@ public final class Backups {
             @Nullable Long position,
             @Nullable Long archivedFrom,
             @Nullable Long archivedTo,
+            long removalsArchivedTo,
             @Nullable Long snapshotPosition,
             @Nullable Long snapshotAt,
             @Nullable String error) {}

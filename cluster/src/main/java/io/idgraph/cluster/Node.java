@@ -19,8 +19,10 @@ import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.home.HomeWrites;
 import io.idgraph.cluster.home.MixedWrites;
 import io.idgraph.cluster.home.Sequencers;
+import io.idgraph.cluster.home.SweepPace;
 import io.idgraph.cluster.logarchive.LogArchiver;
 import io.idgraph.cluster.read.ExportPins;
+import io.idgraph.cluster.read.FloorReads;
 import io.idgraph.cluster.read.HistoryReads;
 import io.idgraph.cluster.read.HomeReads;
 import io.idgraph.cluster.read.Publisher;
@@ -71,6 +73,7 @@ public final class Node {
     private final ExportPins exports;
     private final Backups backups;
     private final Gateway gateway;
+    private final SweepPace sweeps;
 
     /** Call it on the loop. The seeds map node IDs to peer addresses; a founder's are the three founders. */
     public Node(Platform platform, NodeInfo self, Map<String, String> seeds, NodeSettings settings) throws IOException {
@@ -112,6 +115,8 @@ public final class Node {
 
         new SnapshotUploads(homes, shards, sequencers, archives, self.id()).serve(calls);
         new SnapshotLoads(homes, shards, archives).serve(calls);
+        sweeps = sequencers.sweeps();
+        new FloorReads(shards).serve(calls);
         new HistoryReads(shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
         var taker = new SnapshotTaker(homes, archives);
@@ -205,6 +210,10 @@ public final class Node {
 
     public List<Problem> problems() {
         return control.problems();
+    }
+
+    public SweepPace sweeps() {
+        return sweeps;
     }
 
     public long lookupsWaited() {

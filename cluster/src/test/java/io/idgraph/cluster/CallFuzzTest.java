@@ -35,7 +35,10 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.state.Bars;
+import io.idgraph.graph.state.Floor;
 import io.idgraph.graph.state.Horizons;
+import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.platform.Beat;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Method;
@@ -253,6 +256,16 @@ class CallFuzzTest {
                 new TenantRef(901, 7)
                         .writeTo(new ByteWriter().varint(tenant.home()))
                         .add(Horizons.NONE.raised("cookie", 5)::writeTo));
+
+        add(Method.LIST_FLOORS, home.request().varint(0).varint(0));
+        add(Method.FIND_FLOORS, home.request().raw(new byte[12]));
+        var floor = new Floor(new Fingerprint(1, 2), 3, List.of(new Floor.Period(3, 4, Floor.State.SUPPRESSED)));
+        add(
+                Method.BAR_STAND_IN,
+                new TenantRef(901, 7)
+                        .writeTo(new ByteWriter().varint(tenant.home()))
+                        .varint(1)
+                        .add(new Bars(Horizons.NONE, List.of(floor))::writeTo));
 
         add(Method.SURVEY_SLICE, home.request());
         add(Method.COPY_SLICE, new TenantRef(904, 7).writeTo(home.request()).bool(true));

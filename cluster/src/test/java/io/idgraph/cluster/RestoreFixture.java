@@ -11,7 +11,7 @@ import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.archive.Archive;
-import io.idgraph.cluster.archive.ArchivedHorizons;
+import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.control.api.BackupSetting;
@@ -22,11 +22,13 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.SimulatedStore;
+import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -138,12 +140,14 @@ final class RestoreFixture {
     }
 
     void saveHorizons(TenantEntry tenant, Horizons horizons) {
+        var pages = new ByteWriter();
+        ArchivedBars.writePage(new Bars(horizons, List.of()), pages);
         Archive archive = outsider.open(URL);
         cluster.world.await(
                 archive.clusters()
-                        .thenCompose(all -> new ArchivedHorizons(
+                        .thenCompose(all -> new ArchivedBars(
                                         archive, all.getLast(), tenant.lineage().id())
-                                .save(horizons, cluster.world.random())),
+                                .add(Integer.MAX_VALUE, ArchivedBars.Kind.SMALL, pages, cluster.world.random())),
                 60_000);
     }
 

@@ -63,6 +63,9 @@ public enum Method {
     KEEP_STAND_INS,
     COUNT_TYPES,
     SWEEP_STAND_IN,
+    BAR_STAND_IN,
+    LIST_FLOORS,
+    FIND_FLOORS,
     /** As {@link #CONTROL}, for a change that an operator has asked for. */
     CONTROL_CHANGE;
 

@@ -186,6 +186,14 @@ public final class NodeProcess implements AutoCloseable {
                 "idgraph.lookups.waited",
                 "Lookups with at_least that needed another node or a wait",
                 node::lookupsWaited);
+        metrics.counter(
+                "idgraph.sweeps.finished",
+                "Sweeps for expiry or after erasures that this node has led to their end",
+                node.sweeps()::sweepsFinished);
+        metrics.counter(
+                "idgraph.sweeps.identifiers",
+                "Identifiers that those sweeps' entries have named",
+                node.sweeps()::identifiersNamed);
         metrics.gauge("idgraph.disk.free.bytes", "Free space for the data directory", platformDisk::freeBytes);
         metrics.counter("idgraph.disk.syncs", "Syncs of the log and other files", platformDisk::syncs);
         loop.onLongHold(

@@ -12,6 +12,7 @@ import io.idgraph.rpc.TimeLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One request's events on their way into the log. A large request takes several epochs, in order. */
 public final class Write {
@@ -22,6 +23,7 @@ public final class Write {
     private final TimeLimit limit;
     private final long weight;
     private final long growth;
+    private @Nullable Boolean erases;
     private final List<Outcomes> outcomes = new ArrayList<>();
     private final CompletableFuture<Outcomes> result = new CompletableFuture<>();
     private int taken;
@@ -85,6 +87,19 @@ public final class Write {
     void giveUp() {
         result.completeExceptionally(
                 new ServiceException(taken == 0 ? Failure.TRY_OTHER_NODE : Failure.UNAVAILABLE, ""));
+    }
+
+    /** Only a spread tenant asks. */
+    public boolean erases() {
+        if (erases == null) {
+            erases = batch.hasErasures();
+        }
+        return erases;
+    }
+
+    /** Whether the system made it. No erasure may overtake those. */
+    public boolean isUnrequested() {
+        return request.id() == null;
     }
 
     boolean isAllTaken() {

@@ -9,6 +9,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +105,20 @@ public final class WriteQueue {
                 laneOf(write).removeFirst();
             }
         }
+        return parts;
+    }
+
+    public boolean hasErasures() {
+        return retractions.hasErasures() || links.hasErasures();
+    }
+
+    /** Runs a {@link #take} that sees only some of the writes. */
+    public List<Write.Part> among(Predicate<Write> such, Supplier<List<Write.Part>> take) {
+        List<Write> otherRetractions = retractions.removeUnless(such);
+        List<Write> otherLinks = links.removeUnless(such);
+        List<Write.Part> parts = take.get();
+        otherRetractions.reversed().forEach(retractions::addFirst);
+        otherLinks.reversed().forEach(links::addFirst);
         return parts;
     }
 
@@ -209,6 +225,19 @@ public final class WriteQueue {
         void addFirst(Write write) {
             writes.addFirst(write);
             bytes += write.batch().byteSize();
+        }
+
+        boolean hasErasures() {
+            return head() != null
+                    && writes.stream()
+                            .anyMatch(write -> write.erases() && !write.result().isDone());
+        }
+
+        List<Write> removeUnless(Predicate<Write> stays) {
+            List<Write> removed = writes.stream().filter(stays.negate()).toList();
+            writes.removeIf(stays.negate());
+            removed.forEach(write -> bytes -= write.batch().byteSize());
+            return removed;
         }
 
         void addLast(Write write) {

@@ -18,6 +18,7 @@ public record BackupStatus(BackupSetting setting, boolean areKeysArchived, List<
      *
      * @param position the end of its log, or null if its home did not answer
      * @param archivedTo how far a restore would get, or null if there could be none
+     * @param removalsArchivedTo no restore brings back what was erased or had expired by then
      * @param oldest of the snapshots that are kept
      * @param error why the last step for it failed
      */
@@ -25,6 +26,7 @@ public record BackupStatus(BackupSetting setting, boolean areKeysArchived, List<
             String name,
             @Nullable Long position,
             @Nullable Long archivedTo,
+            long removalsArchivedTo,
             @Nullable SavedSnapshot oldest,
             @Nullable SavedSnapshot newest,
             @Nullable String error) {
@@ -33,6 +35,7 @@ public record BackupStatus(BackupSetting setting, boolean areKeysArchived, List<
                     in.string(),
                     in.optional(ByteReader::varint),
                     in.optional(ByteReader::varint),
+                    in.varint(),
                     in.optional(SavedSnapshot::read),
                     in.optional(SavedSnapshot::read),
                     in.optional(ByteReader::string));
@@ -41,7 +44,7 @@ public record BackupStatus(BackupSetting setting, boolean areKeysArchived, List<
         private void writeTo(ByteWriter out) {
             out.string(name);
             out.optional(position, (number, item) -> item.varint(number));
-            out.optional(archivedTo, (number, item) -> item.varint(number));
+            out.optional(archivedTo, (number, item) -> item.varint(number)).varint(removalsArchivedTo);
             out.optional(oldest, SavedSnapshot::writeTo).optional(newest, SavedSnapshot::writeTo);
             out.optionalString(error);
         }

@@ -7,6 +7,7 @@ import io.idgraph.graph.answer.Hotspots;
 import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.answer.ProfileLinks;
 import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.answer.Subject;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.query.ReadPlanner;
@@ -86,6 +87,14 @@ public final class Query<R> {
         return new Query<>(encoded, ask -> ask.blocked(cursor, limit), BlockedPage::writeTo, BlockedPage::read);
     }
 
+    public static Query<Subject> subject(Identifier identifier) {
+        return new Query<>(
+                Kind.SUBJECT.start().raw(identifier.packed()),
+                ask -> ask.subject(identifier),
+                Subject::writeTo,
+                Subject::read);
+    }
+
     public static Query<Hotspots> hotspots() {
         return new Query<>(Kind.HOTSPOTS.start(), ReadPlanner::hotspots, Hotspots::writeTo, Hotspots::read);
     }
@@ -99,6 +108,7 @@ public final class Query<R> {
             case HELD -> held(in.optional(Identifier::read), in.optional(ByteReader::string), in.smallVarint());
             case BLOCKED -> blocked(in.optional(ByteReader::string), in.smallVarint());
             case HOTSPOTS -> hotspots();
+            case SUBJECT -> subject(Identifier.read(in));
         };
     }
 
@@ -138,6 +148,7 @@ public final class Query<R> {
             case Resolution found -> found.asOf();
             case Explanation found -> found.asOf();
             case ProfileLinks found -> found.asOf();
+            case Subject found -> found.asOf();
             default -> 0;
         };
     }
@@ -166,7 +177,8 @@ public final class Query<R> {
         LINKS,
         HELD,
         BLOCKED,
-        HOTSPOTS;
+        HOTSPOTS,
+        SUBJECT;
 
         ByteWriter start() {
             return new ByteWriter().constant(this);

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  * CLUSTER/damage                             what a check found
  * CLUSTER/rivals/CLUSTER                     a later cluster that began while this one was still writing
  * CLUSTER/registers/VERSION-COPY             tenants' names, keys and revocations, at a version of the catalog
- * CLUSTER/horizons/LINEAGE/NONCE             how far a tenant has expired each type
+ * CLUSTER/removals/LINEAGE/POSITION-KIND-NONCE  a tenant's horizons, and the floors that changed up to a position
  * CLUSTER/tenants/LINEAGE/SNAPSHOT/PART      a snapshot's parts
  * CLUSTER/tenants/LINEAGE/SNAPSHOT.POSITION  its manifest, written last
  * CLUSTER/log/SHARD/...                      committed log records
@@ -59,8 +59,12 @@ public final class Layout {
         return number(cluster) + "/rivals/";
     }
 
-    public static String horizons(long cluster, long lineage) {
-        return number(cluster) + "/horizons/" + number(lineage) + "/";
+    public static String removals(long cluster) {
+        return number(cluster) + "/removals/";
+    }
+
+    public static String removals(long cluster, long lineage) {
+        return removals(cluster) + number(lineage) + "/";
     }
 
     public static String tenants(long cluster) {

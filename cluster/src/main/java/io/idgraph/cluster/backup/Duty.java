@@ -24,7 +24,7 @@ final class Duty {
     private final Destination destination;
     private final Findings findings;
     private final RegisterKeeper register;
-    private final HorizonKeeper horizons;
+    private final BarKeeper bars;
     private final LogSurvey survey;
     private final SnapshotSchedule schedule;
     private final LogPruner pruner;
@@ -36,7 +36,7 @@ final class Duty {
         this.destination = destination;
         findings = new Findings(destination);
         register = new RegisterKeeper(context, destination);
-        horizons = new HorizonKeeper(context, destination);
+        bars = new BarKeeper(context, destination);
         survey = new LogSurvey(context, destination.cluster());
         schedule = new SnapshotSchedule(context, destination, findings);
         pruner = new LogPruner(context, destination, schedule);
@@ -51,7 +51,7 @@ final class Duty {
         long now = context.loop().millis();
         if (now >= surveyAt) {
             surveyAt = now + SURVEY_MILLIS;
-            Futures.detach(survey.refresh().thenRun(() -> horizons.update(survey)));
+            Futures.detach(survey.refresh().thenRun(() -> bars.update(survey)));
         }
         if (now >= roundAt) {
             schedule.update(survey);
@@ -96,7 +96,7 @@ final class Duty {
                     context.catalog().setting(),
                     register.isCurrent(),
                     schedule.tenants().stream()
-                            .map(TenantBackup::status)
+                            .map(tenant -> tenant.status(bars))
                             .sorted(Comparator.comparing(BackupStatus.Tenant::name))
                             .toList());
         });

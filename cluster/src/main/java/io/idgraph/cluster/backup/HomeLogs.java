@@ -6,7 +6,6 @@ import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeReplica;
-import io.idgraph.graph.state.Horizons;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteWriter;
@@ -31,7 +30,7 @@ record HomeLogs(Shards shards) {
         ArchiveMarks marks = shard.histories().archived();
         Map<Integer, LogSurvey.Part> parts = new TreeMap<>();
         if (marks.cluster() == cluster) {
-            marks.spans().forEach(span -> parts.put(span.tenant(), new LogSurvey.Part(span, null, 0, Horizons.NONE)));
+            marks.spans().forEach(span -> parts.put(span.tenant(), new LogSurvey.Part(span, null, 0, 0)));
         }
         for (TenantReplica tenant : shard.tenants()) {
             HomeReplica home = tenant.ownership().active();
@@ -48,7 +47,7 @@ record HomeLogs(Shards shards) {
                                 span,
                                 home.rules().position(),
                                 arrivedAt,
-                                home.rules().horizons()));
+                                home.rules().counters().barsChangedAt));
             }
         }
         return List.copyOf(parts.values());

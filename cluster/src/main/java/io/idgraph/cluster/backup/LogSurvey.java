@@ -3,7 +3,6 @@ package io.idgraph.cluster.backup;
 import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.history.ArchiveMarks;
-import io.idgraph.graph.state.Horizons;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
@@ -30,7 +29,7 @@ final class LogSurvey {
      * @param gapThrough records up to here left a home before they were archived
      * @param unbrokenFrom the archive has the log from here to {@code archivedThrough}
      */
-    record Home(long position, long gapThrough, long unbrokenFrom, long archivedThrough, Horizons horizons) {
+    record Home(long position, long gapThrough, long unbrokenFrom, long archivedThrough, long barsChangedAt) {
         /** How far a restore from a snapshot at this position would get. */
         long reachFrom(long snapshot) {
             return snapshot < unbrokenFrom ? snapshot : Math.max(snapshot, archivedThrough);
@@ -43,16 +42,16 @@ final class LogSurvey {
      * @param position null unless the home is there now
      * @param arrivedAt the position at which it came from another shard
      */
-    record Part(ArchiveMarks.Span span, @Nullable Long position, long arrivedAt, Horizons horizons) {
+    record Part(ArchiveMarks.Span span, @Nullable Long position, long arrivedAt, long barsChangedAt) {
         static Part read(ByteReader in) {
             var span = new ArchiveMarks.Span(in.smallVarint(), in.varint(), in.varint());
-            return new Part(span, in.optional(ByteReader::varint), in.varint(), Horizons.read(in));
+            return new Part(span, in.optional(ByteReader::varint), in.varint(), in.varint());
         }
 
         void writeTo(ByteWriter out) {
             out.varint(span.tenant()).varint(span.from()).varint(span.through());
             out.optional(position, (number, item) -> item.varint(number)).varint(arrivedAt);
-            horizons.writeTo(out);
+            out.varint(barsChangedAt);
         }
     }
 
@@ -106,7 +105,7 @@ final class LogSurvey {
                 }
                 // The former home may have yet to archive its last records.
                 long unbrokenFrom = Math.max(gap, throughElsewhere < home.arrivedAt() ? home.arrivedAt() : 0);
-                homes.put(tenant, new Home(home.position(), gap, unbrokenFrom, through, home.horizons()));
+                homes.put(tenant, new Home(home.position(), gap, unbrokenFrom, through, home.barsChangedAt()));
             }
         }
     }

@@ -174,7 +174,7 @@ final class TenantBackup {
         return !isUnborn && context.loop().millis() - snapshots.failingSince > millis ? snapshots.failure : null;
     }
 
-    BackupStatus.Tenant status() {
+    BackupStatus.Tenant status(BarKeeper bars) {
         List<SavedSnapshot> saved = listing == null ? List.of() : listing.saved();
         SavedSnapshot newest = saved.isEmpty() ? null : saved.getLast();
         Long archivedTo = null;
@@ -185,6 +185,7 @@ final class TenantBackup {
                 tenant.name(),
                 home == null ? null : home.position(),
                 archivedTo,
+                bars.archivedTo(tenant.lineage().id(), home),
                 saved.isEmpty() ? null : saved.getFirst(),
                 newest,
                 snapshots.failure != null ? snapshots.failure : upkeep.failure);

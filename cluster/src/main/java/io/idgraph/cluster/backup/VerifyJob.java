@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Registers;
@@ -111,6 +112,11 @@ final class VerifyJob {
                             tenant -> isUnborn.test(tenant.lineage().id())))
                     .thenRun(() -> job.expect(tenants.size()))
                     .thenCompose(_ -> Sweep.over(tenants, this::checkSnapshots))
+                    .thenCompose(_ -> Sweep.over(
+                            tenants,
+                            tenant -> noting(new ArchivedBars(
+                                            archive, cluster, tenant.lineage().id())
+                                    .forEach(0, _ -> completedFuture(null)))))
                     .thenCompose(_ -> followLogs())
                     .thenCompose(_ -> LogObjectName.shards(archive, cluster))
                     .thenCompose(shards -> Sweep.over(shards, 1, this::checkObjects));

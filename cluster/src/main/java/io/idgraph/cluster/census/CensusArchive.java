@@ -1,8 +1,10 @@
 package io.idgraph.cluster.census;
 
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.ArchivedKeys;
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.logarchive.ArchivedLog;
@@ -63,7 +65,7 @@ final class CensusArchive {
                                 .thenApply(_ -> revoked.areComplete()));
     }
 
-    /** By lineage, the last positions in what these shards have forgotten archiving, and in these tenants' snapshots. */
+    /** By lineage, the last positions in what these shards have forgotten archiving, and in these tenants' snapshots and removals. */
     CompletableFuture<Map<Long, Long>> lastPositions(
             OpenCensus census, List<ShardReport> reports, List<TenantEntry> tenants) {
         if (!backups.setting().hasArchive()) {
@@ -78,7 +80,8 @@ final class CensusArchive {
                         backups.ownClusters(),
                         1,
                         cluster -> readLogs(archive, cluster, census, reports, found)
-                                .thenCompose(_ -> readSnapshots(archive, cluster, tenants, found)))
+                                .thenCompose(_ -> readSnapshots(archive, cluster, tenants, found))
+                                .thenCompose(_ -> readRemovals(archive, cluster, found)))
                 .thenApply(_ -> {
                     readFor = census.number();
                     lastPositions = found;
@@ -109,5 +112,15 @@ final class CensusArchive {
                         .thenAccept(listing -> listing.saved()
                                 .forEach(snapshot ->
                                         found.merge(tenant.lineage().id(), snapshot.position(), Math::max))));
+    }
+
+    /** A tenant that lacks one is set aside like any that lacks archived entries, and its recovery applies it. */
+    private static CompletableFuture<Void> readRemovals(Archive archive, long cluster, Map<Long, Long> found) {
+        return archive.list(Layout.removals(cluster))
+                .thenCompose(children -> Sweep.over(
+                        Layout.numbersAmong(children),
+                        lineage -> new ArchivedBars(archive, cluster, lineage)
+                                .lastPosition()
+                                .thenAccept(position -> found.merge(lineage, position, Math::max))));
     }
 }

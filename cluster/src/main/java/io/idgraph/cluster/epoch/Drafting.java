@@ -5,6 +5,7 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.epoch.EpochDraft;
 import io.idgraph.graph.epoch.EpochPlanner;
+import io.idgraph.graph.epoch.ErasurePlanner;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.Calls;
@@ -55,6 +56,15 @@ public record Drafting(LeaderContext context) {
                         request.list(batches, EventBatch::writeTo),
                         reply -> readDraft(reply, batches),
                         () -> draftHere(tenant, view, batches));
+    }
+
+    /** A search for unlisted pairs can take many rounds, so each has its own deadline. */
+    CompletableFuture<Optional<EpochDraft>> draft(TenantRef tenant, View view, ErasurePlanner planner) {
+        return Futures.attempt(() -> InquiryRunner.run(
+                planner,
+                (shard, question) -> context.questions()
+                        .forPlanner(tenant.id(), view, context.deadline())
+                        .ask(shard, question)));
     }
 
     private static Optional<EpochDraft> readDraft(ByteReader reply, List<EventBatch> batches) {

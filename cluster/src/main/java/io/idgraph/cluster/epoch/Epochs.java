@@ -11,6 +11,7 @@ import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Overlap;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.epoch.EpochDraft;
+import io.idgraph.graph.epoch.ErasurePlanner;
 import io.idgraph.graph.epoch.Lifts;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.rpc.Futures;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,20 +92,43 @@ public final class Epochs {
 
     /** Begins as many epochs as are worth having. Their writes are acknowledged once they have run here. */
     public void begin(HomeReplica home) {
-        int slices = home.view().placement().shards().size();
         while (!queue.isEmpty() && (isBusy() ? isWorthOverlapping() : isDue())) {
-            lastBegunAt = context.loop().millis();
-            List<Write.Part> parts =
-                    queue.take(Math.min(eventsMax, EVENTS_PER_SLICE * slices), BYTES_MAX, WEIGHT_MAX, home.spelling());
-            if (parts.isEmpty()) {
-                return;
+            if (!queue.hasErasures()) {
+                draft(home, take(home));
+            } else if (isBusy()) {
+                return; // No catching up finds what an erasure reads, so it waits for the epochs ahead.
+            } else {
+                draft(home, queue.among(write -> write.erases() || write.isUnrequested(), () -> take(home)));
+                draft(home, queue.among(write -> !write.erases(), () -> take(home)));
             }
-            View view = home.view();
-            List<EventBatch> batches = parts.stream().map(Write.Part::events).toList();
-            var result = new Drafting(context).draft(shard.id(), tenant.ref(), view, batches, isBusy(), begun++);
-            drafts.add(new Draft(parts, view.epoch(), result));
-            Futures.whenDone(result, turns, (_, _) -> advance(home));
         }
+    }
+
+    private List<Write.Part> take(HomeReplica home) {
+        int slices = home.view().placement().shards().size();
+        return queue.take(Math.min(eventsMax, EVENTS_PER_SLICE * slices), BYTES_MAX, WEIGHT_MAX, home.spelling());
+    }
+
+    private void draft(HomeReplica home, List<Write.Part> parts) {
+        if (parts.isEmpty()) {
+            return;
+        }
+        lastBegunAt = context.loop().millis();
+        View view = home.view();
+        List<EventBatch> batches = parts.stream().map(Write.Part::events).toList();
+        var drafting = new Drafting(context);
+        if (parts.stream().anyMatch(part -> part.write().erases())) {
+            var planner = new ErasurePlanner(home.rules(), view.placement(), batches, ErasurePlanner.HELD_PAIRS_MAX);
+            drafts.add(new Draft(parts, view.epoch(), drafting.draft(tenant.ref(), view, planner), planner::wayOut));
+        } else {
+            var result = drafting.draft(shard.id(), tenant.ref(), view, batches, isBusy(), begun++);
+            drafts.add(new Draft(
+                    parts,
+                    view.epoch(),
+                    result,
+                    () -> Lifts.before(batches.getFirst(), home.rules().position())));
+        }
+        Futures.whenDone(drafts.getLast().result(), turns, (_, _) -> advance(home));
     }
 
     /** Puts back the writes of every draft. None can go alone, since the next may hold the rest of a request. */
@@ -191,8 +216,8 @@ public final class Epochs {
             eventsMax = Math.max(1, events / 4);
             dropDrafts();
             if (events == 1) {
-                EventBatch lifts = Lifts.before(
-                        draft.parts().getFirst().events(), home.rules().position());
+                EventBatch lifts = draft.wayOut().get();
+                eventsMax = lifts.count();
                 var unrequested = new RequestPart(null, 0, lifts.count());
                 queue.addFirst(new Write(
                         lifts, unrequested, home.spelling(), context.loop().millis()));
@@ -253,5 +278,9 @@ public final class Epochs {
     }
 
     /** The slices answer with at least the epoch named. The result is empty if it would be too large. */
-    private record Draft(List<Write.Part> parts, long afterEpoch, CompletableFuture<Optional<EpochDraft>> result) {}
+    private record Draft(
+            List<Write.Part> parts,
+            long afterEpoch,
+            CompletableFuture<Optional<EpochDraft>> result,
+            Supplier<EventBatch> wayOut) {}
 }

@@ -13,6 +13,7 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.epoch.EpochPlan;
 import io.idgraph.graph.epoch.EpochPlanner;
+import io.idgraph.graph.epoch.ErasurePlanner;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.EventWeight;
@@ -55,28 +56,31 @@ public record LoneEpochs(LeaderContext context, Shard shard, TenantRef tenant, E
         List<EventBatch> batches = taken.stream()
                 .map(record -> Objects.requireNonNull(LogEntry.eventsOf(record)))
                 .toList();
-        return new Drafting(context)
-                .draft(shard.id(), tenant, view, batches, false, view.epoch())
-                .thenCompose(found -> {
-                    int events = taken.stream().mapToInt(HistoryRecord::weight).sum();
-                    if (found.isEmpty() && events == 1) {
-                        throw new ServiceException(
-                                Failure.TOO_LARGE,
-                                "the event after position " + view.position() + " needs the tenant on one shard");
-                    }
-                    if (found.isEmpty()) {
-                        return replay(home, view, records, Math.max(1, events / 4));
-                    }
-                    HistoryRecord first = taken.getFirst();
-                    var replayed = new ReplayedEpoch(
-                            first.before(),
-                            LogEntry.endOfIdGap(first),
-                            taken.stream().map(HistoryRecord::link).toList());
-                    var overlap = new Overlap(0, view.epoch(), found.get().footprint());
-                    ByteWriter body = EpochHeader.after(view).writeTo(replayed.writeTo(new ByteWriter()));
-                    body.add(found.get().plan()::writeTo).add(overlap::writeTo);
-                    return commit(home, Command.of(Command.Kind.REPLAY_EPOCH, tenant, body));
-                });
+        var drafting = new Drafting(context);
+        var draft = batches.stream().anyMatch(EventBatch::hasErasures)
+                ? drafting.draft(
+                        tenant, view, new ErasurePlanner(home.rules(), view.placement(), batches, Integer.MAX_VALUE))
+                : drafting.draft(shard.id(), tenant, view, batches, false, view.epoch());
+        return draft.thenCompose(found -> {
+            int events = taken.stream().mapToInt(HistoryRecord::weight).sum();
+            if (found.isEmpty() && events == 1) {
+                throw new ServiceException(
+                        Failure.TOO_LARGE,
+                        "the event after position " + view.position() + " needs the tenant on one shard");
+            }
+            if (found.isEmpty()) {
+                return replay(home, view, records, Math.max(1, events / 4));
+            }
+            HistoryRecord first = taken.getFirst();
+            var replayed = new ReplayedEpoch(
+                    first.before(),
+                    LogEntry.endOfIdGap(first),
+                    taken.stream().map(HistoryRecord::link).toList());
+            var overlap = new Overlap(0, view.epoch(), found.get().footprint());
+            ByteWriter body = EpochHeader.after(view).writeTo(replayed.writeTo(new ByteWriter()));
+            body.add(found.get().plan()::writeTo).add(overlap::writeTo);
+            return commit(home, Command.of(Command.Kind.REPLAY_EPOCH, tenant, body));
+        });
     }
 
     /** It ends before a policy, a leap or a gap in the IDs, since those come between epochs. */

@@ -22,14 +22,16 @@ import java.util.concurrent.CompletableFuture;
 record HistoryReader(HomeRouter router, GroupCalls groups) {
     CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int limit, long deadline) {
         return page(tenant, new HistoryRequest(HistoryRequest.Feed.LOG, after, limit), deadline)
-                .thenApply(page -> new HistoryPage<>(
-                        page.contentBytes(),
-                        () -> page.records().stream()
-                                .flatMap(record -> LogEntry.decode(record).stream())
-                                .filter(entry -> entry.position() > after)
-                                .limit(limit)
-                                .toList(),
-                        position -> page.digestAt(HistoryRequest.Feed.LOG, position)));
+                .thenCompose(page -> Concealment.of(router, tenant, page.records(), deadline)
+                        .thenApply(concealment -> new HistoryPage<>(
+                                page.contentBytes(),
+                                () -> page.records().stream()
+                                        .flatMap(record -> LogEntry.decode(record).stream())
+                                        .filter(entry -> entry.position() > after)
+                                        .limit(limit)
+                                        .map(concealment::shown)
+                                        .toList(),
+                                position -> page.digestAt(HistoryRequest.Feed.LOG, position))));
     }
 
     CompletableFuture<HistoryPage<Change>> changes(

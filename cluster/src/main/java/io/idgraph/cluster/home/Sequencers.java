@@ -45,6 +45,10 @@ public final class Sequencers {
         context.loop().every(TICK_MILLIS, () -> terms.values().forEach(this::tick));
     }
 
+    public SweepPace sweeps() {
+        return sweepPace;
+    }
+
     public void leadershipChanged(Shard shard, boolean leading) {
         Term ended = leading ? terms.put(shard.id(), new Term(shard)) : terms.remove(shard.id());
         if (ended != null) {

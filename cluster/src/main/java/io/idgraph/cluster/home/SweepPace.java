@@ -5,7 +5,7 @@ import io.idgraph.rpc.Futures;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives turns, in order of asking, to the searches of all tenants whose homes a node leads. */
-final class SweepPace {
+public final class SweepPace {
     /** A step reads for about a millisecond. */
     private static final long MILLIS_PER_STEP = 10;
 
@@ -13,6 +13,8 @@ final class SweepPace {
 
     private final Loop loop;
     private long freeAt = Long.MIN_VALUE;
+    private long finished;
+    private long named;
 
     SweepPace(Loop loop) {
         this.loop = loop;
@@ -26,6 +28,19 @@ final class SweepPace {
     }
 
     void charge(int removals) {
+        named += removals;
         freeAt = Math.max(freeAt, loop.millis()) + removals / REMOVALS_PER_MILLI;
+    }
+
+    void noteFinished() {
+        finished++;
+    }
+
+    public long sweepsFinished() {
+        return finished;
+    }
+
+    public long identifiersNamed() {
+        return named;
     }
 }

@@ -1,16 +1,11 @@
 package io.idgraph.cluster.home;
 
-import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
-import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.sweep.SweepSearch;
 import io.idgraph.graph.table.Keys;
-import io.idgraph.rpc.Failure;
-import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.Map;
 import java.util.Set;
@@ -35,9 +30,10 @@ final class Sweeper {
     private final TenantReplica tenant;
     private final Sequencer sequencer;
     private final SweepPace pace;
+    private final Concealer concealer;
 
     private Map<String, Integer> daysByType = Map.of();
-    private @Nullable Sweep sweep;
+    private @Nullable PacedSearch sweep;
     private CompletableFuture<?> barring = CompletableFuture.completedFuture(null);
     private long nextAtMillis;
     private long nextAtIdentifiers;
@@ -47,10 +43,12 @@ final class Sweeper {
         this.tenant = tenant;
         this.sequencer = sequencer;
         this.pace = pace;
+        concealer = new Concealer(context.loop(), tenant, sequencer, pace);
     }
 
     /** Called now and then. A step that has failed is taken up by the next call. */
     void look(HomeReplica home) {
+        concealer.look(home);
         followPolicy();
         if (sweep == null && isDue(home)) {
             begin(home.rules().policy());
@@ -64,7 +62,7 @@ final class Sweeper {
     void followPolicy() {
         HomeReplica home = tenant.ownership().active();
         if (home != null && !home.rules().policy().expireAfterDays().equals(daysByType)) {
-            close();
+            dropSweep();
             daysByType = home.rules().policy().expireAfterDays();
             nextAtMillis = Long.MIN_VALUE;
         }
@@ -84,11 +82,16 @@ final class Sweeper {
     }
 
     void close() {
-        barring.completeExceptionally(outdated());
-        Sweep ended = sweep;
+        concealer.close();
+        dropSweep();
+    }
+
+    private void dropSweep() {
+        barring.completeExceptionally(PacedSearch.outdated());
+        PacedSearch ended = sweep;
         sweep = null;
         if (ended != null) {
-            ended.queued.completeExceptionally(outdated());
+            ended.close();
         }
     }
 
@@ -110,81 +113,14 @@ final class Sweeper {
             return; // A horizon never falls, so no single clock may set one.
         }
         long firstKey = context.loop().random().nextLong(Keys.END);
-        sweep = new Sweep(new SweepSearch(policy, SweepSearch.horizonsAt(policy, present), firstKey));
+        var search = new SweepSearch(policy, SweepSearch.horizonsAt(policy, present), firstKey);
+        sweep = new PacedSearch(tenant, sequencer, pace, search::nextStep, search::isDone, this::end);
         nextAtMillis = context.loop().millis() + INTERVAL_MILLIS;
     }
 
-    private static ServiceException outdated() {
-        return new ServiceException(Failure.OVERTAKEN, "the leader or the policy has changed");
-    }
-
-    private final class Sweep {
-        private final SweepSearch search;
-        private @Nullable EventBatch unsaved;
-        private CompletableFuture<?> queued = CompletableFuture.completedFuture(null);
-        private boolean hasBegun;
-        private boolean inStep;
-
-        Sweep(SweepSearch search) {
-            this.search = search;
-        }
-
-        /** The first step reads nothing and raises the horizons, so it waits for no other tenant. */
-        void resume() {
-            if (inStep) {
-                return;
-            }
-            inStep = true;
-            CompletableFuture<Void> turn = hasBegun ? pace.nextTurn() : CompletableFuture.completedFuture(null);
-            hasBegun = true;
-            Futures.whenDone(turn.thenCompose(_ -> find()).thenCompose(this::save), (_, thrown) -> {
-                inStep = false;
-                if (thrown == null && equals(sweep)) {
-                    unsaved = null;
-                    goOn();
-                }
-            });
-        }
-
-        private void goOn() {
-            HomeReplica home = tenant.ownership().active();
-            if (search.isDone() && home != null) {
-                long left = home.rules().counts().identifiers();
-                nextAtIdentifiers = left + Math.max(GROWTH_MIN, left / GROWTH_DIVISOR);
-                sweep = null;
-            } else {
-                resume();
-            }
-        }
-
-        private CompletableFuture<EventBatch> find() {
-            return unsaved != null
-                    ? CompletableFuture.completedFuture(unsaved)
-                    : tenant.homeAtLeast(0).thenCompose(_ -> sequencer.inquire(requireHome(), search::nextStep));
-        }
-
-        private CompletableFuture<?> save(EventBatch entries) {
-            HomeReplica home = requireHome();
-            if (entries.count() == 0) {
-                return CompletableFuture.completedFuture(null);
-            }
-            unsaved = entries;
-            int named = 0;
-            for (EventCursor entry = entries.cursor(); entry.next(); ) {
-                named += entry.identifierCount();
-            }
-            pace.charge(named);
-            Write write = sequencer.append(home, entries);
-            queued = write.result();
-            return queued;
-        }
-
-        private HomeReplica requireHome() {
-            HomeReplica home = tenant.ownership().active();
-            if (home == null || !equals(sweep)) {
-                throw outdated();
-            }
-            return home;
-        }
+    private void end(HomeReplica home) {
+        long left = home.rules().counts().identifiers();
+        nextAtIdentifiers = left + Math.max(GROWTH_MIN, left / GROWTH_DIVISOR);
+        sweep = null;
     }
 }

@@ -2,11 +2,11 @@ package io.idgraph.cluster.recovery;
 
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.RecoveryRequest;
-import io.idgraph.cluster.archive.ArchivedHorizons;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.LogSource;
 import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.cluster.replay.LaterBars;
 import io.idgraph.cluster.replay.Replay;
 import io.idgraph.cluster.snapshot.NewEras;
 import io.idgraph.cluster.snapshot.Patience;
@@ -21,7 +21,6 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
-import io.idgraph.graph.state.Horizons;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
@@ -99,7 +98,8 @@ final class Recovery {
             Policy policy = Objects.requireNonNullElse(remains.policy(), known);
             end = remains.furthest();
             return makeStandIn(1, 0)
-                    .thenCompose(made -> open(made, Math.max(end, furthestOnRecord()), _ -> policy, false));
+                    .thenCompose(made ->
+                            open(made, Math.max(end, furthestOnRecord()), _ -> policy, false, laterBars(0, remains)));
         });
     }
 
@@ -133,7 +133,10 @@ final class Recovery {
                                     made,
                                     Math.max(plan.furthest(), plan.remains().furthest()),
                                     Objects::requireNonNull,
-                                    !plan.isWhole()));
+                                    !plan.isWhole(),
+                                    plan.isWhole()
+                                            ? CompletableFuture.completedFuture(LaterBars.NONE)
+                                            : laterBars(end, plan.remains())));
                 });
     }
 
@@ -246,10 +249,13 @@ final class Recovery {
     }
 
     private CompletableFuture<RecoveryProgress> open(
-            TenantEntry made, long furthest, Function<@Nullable Policy, Policy> policy, boolean keepsOld) {
+            TenantEntry made,
+            long furthest,
+            Function<@Nullable Policy, Policy> policy,
+            boolean keepsOld,
+            CompletableFuture<LaterBars> later) {
         return eraPast(Math.max(furthest, end))
-                .thenCompose(era ->
-                        laterHorizons(keepsOld).thenCompose(horizons -> replay.finish(made, era, horizons, policy)))
+                .thenCompose(era -> later.thenCompose(bars -> replay.finish(made, era, bars, policy)))
                 .thenCompose(last -> patience.with(() -> standIns.replace(
                                 made, tenant.id(), last.policy().partitions(), keepsOld, context.deadline()))
                         .thenApply(_ -> {
@@ -258,14 +264,10 @@ final class Recovery {
                         }));
     }
 
-    /** What has expired in the lost positions must not come back. */
-    private CompletableFuture<Horizons> laterHorizons(boolean losesPositions) {
-        if (!losesPositions || archived == null) {
-            return CompletableFuture.completedFuture(Horizons.NONE);
-        }
-        long cluster = archived.snapshot().id().cluster();
-        return patience.with(new ArchivedHorizons(
-                archived.archive(), cluster, tenant.lineage().id())::fetch);
+    /** What was removed in the lost positions must not come back. */
+    private CompletableFuture<LaterBars> laterBars(long kept, Remains remains) {
+        return new RemainingBars(context, patience, archives, tenant)
+                .after(kept, request.freesFirst() ? null : remains.home());
     }
 
     /** What came from the archive may lack positions that no shard knows of, so it leaps as a restore does. */

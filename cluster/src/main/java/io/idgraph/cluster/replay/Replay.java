@@ -1,5 +1,6 @@
 package io.idgraph.cluster.replay;
 
+import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.history.LogSource;
@@ -44,11 +45,11 @@ public record Replay(Loop loop, GroupCalls groups) {
      * Logs the policy again beyond a leap, so that nothing which the source gave out comes again, and marks the stand-in
      * as finished.
      *
-     * @param horizons what they cover is expired past the leap, before anyone can read it
+     * @param later what they cover is removed past the leap, before anyone can read it
      * @param policy takes the stand-in's, which is null if nothing was loaded or replayed
      */
     public CompletableFuture<Finished> finish(
-            TenantEntry standIn, long era, Horizons horizons, Function<@Nullable Policy, Policy> policy) {
+            TenantEntry standIn, long era, LaterBars later, Function<@Nullable Policy, Policy> policy) {
         return send(standIn, List.of(), List.of()).thenCompose(reached -> {
             var last = new Finished(Leap.firstPositionIn(era, reached.position()), policy.apply(reached.policy()));
             var record = new HistoryRecord(
@@ -57,10 +58,27 @@ public record Replay(Loop loop, GroupCalls groups) {
                     1,
                     LogEntry.encode(last.policy(), false).reader());
             return sendLast(standIn, record, reached.position())
-                    .thenCompose(_ -> sweep(standIn, horizons))
+                    .thenCompose(_ -> remove(standIn, later))
                     .thenCompose(_ -> call(standIn, Method.FINISH_STAND_IN, out -> out.varint(last.position())))
                     .thenApply(_ -> last);
         });
+    }
+
+    private CompletableFuture<Void> remove(TenantEntry standIn, LaterBars later) {
+        Horizons[] highest = {Horizons.NONE};
+        return Sweep.over(
+                        later.sources(),
+                        1,
+                        source -> source.forEach(later.after(), bars -> {
+                            highest[0] = highest[0].raisedTo(bars.horizons());
+                            return bars.floors().isEmpty()
+                                    ? CompletableFuture.completedFuture(null)
+                                    : call(
+                                            standIn,
+                                            Method.BAR_STAND_IN,
+                                            out -> bars.writeTo(out.varint(later.after())));
+                        }))
+                .thenCompose(_ -> sweep(standIn, highest[0]));
     }
 
     private CompletableFuture<Void> sweep(TenantEntry standIn, Horizons horizons) {

@@ -17,6 +17,8 @@ import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.state.Bars;
+import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.sweep.SweepSearch;
 import io.idgraph.rpc.Calls;
@@ -31,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Expires what later horizons cover in a restored tenant, before it opens. A sweep goes on between the calls that ask for
+ * Removes what later floors and horizons cover in a restored tenant, before it opens. A sweep goes on between the calls that ask for
  * it. One that fails is forgotten, so that the next call starts again and misses nothing.
  */
 final class StandInSweeps {
@@ -48,6 +50,16 @@ final class StandInSweeps {
 
     /** The answer says whether the sweep is done. */
     void serve(Calls calls) {
+        calls.serve(Method.BAR_STAND_IN, (_, in) -> {
+            var log = new Log(shards.leader(in.smallVarint()), TenantRef.read(in));
+            long keptThrough = in.varint();
+            Bars bars = Bars.read(in);
+            return log.whenStill(tenant -> {
+                        Home home = tenant.ownership().require().rules();
+                        return log.append(bars.entriesFor(home.erasures(), keptThrough, home.position()));
+                    })
+                    .thenApply(_ -> new ByteWriter());
+        });
         calls.serve(Method.SWEEP_STAND_IN, (_, in) -> {
             Shard shard = shards.leader(in.smallVarint());
             var standIn = TenantRef.read(in);
@@ -58,7 +70,7 @@ final class StandInSweeps {
                 if (sweep == null) {
                     var search =
                             new SweepSearch(tenant.ownership().require().rules().policy(), horizons, 0);
-                    sweep = new Sweep(shard, standIn, search);
+                    sweep = new Sweep(new Log(shard, standIn), search);
                     byStandIn.put(standIn.id(), sweep);
                     sweep.step();
                 }
@@ -72,7 +84,7 @@ final class StandInSweeps {
         Futures.forward(sweep.ended, waited);
         return waited.whenComplete((_, _) -> {
                     if (sweep.ended.isDone()) {
-                        byStandIn.remove(sweep.standIn.id(), sweep);
+                        byStandIn.remove(sweep.log.standIn.id(), sweep);
                     }
                 })
                 .thenApply(_ -> new ByteWriter().bool(sweep.ended.isDone()));
@@ -83,29 +95,39 @@ final class StandInSweeps {
     }
 
     private final class Sweep {
-        private final Shard shard;
-        private final TenantRef standIn;
+        private final Log log;
         private final SweepSearch search;
-        private final LoneEpochs epochs;
         private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
-        Sweep(Shard shard, TenantRef standIn, SweepSearch search) {
-            this.shard = shard;
-            this.standIn = standIn;
+        Sweep(Log log, SweepSearch search) {
+            this.log = log;
             this.search = search;
-            epochs = new LoneEpochs(context, shard, standIn, new EpochSender(context, shard, standIn));
         }
 
         void step() {
-            Futures.whenDone(whenStill(this::find).thenCompose(this::append), (_, thrown) -> {
-                if (thrown != null) {
-                    ended.completeExceptionally(thrown);
-                } else if (search.isDone()) {
-                    ended.complete(null);
-                } else {
-                    context.loop().execute(this::step);
-                }
-            });
+            Futures.whenDone(
+                    log.whenStill(tenant -> log.find(tenant, search)).thenCompose(log::append), (_, thrown) -> {
+                        if (thrown != null) {
+                            ended.completeExceptionally(thrown);
+                        } else if (search.isDone()) {
+                            ended.complete(null);
+                        } else {
+                            context.loop().execute(this::step);
+                        }
+                    });
+        }
+    }
+
+    /** Reads a stand-in, and adds to its log. */
+    private final class Log {
+        private final Shard shard;
+        private final TenantRef standIn;
+        private final LoneEpochs epochs;
+
+        Log(Shard shard, TenantRef standIn) {
+            this.shard = shard;
+            this.standIn = standIn;
+            epochs = new LoneEpochs(context, shard, standIn, new EpochSender(context, shard, standIn));
         }
 
         /** Once the slices have every epoch. */
@@ -118,7 +140,7 @@ final class StandInSweeps {
         }
 
         /** The home's shard takes no questions about an unfinished tenant, so its part is read in place. */
-        private CompletableFuture<EventBatch> find(TenantReplica tenant) {
+        private CompletableFuture<EventBatch> find(TenantReplica tenant, SweepSearch search) {
             HomeReplica home = tenant.ownership().require();
             var point = ReadPoint.awaiting(home.publish(home.view()));
             var here = SliceQuestions.inPlace(tenant, home);

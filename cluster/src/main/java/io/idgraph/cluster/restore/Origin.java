@@ -1,14 +1,12 @@
 package io.idgraph.cluster.restore;
 
 import io.idgraph.cluster.archive.Archive;
-import io.idgraph.cluster.archive.ArchivedHorizons;
+import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotListing;
-import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.cluster.state.Leap;
-import io.idgraph.graph.state.Horizons;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -24,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  * @param hasLog false for a lone snapshot
  * @param eraOnRecord the highest that its snapshots show
  * @param furthest the position of its newest snapshot
- * @param horizons the highest that the latest tenant and its forebears have had
+ * @param bars those of its forebears, and last of the latest tenant
  */
 record Origin(
         SnapshotManifest snapshot,
@@ -32,7 +30,7 @@ record Origin(
         boolean hasLog,
         long eraOnRecord,
         long furthest,
-        Horizons horizons) {
+        List<ArchivedBars> bars) {
     private record Candidate(Registers.Source source, SavedSnapshot snapshot) {}
 
     /**
@@ -64,23 +62,18 @@ record Origin(
                     .filter(candidate -> candidate.snapshot().position() <= to)
                     .findFirst()
                     .orElseThrow(() -> noSnapshot(positions));
-            List<Horizons> horizons = new ArrayList<>();
-            return Sweep.over(
-                            line,
-                            source -> new ArchivedHorizons(
-                                            archive,
-                                            source.cluster(),
-                                            source.lineage().id())
-                                    .fetch()
-                                    .thenAccept(horizons::add))
-                    .thenCompose(_ -> SnapshotManifest.fetch(archive, best.snapshot()))
+            List<ArchivedBars> bars = line.reversed().stream()
+                    .map(source -> new ArchivedBars(
+                            archive, source.cluster(), source.lineage().id()))
+                    .toList();
+            return SnapshotManifest.fetch(archive, best.snapshot())
                     .thenApply(manifest -> new Origin(
                             manifest,
                             latest,
                             !best.source().isLone(),
                             Math.max(manifest.head().era(), Leap.eraOf(positions.getMax())),
                             positions.getMax(),
-                            horizons.stream().reduce(Horizons.NONE, Horizons::raisedTo)));
+                            bars));
         });
     }
 

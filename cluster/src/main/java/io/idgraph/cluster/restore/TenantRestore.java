@@ -4,6 +4,7 @@ import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.logarchive.ArchivedRun;
+import io.idgraph.cluster.replay.LaterBars;
 import io.idgraph.cluster.replay.Replay;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.snapshot.SnapshotLoader;
@@ -174,7 +175,10 @@ final class TenantRestore {
                     reached = position;
                     requireEnd(position);
                     return replay.finish(
-                            made, era, origin.horizons(), policy -> withPartitions(Objects.requireNonNull(policy)));
+                            made,
+                            era,
+                            LaterBars.in(origin.bars(), position),
+                            policy -> withPartitions(Objects.requireNonNull(policy)));
                 })
                 .exceptionallyCompose(thrown -> context.directory().cachedTenant(made.id()) == null
                         ? ServiceException.failed(

@@ -150,6 +150,8 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
          * The last move and the epoch that a census found here, and the {@code Standing} of the later home. It replaces
          * {@link #GIVE_WAY}, which only release 0.4.0 logged.
          */
-        YIELD
+        YIELD,
+        /** The position through which erasures have left no text in retracted pairs. */
+        CONCEALED
     }
 }

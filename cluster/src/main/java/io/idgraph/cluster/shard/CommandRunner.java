@@ -151,6 +151,7 @@ final class CommandRunner {
             case WRITE_SET -> slice.receive(Chunk.read(body), ownership.active() != null);
             case REPAIRS_DONE -> ownership.require().rules().repairsDone(body);
             case REPAIRED_BEFORE -> ownership.require().rules().repairs().dropSplitsBefore(body.varint());
+            case CONCEALED -> ownership.require().rules().erasures().noteConcealed(body.varint());
             case MOVE_GIANT_LINE -> ownership.require().rules().giantLine().moveTo(body.smallVarint());
             case REFILL_LARGEST -> ownership.require().rules().refillLargest(TopListRefill.Page.read(body));
             case HAND_OVER -> ownership.handOver(EpochHeader.read(body), slice);

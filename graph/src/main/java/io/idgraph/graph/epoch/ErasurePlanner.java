@@ -1,5 +1,6 @@
 package io.idgraph.graph.epoch;
 
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
@@ -26,12 +27,15 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.OpHash;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -42,8 +46,7 @@ import java.util.stream.IntStream;
 
 /**
  * Gathers what the rules read for erasures: the targets' profiles, their held pairs, and the profiles at the other ends.
- * The epoch may have no other events, and none may run before it. Erasures only take away, so what each finds now covers
- * what it will find in its turn. The result is empty if they must be planned fewer at a time, or one after {@link #wayOut}.
+ * No other epoch may run before this one, and none of its links is settled. The result is empty if they must be planned fewer at a time, or one after {@link #wayOut}.
  */
 public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>> {
     /** Keeps an epoch short. A replay has no way out, and so takes as many as fit. */
@@ -67,10 +70,17 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
     private final Map<Long, List<Long>> candidates = new TreeMap<>();
     private final Set<Long> handles = new HashSet<>();
 
-    /** The identifiers of the erasures that are no duplicates, by key. */
-    private final Map<Long, List<Named>> named = new HashMap<>();
+    private final Set<Long> pairKeys = new HashSet<>();
 
-    private final Map<Long, List<Named>> namedByHandle = new HashMap<>();
+    /** The erasures that are no duplicates. */
+    private final List<Event> erasures = new ArrayList<>();
+
+    /** The other events, by their identifiers' keys. */
+    private final Map<Long, List<Event>> others = new HashMap<>();
+
+    /** Whether a block or a part may turn a target's links into held pairs first. */
+    private boolean mayHoldLinks;
+
     private long bytes;
     private boolean tooLarge;
 
@@ -124,44 +134,86 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
         return reads.result();
     }
 
-    private void probe(EventCursor event) {
-        OpHash op = Rules.opHash(keys, event);
-        List<Identifier> identifiers = event.event().identifiers();
-        boolean alone = event.is(Flags.ONLY_NAMED);
-        copy(Table.OPS, op.key(), _ -> {});
+    private void probe(EventCursor cursor) {
+        Event event = cursor.event();
+        List<Identifier> identifiers = event.identifiers();
+        for (int i = 0; i < identifiers.size(); i++) {
+            copyIndex(identifiers.get(i));
+            for (int other = 0; other < i; other++) {
+                copyPair(Pair.of(identifiers.get(other), identifiers.get(i)));
+            }
+        }
+        if (event.op().isRemembered()) {
+            copy(Table.OPS, Rules.opHash(keys, cursor).key(), _ -> {});
+        }
+        if (event.op() != Op.ERASE) {
+            identifiers.forEach(each ->
+                    others.computeIfAbsent(keyOf(each), _ -> new ArrayList<>()).add(event));
+            return;
+        }
+        OpHash op = Rules.opHash(keys, cursor);
         rounds.askOwnerOf(op.key(), ReadOp.HAS_OP, (in, _) -> {
                     if (!in.bool()) {
-                        identifiers.forEach(each -> named.computeIfAbsent(keyOf(each), _ -> new ArrayList<>())
-                                .add(new Named(each, alone)));
+                        erasures.add(event);
                     }
                 })
                 .i64(op.high())
                 .i64(op.low());
-        identifiers.forEach(this::copyIndex);
     }
 
     private void fetchTargets() {
         if (home.position() != rounds.position) { // Another leader's epoch is changing the giants.
             throw new OvertakenException();
         }
-        candidates.forEach((key, found) -> named.getOrDefault(key, List.of())
-                .forEach(each -> found.forEach(handle -> namedByHandle
-                        .computeIfAbsent(handle, _ -> new ArrayList<>())
-                        .add(each))));
         ProfileReader giants = new ProfileReader();
-        namedByHandle.forEach((handle, seekers) -> {
-            copyProfile(handle, record -> findHolders(Profile.read(keys, record), seekers));
+        seekersByHandle().forEach((handle, seekers) -> {
+            copyProfile(handle, record -> {
+                Profile profile = Profile.read(keys, record);
+                findHolders(profile, seekers);
+                IntStream.range(0, mayHoldLinks ? profile.size() : 0)
+                        .forEach(member -> copyIndex(profile.members().get(member)));
+            });
             if (Slice.isGiant(handle) && giants.look(home.giants(), handle)) {
+                tooLarge |= mayHoldLinks;
                 findHolders(giants.unpack(new Profile(keys)), seekers);
             }
         });
     }
 
+    /** The targets, and all that the other events could merge with them. */
+    private Map<Long, List<Named>> seekersByHandle() {
+        Map<Long, List<Long>> keysByHandle = new HashMap<>();
+        candidates.forEach((key, found) -> found.forEach(handle ->
+                keysByHandle.computeIfAbsent(handle, _ -> new ArrayList<>()).add(key)));
+        Deque<Named> waiting = new ArrayDeque<>();
+        erasures.forEach(event ->
+                event.identifiers().forEach(each -> waiting.add(new Named(each, event.is(Flags.ONLY_NAMED)))));
+        Map<Long, List<Named>> seekers = new TreeMap<>();
+        for (Named next = waiting.poll(); next != null; next = waiting.poll()) {
+            addOthersAt(keyOf(next.identifier), waiting);
+            for (long handle : candidates.getOrDefault(keyOf(next.identifier), List.of())) {
+                if (!seekers.containsKey(handle)) {
+                    keysByHandle.getOrDefault(handle, List.of()).forEach(key -> addOthersAt(key, waiting));
+                }
+                seekers.computeIfAbsent(handle, _ -> new ArrayList<>()).add(next);
+            }
+        }
+        return seekers;
+    }
+
+    private void addOthersAt(long key, Deque<Named> waiting) {
+        for (Event event : Objects.requireNonNullElse(others.remove(key), List.<Event>of())) {
+            mayHoldLinks |= event.op() == Op.BLOCK || event.op() == Op.PART;
+            event.identifiers().forEach(each -> waiting.add(new Named(each, false)));
+        }
+    }
+
     private void findHolders(Profile record, List<Named> seekers) {
+        Set<Long> searched = new HashSet<>();
         for (Named seeker : seekers) {
             int found = record.members().indexOf(seeker.identifier);
             Profile profile = found == IdentifierList.ABSENT ? null : record.holderOf(found);
-            if (profile != null && profile.heldEnds() > 0) {
+            if (profile != null && profile.heldEnds() > 0 && (seeker.alone || searched.add(profile.id()))) {
                 IntStream targets = seeker.alone
                         ? IntStream.of(found)
                         : IntStream.range(0, profile.members().slots()).filter(profile::has);
@@ -211,7 +263,7 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
 
     private void probePartners() {
         for (Pair pair : tooLarge ? Set.<Pair>of() : heldPairs) {
-            copy(Table.PAIRS, pair.key(keys), _ -> {});
+            copyPair(pair);
             copyIndex(pair.a());
             copyIndex(pair.b());
         }
@@ -220,6 +272,12 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
     private void fetchPartners() {
         if (!tooLarge) {
             candidates.values().forEach(found -> found.forEach(handle -> copyProfile(handle, _ -> {})));
+        }
+    }
+
+    private void copyPair(Pair pair) {
+        if (pairKeys.add(pair.key(keys))) {
+            copy(Table.PAIRS, pair.key(keys), _ -> {});
         }
     }
 

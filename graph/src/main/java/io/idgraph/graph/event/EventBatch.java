@@ -120,6 +120,15 @@ public final class EventBatch {
         return (bytes[offset] & 1) != 0;
     }
 
+    public boolean hasErasures() {
+        for (EventCursor event = cursor(); event.next(); ) {
+            if (event.op() == Op.ERASE) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public EventCursor cursor() {
         return cursor(0);
     }

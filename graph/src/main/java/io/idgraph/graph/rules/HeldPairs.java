@@ -59,7 +59,7 @@ final class HeldPairs {
         event.steps().once(() -> dropUnlisted(member, 0, watcher));
     }
 
-    /** What earlier editions did not list is found only by reading the whole pair table. */
+    /** Reads the whole pair table for what earlier editions did not list, and what the present epoch has filed. */
     private void dropUnlisted(End member, long fromKey, Watcher watcher) {
         if (member.partners().held() == 0 || fromKey == Keys.END) {
             return;
@@ -118,7 +118,7 @@ final class HeldPairs {
 
     private void drop(End member, End partner, Watcher watcher) {
         Claim claim = claims.of(member, partner);
-        if (claim != null) { // An epoch's copy of a page still has those that its earlier events have erased.
+        if (claim != null && claim.isHeld()) { // An epoch's copy of a page is from before its events.
             watcher.dropping(partner, claim.mark());
             claims.drop(member, partner, claim);
             partnerRate.recount(partner, 0);

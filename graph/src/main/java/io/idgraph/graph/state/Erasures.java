@@ -7,12 +7,16 @@ import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Fingerprint;
+import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * link has one more key to look up in the slices.
  */
 public final class Erasures {
+    private static final int RECENT_MAX = 1 << 15;
+
     private final Slice table;
     private final Counters counters;
     private final Blocklist blocklist;
@@ -29,6 +35,11 @@ public final class Erasures {
     private long latest;
     private long lastMention;
     private long concealedThrough;
+
+    // Not stored: the changes after a position, which spare most walks the whole table.
+    private final LongArrayList recentKeys = new LongArrayList(0);
+    private final LongArrayList recentPositions = new LongArrayList(0);
+    private long recentAfter;
 
     Erasures(Slice table, Counters counters, Blocklist blocklist) {
         this.table = table;
@@ -109,9 +120,24 @@ public final class Erasures {
         return floors;
     }
 
-    /** Visits floors as {@link Slice#walk} visits keys. */
-    public long walk(long fromKey, int aboutCount, Consumer<Floor> visitor) {
-        return table.walk(Table.PAIRS, fromKey, aboutCount, key -> floorsAt(key).forEach(visitor));
+    /** Visits the floors that have changed after a position, as {@link Slice#walk} visits keys. */
+    public long walkChanged(long after, long fromKey, int aboutCount, Consumer<Floor> visitor) {
+        LongConsumer visit = key -> floorsAt(key).stream()
+                .filter(floor -> floor.changedAt() > after)
+                .forEach(visitor);
+        if (after < recentAfter) {
+            return table.walk(Table.PAIRS, fromKey, aboutCount, visit);
+        }
+        long[] keys = IntStream.range(0, recentKeys.size())
+                .filter(i -> recentPositions.getLong(i) > after)
+                .mapToLong(recentKeys::getLong)
+                .filter(key -> key >= fromKey)
+                .sorted()
+                .distinct()
+                .limit(aboutCount + 1L)
+                .toArray();
+        Arrays.stream(keys).limit(aboutCount).forEach(visit);
+        return keys.length > aboutCount ? keys[aboutCount] : Keys.END;
     }
 
     /** For an identifier that is no member, or is about to be removed. A suppression stays. */
@@ -185,6 +211,10 @@ public final class Erasures {
         return leftOut;
     }
 
+    long bytes() {
+        return 2L * Long.BYTES * recentKeys.elements().length;
+    }
+
     void writeTo(ByteWriter out) {
         out.zigzag(highestFloor).varint(suppressed).varint(first).varint(latest);
         out.varint(lastMention).varint(concealedThrough);
@@ -197,11 +227,19 @@ public final class Erasures {
         latest = in.varint();
         lastMention = in.varint();
         concealedThrough = in.varint();
+        recentAfter = counters.barsChangedAt;
     }
 
     private void put(Floor floor) {
         highestFloor = Math.max(highestFloor, floor.ts());
         counters.noteBar(floor.ts(), floor.changedAt());
+        if (recentKeys.size() == RECENT_MAX) {
+            recentAfter = recentPositions.getLong(RECENT_MAX / 2);
+            recentKeys.removeElements(0, RECENT_MAX / 2);
+            recentPositions.removeElements(0, RECENT_MAX / 2);
+        }
+        recentKeys.add(floor.of().key());
+        recentPositions.add(counters.position);
         table.putPair(
                 floor.of().key(),
                 nameOf(floor.of()),

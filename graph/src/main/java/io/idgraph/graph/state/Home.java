@@ -352,7 +352,7 @@ public final class Home implements AutoCloseable {
     }
 
     public long bytes() {
-        return giants.bytes() + spareGiant.bytes() + blocklist.bytes() + repairs.bytes();
+        return giants.bytes() + spareGiant.bytes() + blocklist.bytes() + repairs.bytes() + erasures.bytes();
     }
 
     @Override

@@ -153,8 +153,10 @@ class EpochTest {
                     submit(crowdAround(sent.getLast()));
                 }
                 erase(
-                        Stream.generate(() -> erasure(sent.size() / 4L, identifiers))
-                                .limit(1 + random.nextInt(3))
+                        Stream.generate(() -> random.nextInt(4) == 0
+                                        ? erasure(sent.size() / 4L, identifiers)
+                                        : nextEvent(sent, identifiers))
+                                .limit(1 + random.nextInt(16))
                                 .toList(),
                         logged);
                 submit(List.of(new Event(

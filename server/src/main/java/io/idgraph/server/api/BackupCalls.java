@@ -124,6 +124,7 @@ record BackupCalls(BackupService backups) {
         number(json, "position", tenant.position());
         number(json, "archived_from", oldest == null ? null : oldest.position());
         number(json, "archived_to", tenant.archivedTo());
+        number(json, "removals_archived_to", tenant.removalsArchivedTo());
         number(json, "snapshot_position", newest == null ? null : newest.position());
         number(json, "snapshot_at", newest == null ? null : newest.id().begunMillis());
         json.writeStringField("error", tenant.error());

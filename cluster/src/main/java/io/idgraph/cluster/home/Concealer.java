@@ -1,0 +1,63 @@
+package io.idgraph.cluster.home;
+
+import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.graph.state.Erasures;
+import io.idgraph.graph.sweep.ConcealSearch;
+import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
+import io.idgraph.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Takes erased values out of a tenant's retracted pairs. Only the end of a pass is replicated, and purges wait for that. */
+final class Concealer {
+    /** A pass reads the whole pair table, so one serves many erasures. */
+    private static final long REST_MILLIS = 60_000;
+
+    private final Loop loop;
+    private final TenantReplica tenant;
+    private final Sequencer sequencer;
+    private final SweepPace pace;
+    private @Nullable PacedSearch pass;
+    private long restsUntil = Long.MIN_VALUE;
+
+    Concealer(Loop loop, TenantReplica tenant, Sequencer sequencer, SweepPace pace) {
+        this.loop = loop;
+        this.tenant = tenant;
+        this.sequencer = sequencer;
+        this.pace = pace;
+    }
+
+    /** Called now and then. */
+    void look(HomeReplica home) {
+        Erasures erasures = home.rules().erasures();
+        if (pass == null && erasures.concealedThrough() < erasures.latest() && loop.millis() >= restsUntil) {
+            var search = new ConcealSearch(erasures.latest());
+            pass = new PacedSearch(
+                    tenant,
+                    sequencer,
+                    pace,
+                    reads -> search.nextStep(
+                            reads, tenant.ownership().require().rules().erasures()),
+                    search::isDone,
+                    _ -> end(search));
+        }
+        if (pass != null) {
+            pass.resume();
+        }
+    }
+
+    void close() {
+        if (pass != null) {
+            pass.close();
+        }
+    }
+
+    private void end(ConcealSearch search) {
+        pass = null;
+        restsUntil = loop.millis() + REST_MILLIS;
+        Futures.detach(sequencer.commitExclusively(
+                Command.of(Command.Kind.CONCEALED, tenant.ref(), new ByteWriter().varint(search.through()))));
+    }
+}

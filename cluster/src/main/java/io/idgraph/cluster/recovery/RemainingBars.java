@@ -1,0 +1,73 @@
+package io.idgraph.cluster.recovery;
+
+import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivedBars;
+import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.replay.LaterBars;
+import io.idgraph.cluster.snapshot.Patience;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.BarsPage;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.state.Bars;
+import io.idgraph.graph.table.Keys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the horizons and floors of the positions that a recovery loses: in the archive, and at the home if that is left. */
+record RemainingBars(LeaderContext context, Patience patience, Archives archives, TenantEntry tenant) {
+    CompletableFuture<LaterBars> after(long position, @Nullable HomeRemains home) {
+        // Entries that a loss has left in doubt have positions beyond the lost ones.
+        long after = home == null || home.unearned() == 0 ? position : Math.min(position, home.certainPosition());
+        var archivedTo = new LongSummaryStatistics();
+        List<LaterBars.Source> sources = new ArrayList<>();
+        return patience.with(this::folders)
+                .thenCompose(folders -> Sweep.over(
+                        folders,
+                        1,
+                        folder -> patience.with(folder::lastPosition).thenAccept(last -> {
+                            sources.add(folder::forEach);
+                            archivedTo.accept(last);
+                        })))
+                .thenApply(_ -> {
+                    if (home != null) {
+                        boolean isBehind = archivedTo.getMax() > home.certainPosition();
+                        sources.add(isBehind ? 0 : sources.size(), (since, taker) -> fromHome(home, since, 0, taker));
+                    }
+                    return new LaterBars(after, sources);
+                });
+    }
+
+    /** Later clusters may have gone on from other restores, which is not this tenant's history. */
+    private CompletableFuture<List<ArchivedBars>> folders() {
+        if (!archives.setting().hasArchive()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        Archive archive = archives.open(archives.setting().url());
+        long own =
+                context.directory().backups().ownClusters().stream().findFirst().orElse(Long.MAX_VALUE);
+        return archive.clusters()
+                .thenApply(all -> all.stream()
+                        .filter(cluster -> cluster <= own)
+                        .map(cluster -> new ArchivedBars(
+                                archive, cluster, tenant.lineage().id()))
+                        .toList());
+    }
+
+    private CompletableFuture<Void> fromHome(
+            HomeRemains home, long after, long key, Function<Bars, CompletableFuture<?>> taker) {
+        return patience.with(() -> BarsPage.ask(
+                        context.groups(), new Address(home.shard(), tenant.id()), after, key, context.deadline()))
+                .thenCompose(page -> taker.apply(page.bars())
+                        .thenComposeAsync(
+                                _ -> page.nextKey() == Keys.END
+                                        ? CompletableFuture.completedFuture(null)
+                                        : fromHome(home, after, page.nextKey(), taker),
+                                context.loop()));
+    }
+}

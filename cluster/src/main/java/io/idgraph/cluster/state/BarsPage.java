@@ -1,0 +1,44 @@
+package io.idgraph.cluster.state;
+
+import io.idgraph.graph.state.Bars;
+import io.idgraph.graph.state.Floor;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.Method;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A home's horizons, and some of the floors that have changed there after a position.
+ *
+ * @param nextKey where the next page starts, or {@link Keys#END}
+ */
+public record BarsPage(Bars bars, long nextKey) {
+    private static final int FLOORS_SEEN_MAX = 1024;
+
+    public static BarsPage of(Home home, long after, long fromKey) {
+        List<Floor> floors = new ArrayList<>();
+        long nextKey = fromKey < 0 || fromKey >= Keys.END
+                ? Keys.END
+                : home.erasures().walkChanged(after, fromKey, FLOORS_SEEN_MAX, floors::add);
+        return new BarsPage(new Bars(home.horizons(), floors), nextKey);
+    }
+
+    /** A home answers even if it is set aside. */
+    public static CompletableFuture<BarsPage> ask(
+            GroupCalls groups, Address home, long after, long fromKey, long deadline) {
+        return groups.toLeader(
+                        home.shard(),
+                        Method.LIST_FLOORS,
+                        home.request().varint(after).varint(fromKey),
+                        deadline)
+                .thenApply(in -> new BarsPage(Bars.read(in), in.varint()));
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.add(bars::writeTo).varint(nextKey);
+    }
+}

@@ -1,0 +1,53 @@
+package io.idgraph.graph.state;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.table.Fingerprint;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Horizons and floors, which keep out what a tenant has removed. No way of going back may lose them. */
+public record Bars(Horizons horizons, List<Floor> floors) {
+    public static Bars read(ByteReader in) {
+        return new Bars(Horizons.read(in), in.list(Floor::read));
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.add(horizons::writeTo).list(floors, Floor::writeTo);
+    }
+
+    /**
+     * The entries that give these floors to a tenant which has gone back. Its profiles may differ from those that were
+     * erased, so they spare the other members. One that has its floor already may have come back since, and stays.
+     *
+     * @param keptThrough the position up to which the tenant has its own record of suppressions
+     */
+    public EventBatch entriesFor(Erasures erasures, long keptThrough, long position) {
+        Map<Fingerprint, Floor> latest = new LinkedHashMap<>();
+        floors.forEach(floor -> latest.put(floor.of(), floor));
+        String id = "auto-restore-" + position;
+        EventBatch.Builder entries = new EventBatch.Builder();
+        for (Floor floor : latest.values()) {
+            Floor own = erasures.floorOf(floor.of());
+            boolean isSuppressed = own != null && own.state() == Floor.State.SUPPRESSED;
+            boolean suppresses = own == null || floor.changedAt() > keptThrough
+                    ? floor.state() == Floor.State.SUPPRESSED
+                    : isSuppressed;
+            List<Identifier> named = List.of(floor.of().asIdentifier());
+            if (own == null || own.ts() < floor.ts() || (suppresses && !isSuppressed)) {
+                entries.add(new Event(
+                        Op.ERASE, id, floor.ts(), named, Flags.ONLY_NAMED | (suppresses ? Flags.SUPPRESS : 0)));
+            }
+            if (isSuppressed && !suppresses) {
+                entries.add(Op.UNSUPPRESS, id, 0, named);
+            }
+        }
+        return entries.build();
+    }
+}
