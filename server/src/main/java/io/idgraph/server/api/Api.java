@@ -33,6 +33,7 @@ public final class Api implements Application {
     private final Metrics metrics;
     private final NodeHealth health;
     private final ReadShares readShares = new ReadShares();
+    private final ThreadLocal<LocalLookup.Workbench> workbenches;
 
     /**
      * What the API serves.
@@ -69,6 +70,7 @@ public final class Api implements Application {
                         StaticFiles.routes())
                 .flatMap(List::stream)
                 .toList();
+        workbenches = ThreadLocal.withInitial(() -> new LocalLookup.Workbench(tenants, metrics));
         router = new Router(routes);
         queryCheck = new QueryCheck(routes);
         rehearse();
@@ -96,6 +98,27 @@ public final class Api implements Application {
             caller = request.within(new Call(request, match.parameters(), null, null).timeoutMillis(), caller);
         }
         return caller.thenApply(identified -> admit(match, request, identified));
+    }
+
+    @Override
+    public @Nullable Shortcut shortcut(Request request) {
+        Caller caller = request.pathEndsWith(LookupCalls.PATH_END) ? authenticator.recognise(request) : null;
+        if (caller == null) {
+            return null;
+        }
+        try {
+            Router.Match match = router.match(request.method(), request.path());
+            Route route = match.route();
+            if (!route.path().endsWith(LookupCalls.PATH_END)) {
+                return null;
+            }
+            request.setLabel(route.path());
+            Call call = allow(match, request, caller);
+            check(route, call);
+            return new LocalLookup(call, route, workbenches.get());
+        } catch (HttpError refused) {
+            return null;
+        }
     }
 
     @Override
@@ -140,6 +163,10 @@ public final class Api implements Application {
     }
 
     private Admission admit(Router.Match match, Request request, Caller caller) {
+        return admit(match.route(), allow(match, request, caller));
+    }
+
+    private static Call allow(Router.Match match, Request request, Caller caller) {
         String named = tenantInPath(match);
         caller.require(match.route().access(), named);
         if (caller.scope() == KeyScope.ADMIN) {
@@ -149,8 +176,7 @@ public final class Api implements Application {
         if (named != null && !named.equals(caller.tenant()) && !isTenantName(named)) {
             throw HttpError.malformed("a tenant's name must match [a-z0-9][a-z0-9_-]{0,62}");
         }
-        return admit(
-                match.route(), new Call(request, match.parameters(), caller, named == null ? caller.tenant() : named));
+        return new Call(request, match.parameters(), caller, named == null ? caller.tenant() : named);
     }
 
     /** A regular expression would cost as much as routing does. */
@@ -163,12 +189,16 @@ public final class Api implements Application {
         return valid;
     }
 
-    private Admission admit(Route route, Call call) {
+    private void check(Route route, Call call) {
         queryCheck.check(route, call.request());
         if (health.isCutOff() && (route.kind().isQuick() || route.path().startsWith(Route.TENANT))) {
             throw HttpError.unavailable(NodeHealth.CUT_OFF);
         }
         route.gate().check(call);
+    }
+
+    private Admission admit(Route route, Call call) {
+        check(route, call);
         boolean hasKey = call.caller() != null;
         String account = call.account();
         int maxBodyBytes =

@@ -41,6 +41,11 @@ record Caller(
         return tenant == null || tenant.equals(wantedTenant);
     }
 
+    /** The same for a name in a body, which may be anything. */
+    boolean mayName(String wantedTenant) {
+        return Api.isTenantName(wantedTenant) && mayUse(wantedTenant);
+    }
+
     /** Looks at nothing but the key, so the answer cannot tell whether another tenant exists. */
     void require(Access access, @Nullable String wantedTenant) {
         if (tenant == null && access == Access.SEGMENT) {

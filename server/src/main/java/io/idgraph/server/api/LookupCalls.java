@@ -13,18 +13,21 @@ import io.idgraph.server.intake.MixedLookupRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Finds identifiers' profiles. With a least position, on a node that has the answer, all is done within the call. */
+/** Finds identifiers' profiles. These are the calls that a {@link LocalLookup} has left. */
 record LookupCalls(Tenants tenants, LongParses longParses) {
+    /** Of these calls, and of no others. */
+    static final String PATH_END = "/resolve";
+
     private static final int BODY_BYTES_MAX = 4 << 20;
 
     List<Route> routes() {
         return List.of(
-                Route.get(Route.TENANT + "/resolve", Access.RESOLVE, tenants.withSpelling(this::resolveOne))
+                Route.get(Route.TENANT + PATH_END, Access.RESOLVE, tenants.withSpelling(this::resolveOne))
                         .asQuick(),
-                Route.post(Route.TENANT + "/resolve", Access.RESOLVE, tenants.withSpelling(this::resolveMany))
+                Route.post(Route.TENANT + PATH_END, Access.RESOLVE, tenants.withSpelling(this::resolveMany))
                         .asQuick()
                         .withBodyUpTo(BODY_BYTES_MAX),
-                Route.post("/v1/resolve", Access.RESOLVE, this::resolveMixed)
+                Route.post("/v1" + PATH_END, Access.RESOLVE, this::resolveMixed)
                         .asQuick()
                         .withBodyUpTo(BODY_BYTES_MAX));
     }

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.server.http.BodySink;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.JsonFields;
@@ -15,6 +17,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +50,76 @@ final class LookupResults {
 
     record Failed(HttpError error) implements Result {}
 
+    /** Puts the profiles that batches find, a tenant at a time, in the order in which they were asked for. */
+    static final class Rows {
+        private final ByteWriter profiles = new ByteWriter();
+        private final ByteWriter positions = new ByteWriter();
+        private final int[] placesInBatch;
+        private final int[] starts;
+        private final int[] ends;
+        private int count;
+
+        Rows(int countMax) {
+            placesInBatch = new int[countMax];
+            starts = new int[countMax];
+            ends = new int[countMax];
+        }
+
+        void begin(int newCount) {
+            count = newCount;
+            positions.resize(0);
+            profiles.resize(0);
+            profiles.raw(NULL);
+            Arrays.fill(starts, 0, count, 0);
+            Arrays.fill(ends, 0, count, NULL.length);
+        }
+
+        /** Adds the identifier for this place of the answer to the batch. */
+        void add(int place, byte[] packed, LookupBatch batch) {
+            placesInBatch[batch.count()] = place;
+            batch.add(packed);
+        }
+
+        void take(LookupBatch found) {
+            for (int i = 0; i < found.count(); i++) {
+                if (found.isKnown(i)) {
+                    starts[placesInBatch[i]] = profiles.size();
+                    ends[placesInBatch[i]] = writePlain(found, i, profiles).size();
+                }
+            }
+        }
+
+        void take(String tenant, LookupBatch found) {
+            writePosition(tenant, found.asOf(), positions);
+            take(found);
+        }
+
+        Response ofTenant(long asOf, ByteWriter out) {
+            return end(number(out.raw(START), asOf));
+        }
+
+        Response ofTenants(ByteWriter out) {
+            return end(writePositions(positions, out.raw(START)));
+        }
+
+        private Response end(ByteWriter out) {
+            out.raw(PROFILES);
+            for (int place = 0; place < count; place++) {
+                (place > 0 ? out.u8(',') : out).raw(profiles.array(), starts[place], ends[place] - starts[place]);
+            }
+            return Response.of(HttpHeaderValues.APPLICATION_JSON, out.raw(END));
+        }
+    }
+
+    /** The same as for a {@link Resolution}, with its body in {@code out}. */
+    static Response ofOne(LookupBatch found, ByteWriter out) {
+        return found.count() == 0 || !found.isKnown(0)
+                ? unknownIdentifier(found.asOf(), out)
+                : Response.of(
+                        HttpHeaderValues.APPLICATION_JSON,
+                        writePlain(found, 0, out).u8('\n'));
+    }
+
     /** For a lookup of one identifier, or of none in place of a placeholder. */
     static Response ofOne(Resolution found) {
         ProfileView profile =
@@ -63,8 +136,11 @@ final class LookupResults {
     }
 
     static Response unknownIdentifier(long asOf) {
-        ByteWriter out = new ByteWriter(2 * USUAL_PROFILE_BYTES).raw(UNKNOWN_IDENTIFIER);
-        number(out.raw(AS_OF), asOf).u8('}').u8('\n');
+        return unknownIdentifier(asOf, new ByteWriter(2 * USUAL_PROFILE_BYTES));
+    }
+
+    private static Response unknownIdentifier(long asOf, ByteWriter out) {
+        number(out.raw(UNKNOWN_IDENTIFIER).raw(AS_OF), asOf).u8('}').u8('\n');
         return Response.of(HttpHeaderValues.APPLICATION_JSON, out).withStatus(HttpResponseStatus.NOT_FOUND);
     }
 
@@ -79,18 +155,19 @@ final class LookupResults {
     }
 
     static Response ofTenants(List<Result> results, Map<String, Long> positions, boolean withMembers) {
-        return ofAll(results, withMembers, sink -> {
-            // Only a name that needs no escaping can be a tenant's.
-            ByteWriter out = sink.bytes().u8('{');
-            int start = out.size();
-            positions.forEach((tenant, asOf) -> {
-                if (out.size() > start) {
-                    out.u8(',');
-                }
-                number(out.u8('"').raw(ascii(tenant)).u8('"').u8(':'), asOf);
-            });
-            out.u8('}');
-        });
+        ByteWriter fields = new ByteWriter();
+        positions.forEach((tenant, asOf) -> writePosition(tenant, asOf, fields));
+        return ofAll(results, withMembers, sink -> writePositions(fields, sink.bytes()));
+    }
+
+    /** Only a name that needs no escaping can be a tenant's. */
+    private static void writePosition(String tenant, long asOf, ByteWriter fields) {
+        (fields.size() > 0 ? fields.u8(',') : fields).u8('"');
+        number(fields.raw(ascii(tenant)).u8('"').u8(':'), asOf);
+    }
+
+    private static ByteWriter writePositions(ByteWriter fields, ByteWriter out) {
+        return out.u8('{').raw(fields.array(), 0, fields.size()).u8('}');
     }
 
     private static Response ofAll(List<Result> results, boolean withMembers, BodySink.Writer asOf) {
@@ -130,9 +207,18 @@ final class LookupResults {
     }
 
     private static void writePlain(ProfileView profile, long asOf, ByteWriter out) {
-        number(out.raw(ID).raw(ascii(profile.id())).raw(VERSION), profile.version());
-        number(out.raw(SIZE), profile.size());
-        number(out.raw(AS_OF), asOf).u8('}');
+        writeAfterId(profile.version(), profile.size(), asOf, out.raw(ID).raw(ascii(profile.id())));
+    }
+
+    private static ByteWriter writePlain(LookupBatch found, int place, ByteWriter out) {
+        ProfileIds.writeText(found.id(place), out.raw(ID));
+        return writeAfterId(found.version(place), found.size(place), found.asOf(), out);
+    }
+
+    private static ByteWriter writeAfterId(long version, int size, long asOf, ByteWriter out) {
+        number(out.raw(VERSION), version);
+        number(out.raw(SIZE), size);
+        return number(out.raw(AS_OF), asOf).u8('}');
     }
 
     private static long heldBytes(List<Result> results) {

@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,6 +45,12 @@ public final class Metrics {
             .map(status -> Counter.builder("idgraph.events.saved")
                     .description("Events that came in through this node and were saved")
                     .tag("status", status.text())
+                    .register(registry))
+            .toArray(Counter[]::new);
+    private final Counter[] localLookups = Arrays.stream(LocalOutcome.values())
+            .map(outcome -> Counter.builder("idgraph.lookups.local")
+                    .description("Lookups with at_least that were tried straight on this node's tables")
+                    .tag("outcome", outcome.name().toLowerCase(Locale.ROOT))
                     .register(registry))
             .toArray(Counter[]::new);
 
@@ -112,6 +120,10 @@ public final class Metrics {
 
     void answered(String route, int status, long nanos) {
         requests.computeIfAbsent(new RouteStatus(route, status), this::newTimer).record(nanos, TimeUnit.NANOSECONDS);
+    }
+
+    void triedLocally(LocalOutcome outcome) {
+        localLookups[outcome.ordinal()].increment();
     }
 
     void saved(Outcomes outcomes) {

@@ -23,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +35,7 @@ final class MixedLookups {
     private final IdentityService service;
     private final Call call;
     private final RequestBody body;
+    private final MixedLookupRequest request;
     private final List<Lookup> lookups;
     private final boolean members;
     private final long timeoutMillis;
@@ -61,6 +61,7 @@ final class MixedLookups {
         this.call = call;
         service = tenants.serviceFor(call);
         body = call.request().body();
+        this.request = request;
         lookups = request.lookups();
         members = call.members(request.members());
         timeoutMillis = call.timeoutMillis();
@@ -69,12 +70,7 @@ final class MixedLookups {
     }
 
     CompletableFuture<Response> answer() {
-        Map<String, IntArrayList> placesByTenant = new LinkedHashMap<>();
-        for (int place = 0; place < lookups.size(); place++) {
-            placesByTenant
-                    .computeIfAbsent(lookups.get(place).tenant(), _ -> new IntArrayList(2))
-                    .add(place);
-        }
+        Map<String, IntArrayList> placesByTenant = request.placesByTenant();
         List<CompletableFuture<Void>> reads = new ArrayList<>(placesByTenant.size());
         placesByTenant.forEach((name, places) ->
                 reads.add(Futures.attempt(() -> read(name, places)).exceptionally(thrown -> {
@@ -88,7 +84,7 @@ final class MixedLookups {
     }
 
     private CompletableFuture<Void> read(String name, IntArrayList places) {
-        if (!Api.isTenantName(name) || !Objects.requireNonNull(call.caller()).mayUse(name)) {
+        if (!Objects.requireNonNull(call.caller()).mayName(name)) {
             throw new HttpError(404, "unknown_tenant", "this key has no tenant of that name");
         }
         return tenants.readSpelt(call, name, tenant -> read(tenant, places))
@@ -102,7 +98,7 @@ final class MixedLookups {
         }
         return longParses.parse(call, bytes, () -> normalised(tenant, places)).thenCompose(asked -> {
             List<Identifier> valid = LookupRequest.valid(asked);
-            return resolve(tenant, valid, leastPosition(places))
+            return resolve(tenant, valid, request.leastPosition(places).orElse(IdentityService.LATEST))
                     .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.POSITION_AHEAD
                             ? resolve(tenant, valid, IdentityService.LATEST)
                             : CompletableFuture.failedFuture(thrown))
@@ -117,18 +113,6 @@ final class MixedLookups {
         places.forEach((int place) -> asked.add(lookups.get(place).normalised(normaliser)));
         normalisers.put(tenant.spellingCode(), normaliser);
         return asked;
-    }
-
-    private long leastPosition(IntArrayList places) {
-        long least = 0;
-        for (int i = 0; i < places.size(); i++) {
-            OptionalLong atLeast = lookups.get(places.getInt(i)).atLeast();
-            if (atLeast.isEmpty()) {
-                return IdentityService.LATEST;
-            }
-            least = Math.max(least, atLeast.getAsLong());
-        }
-        return least;
     }
 
     private CompletableFuture<Resolution> resolve(Tenant tenant, List<Identifier> identifiers, long atLeast) {

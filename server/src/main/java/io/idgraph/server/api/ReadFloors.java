@@ -5,7 +5,10 @@ import io.idgraph.control.api.TenantEntry;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 
@@ -32,15 +35,15 @@ final class ReadFloors {
         /** Each takes up to 32 bytes. */
         private static final int FLOORS_MAX = 500_000;
 
-        private final Int2LongOpenHashMap shared = new Int2LongOpenHashMap();
-        private int free;
+        private final Map<Integer, Long> shared = new ConcurrentHashMap<>();
+        private final AtomicInteger free;
 
         Room() {
             this(FLOORS_MAX);
         }
 
         Room(int floors) {
-            free = floors;
+            free = new AtomicInteger(floors);
         }
 
         /** To be called on the request's thread. */
@@ -54,25 +57,23 @@ final class ReadFloors {
             return kept.get();
         }
 
-        private synchronized boolean tryTake() {
-            boolean isFree = free > 0;
-            free -= isFree ? 1 : 0;
-            return isFree;
+        private boolean tryTake() {
+            return free.getAndUpdate(left -> Math.max(0, left - 1)) > 0;
         }
 
-        private synchronized void giveBack(int floors) {
-            free += floors;
+        private void giveBack(int floors) {
+            free.addAndGet(floors);
         }
 
-        private synchronized long floorOf(int tenant) {
-            return shared.get(tenant);
+        private long floorOf(int tenant) {
+            return shared.getOrDefault(tenant, 0L);
         }
 
-        private synchronized void raise(int tenant, long position) {
-            shared.mergeLong(tenant, position, Math::max);
+        private void raise(int tenant, long position) {
+            shared.merge(tenant, position, Math::max);
         }
 
-        private synchronized void forget(int tenant) {
+        private void forget(int tenant) {
             shared.remove(tenant);
         }
     }

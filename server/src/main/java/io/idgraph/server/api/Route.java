@@ -51,6 +51,10 @@ record Route(HttpMethod method, String path, Access access, Kind kind, int maxBo
         return of(HttpMethod.POST, path, access, handler);
     }
 
+    boolean isGet() {
+        return method.equals(HttpMethod.GET);
+    }
+
     Route withBodyUpTo(int bytes) {
         return new Route(method, path, access, kind, bytes, gate, handler);
     }

@@ -1,6 +1,7 @@
 package io.idgraph.server.http;
 
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the listener serves. It is called on a connection's thread and must complete its futures there. It may throw
@@ -15,6 +16,14 @@ public interface Application {
 
     /** Judges a request by its head, before any of the body is kept. */
     CompletableFuture<Admission> admit(Request request);
+
+    /**
+     * Asked before {@link #admit}, for a request with a small body or none. Null unless it may be possible to answer at once. It
+     * may be asked again after a wait, and must take no lock that the node's loop takes.
+     */
+    default @Nullable Shortcut shortcut(Request request) {
+        return null;
+    }
 
     /** The answer for whatever was thrown. */
     Response failure(Throwable thrown);
@@ -36,6 +45,19 @@ public interface Application {
         boolean trusted() {
             return rank != Rank.KEYLESS;
         }
+    }
+
+    /** A request whose key has just been checked. */
+    interface Shortcut {
+        Request request();
+
+        String account();
+
+        Rank rank();
+
+        /** A short, whole answer that is valid until the thread's next. Null sends the request on to {@link #admit}. */
+        @Nullable
+        Response answer(byte[] body, int length);
     }
 
     /** What a request asks for. */

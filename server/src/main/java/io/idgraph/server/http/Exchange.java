@@ -30,6 +30,8 @@ final class Exchange {
     private @Nullable Admission admission;
     private MemoryBudget.@Nullable Lease lease;
     private MemoryBudget.@Nullable Lease unadmitted;
+    private String backlogAccount = UNADMITTED;
+    private Rank backlogRank = Rank.KEYLESS;
 
     /** An account's lookups never wait behind its own writes, nor its stronger keys behind its weaker. */
     private record Line(String account, Rank rank, Application.Work work) {}
@@ -76,7 +78,11 @@ final class Exchange {
     }
 
     Object line() {
-        return new Line(admission().account(), admission().rank(), admission().work());
+        return lineOf(admission().account(), admission().rank(), admission().work());
+    }
+
+    static Object lineOf(String account, Rank rank, Application.Work work) {
+        return new Line(account, rank, work);
     }
 
     /** The answer has taken the request's place in memory. */
@@ -99,6 +105,12 @@ final class Exchange {
         Objects.requireNonNull(lease).noteProgress(worthNanos);
     }
 
+    /** For one that is never opened, since it only stands for a pause. */
+    void chargeBacklogTo(String account, Rank rank) {
+        backlogAccount = account;
+        backlogRank = rank;
+    }
+
     /** Counts input that waits behind this request. Returns false if there is no room for it. */
     boolean tryHoldBacklog(int bytes) {
         if (lease != null) {
@@ -106,7 +118,7 @@ final class Exchange {
         }
         if (unadmitted == null && bytes > USUAL_BACKLOG_BYTES) {
             try {
-                unadmitted = budget.lease(UNADMITTED, Rank.KEYLESS, 0);
+                unadmitted = budget.lease(backlogAccount, backlogRank, 0);
             } catch (HttpError noRoom) {
                 return false;
             }

@@ -36,13 +36,18 @@ final class HeadReader {
             } else {
                 byte[] bytes = new byte[searched];
                 input.readBytes(bytes);
-                lineStart = 0;
-                searched = 0;
+                reset();
                 last = new RequestHead(bytes, last);
                 return last;
             }
         }
         return null;
+    }
+
+    /** The next read starts a head. */
+    void reset() {
+        lineStart = 0;
+        searched = 0;
     }
 
     /** Some clients end a body with a line break that its length does not count. */

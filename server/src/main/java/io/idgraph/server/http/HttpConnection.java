@@ -16,6 +16,8 @@ import io.netty.channel.socket.DuplexChannel;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +50,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private final Deadline deadline;
     private final ResponseWriter writer;
     private final ConnectionInput input;
-    private final HeadReader heads = new HeadReader();
+    private final StraightPath straight;
     private final BodyReader bodies = new BodyReader();
     private HttpWorker worker;
     private boolean isFirstRequest = true;
@@ -77,6 +79,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         worker = threads.workerOf(channel.eventLoop());
         writer = new ResponseWriter(channel, application, this);
         input = new ConnectionInput(channel);
+        straight = new StraightPath(this, channel, application, seat, deadline);
     }
 
     @Override
@@ -139,6 +142,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         isPipelining = true;
     }
 
+    boolean isEnding() {
+        return endsWhenDrained || input.isHalfClosed();
+    }
+
+    /** Takes no further request until {@link #done}. */
+    Exchange pause() {
+        return open(RequestHead.STAND_IN, 0);
+    }
+
     boolean isLate(long nowMillis) {
         return deadline.hasPassed(nowMillis);
     }
@@ -147,6 +159,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         if (state == State.RECEIVING) {
             current().keepAlive = false;
             answer(current().request.stallError().toResponse());
+        } else if (state == State.IDLE && straight.holdsHead()) {
+            straight.decline();
+            advance();
         } else {
             channel.close();
         }
@@ -247,34 +262,29 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     }
 
     private boolean readHead(ByteBuf bytes) {
-        if (!bytes.isReadable()) {
-            return false;
-        }
-        RequestHead head = heads.read(bytes);
+        RequestHead head = straight.next(bytes, worker);
         if (head == null) {
-            // A line break after a body is passed over, and begins no head.
-            if (bytes.isReadable()) {
-                deadline.awaitRestOfHead(worker.millis());
-            } else {
-                deadline.awaitRequest(worker.millis());
+            if (state == State.IDLE) {
+                awaitHead(bytes);
             }
             return false;
         }
         bodies.begin(head);
         Request request = open(head, System.nanoTime()).request;
-        CompletableFuture<Admission> admission = Futures.attempt(() -> application.admit(request));
-        if (admission.state() == Future.State.SUCCESS) {
-            moveToBestThread(admission.resultNow());
-        } else {
-            InternalErrors.whenDone(admission, (admitted, thrown) -> {
-                if (thrown == null) {
-                    moveToBestThread(admitted);
-                } else {
-                    answerFailure(thrown);
-                }
-            });
-        }
+        attempt(() -> application.admit(request), this::moveToBestThread);
         return true;
+    }
+
+    /** A line break after a body is passed over, and begins no head. */
+    private void awaitHead(ByteBuf bytes) {
+        if (bytes.isReadable() || straight.holdsHead()) {
+            deadline.awaitRestOfHead(worker.millis());
+        } else if (straight.isUsual() && !worker.equals(threads.forLookups()) && !isEnding() && channel.isActive()) {
+            pause();
+            moveTo(threads.forLookups(), () -> done(true));
+        } else {
+            deadline.awaitRequest(worker.millis());
+        }
     }
 
     private Exchange open(RequestHead head, long now) {
@@ -290,15 +300,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         isFirstRequest = false;
         if (best.equals(worker) || !channel.isActive()) {
             openBody(admission);
-            return;
+        } else {
+            moveTo(best, () -> openBody(admission));
         }
+    }
+
+    private void moveTo(HttpWorker best, Runnable then) {
         worker.remove(this);
         best.adopt(channel, () -> {
             worker = best;
             if (channel.isActive()) {
                 worker.add(this);
             }
-            openBody(admission);
+            then.run();
         });
     }
 
@@ -397,26 +411,28 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     }
 
     private void serve(Exchange open) {
-        CompletableFuture<Response> response = Futures.attempt(() -> {
-            open.request.body().unpack();
-            return open.admission().endpoint().serve();
-        });
-        if (response.state() == Future.State.SUCCESS) {
-            answer(response.resultNow());
-        } else {
-            InternalErrors.whenDone(response, (value, thrown) -> {
-                if (thrown == null) {
-                    answer(value);
-                } else {
-                    answerFailure(thrown);
-                }
-            });
-        }
+        attempt(
+                () -> {
+                    open.request.body().unpack();
+                    return open.admission().endpoint().serve();
+                },
+                this::answer);
     }
 
-    private void answerFailure(Throwable thrown) {
-        application.failed(current().request, thrown);
-        answer(application.failure(thrown));
+    private <T> void attempt(Supplier<CompletableFuture<T>> step, Consumer<T> next) {
+        CompletableFuture<T> result = Futures.attempt(step);
+        if (result.state() == Future.State.SUCCESS) {
+            next.accept(result.resultNow());
+            return;
+        }
+        InternalErrors.whenDone(result, (value, thrown) -> {
+            if (thrown == null) {
+                next.accept(value);
+            } else {
+                application.failed(current().request, thrown);
+                answer(application.failure(thrown));
+            }
+        });
     }
 
     private void answer(Response response) {

@@ -125,7 +125,7 @@ public final class HttpListener implements AutoCloseable {
     }
 
     public long requestsEver() {
-        return budget.leasesEver();
+        return budget.leasesEver() + threads.shortcuts();
     }
 
     public int connectionCount() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.idgraph.platform.system.SystemLoop;
+import io.idgraph.platform.system.TimeSlice;
 import io.idgraph.platform.system.Transport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -20,13 +21,13 @@ import java.util.concurrent.Future;
  * Says which thread serves a request. Every connection starts on an HTTP thread. One that makes small lookups or writes
  * moves to the node's loop, which saves waking a thread twice for each. It moves back for anything that could hold the
  * loop for long.
+ *
+ * <p>A connection whose requests mostly take the {@link StraightPath} waits for them on the lookup thread. That does nothing
+ * else, so a lookup never waits behind a write, or for a lock whose holder has lost its core.
  */
 final class HttpThreads implements AutoCloseable {
     /** Parsing is about a third of an event's cost, and one loop does the rest, so more threads would only idle. */
     private static final int THREADS_MAX = 2;
-
-    /** About a hundred events, or three hundred lookups: a third of a millisecond. */
-    private static final int SMALL_BODY_BYTES = 16 << 10;
 
     private static final long PULSE_MILLIS = 100;
 
@@ -34,9 +35,13 @@ final class HttpThreads implements AutoCloseable {
     private final EventLoopGroup acceptor =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("accept"), Transport.BEST.ioHandlers());
 
+    private final EventLoopGroup lookups =
+            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("lookup"), Transport.BEST.ioHandlers());
+
     private final EventLoopGroup group;
     private final Map<EventExecutor, HttpWorker> workers = new HashMap<>();
     private final HttpWorker onLoop;
+    private final HttpWorker forLookups;
     private final Future<?> pulse;
     private volatile long loopSeenNanos = System.nanoTime();
 
@@ -45,6 +50,8 @@ final class HttpThreads implements AutoCloseable {
         group = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("http"), Transport.BEST.ioHandlers());
         group.forEach(thread -> workers.put(thread, new HttpWorker((EventLoop) thread, loop, limits)));
         onLoop = new HttpWorker(loop.eventLoop(), loop, limits);
+        forLookups = new HttpWorker(lookups.next(), loop, limits);
+        lookups.execute(TimeSlice::shorten);
         pulse = loop.eventLoop()
                 .scheduleWithFixedDelay(() -> loopSeenNanos = System.nanoTime(), 0, PULSE_MILLIS, MILLISECONDS);
     }
@@ -65,14 +72,24 @@ final class HttpThreads implements AutoCloseable {
         return Objects.requireNonNull(workers.get(httpThread));
     }
 
+    HttpWorker forLookups() {
+        return forLookups;
+    }
+
+    long shortcuts() {
+        return onLoop.shortcuts()
+                + forLookups.shortcuts()
+                + workers.values().stream().mapToLong(HttpWorker::shortcuts).sum();
+    }
+
     HttpWorker choose(HttpWorker current, RequestHead head, Application.Work work) {
-        boolean isSmall =
-                head.contentLength() < SMALL_BODY_BYTES && !head.isChunked() && head.contentEncoding() == null;
-        if (isSmall && work != Application.Work.OTHER) {
+        if (head.hasSmallBody() && work != Application.Work.OTHER) {
             // A request's timers are on its thread, so on a loop that stands still it would pass its time limit.
-            return current.equals(onLoop) || loopStillMillis() < 2 * PULSE_MILLIS ? onLoop : current;
+            if (current.equals(onLoop) || loopStillMillis() < 2 * PULSE_MILLIS) {
+                return onLoop;
+            }
         }
-        return current.equals(onLoop) ? workerOf(group.next()) : current;
+        return current.equals(onLoop) || current.equals(forLookups) ? workerOf(group.next()) : current;
     }
 
     @Override
@@ -80,5 +97,6 @@ final class HttpThreads implements AutoCloseable {
         pulse.cancel(false);
         acceptor.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
         group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+        lookups.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
     }
 }

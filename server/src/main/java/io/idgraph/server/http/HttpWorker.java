@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What the connections of one thread share. One sweep checks all their deadlines, and its count serves as their clock.
@@ -33,6 +34,8 @@ final class HttpWorker {
     private final Set<HttpConnection> connections = new HashSet<>();
     private final FairQueue queue;
     private final ByteWriter scratch = new ByteWriter();
+    private final byte[] smallBody = new byte[RequestHead.SMALL_BODY_BYTES];
+    private final AtomicLong shortcuts = new AtomicLong();
     private final Queue<Runnable> flushes = new ArrayDeque<>();
     private final Runnable flushAll = this::flushAll;
     private long millis;
@@ -59,6 +62,20 @@ final class HttpWorker {
     ByteWriter scratch() {
         scratch.resize(0);
         return scratch;
+    }
+
+    /** Valid until the caller returns. */
+    byte[] smallBody() {
+        return smallBody;
+    }
+
+    void countShortcut() {
+        shortcuts.setOpaque(shortcuts.getPlain() + 1);
+    }
+
+    /** The requests that it has answered without a lease. Any thread. */
+    long shortcuts() {
+        return shortcuts.get();
     }
 
     /**

@@ -45,6 +45,10 @@ public final class Request {
         return head.path();
     }
 
+    public boolean pathEndsWith(String end) {
+        return head.pathEndsWith(end);
+    }
+
     /** The very same string as the connection's last request had, if all its headers are the same. */
     public @Nullable String authorization() {
         return head.authorization();

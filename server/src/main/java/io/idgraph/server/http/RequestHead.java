@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * costs more than a lookup does.
  */
 final class RequestHead {
+    /** About a hundred events, or three hundred lookups: a third of a millisecond. */
+    static final int SMALL_BODY_BYTES = 16 << 10;
+
     private static final boolean[] IS_TOKEN = new boolean[256];
     private static final int LENGTH_DIGITS_MAX = 18;
     private static final byte[] VERSION = " HTTP/1.".getBytes(ISO_8859_1);
@@ -92,6 +95,10 @@ final class RequestHead {
         return pathStart == pathEnd ? "/" : text(pathStart, pathEnd);
     }
 
+    boolean pathEndsWith(String end) {
+        return is(Math.max(pathStart, pathEnd - end.length()), pathEnd, end);
+    }
+
     Parameters parameters() {
         return new Parameters(bytes, Math.min(pathEnd + 1, queryEnd), queryEnd);
     }
@@ -107,6 +114,15 @@ final class RequestHead {
 
     boolean expectsContinue() {
         return modern && headers.expectsContinue;
+    }
+
+    boolean hasSmallBody() {
+        return headers.contentLength < SMALL_BODY_BYTES && !headers.chunked && headers.contentEncoding == null;
+    }
+
+    /** Whether its body is small, and its answer needs nothing but a length. */
+    boolean isPlain() {
+        return hasSmallBody() && modern && keepsAlive() && !expectsContinue() && !method.equals(HttpMethod.HEAD);
     }
 
     boolean isChunked() {

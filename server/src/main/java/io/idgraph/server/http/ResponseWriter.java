@@ -70,10 +70,7 @@ final class ResponseWriter {
     /** The head is put together in {@code out}, which must be empty. */
     void send(RequestHead request, Response response, boolean keepAlive, ByteWriter out) {
         BodyStream rest = response.rest();
-        out.raw(openingOf(response)).raw(DateHeader.now());
-        if (!response.headers().isEmpty()) {
-            out.raw(ascii(response.headers()));
-        }
+        writeOpening(response, out);
         if (!keepAlive || (rest != null && !request.isModern())) {
             out.raw(CLOSE);
         } else if (!request.isModern()) {
@@ -81,9 +78,7 @@ final class ResponseWriter {
         }
         boolean headOnly = request.method().equals(HttpMethod.HEAD);
         if (rest == null) {
-            out.raw(CONTENT_LENGTH).reserve(NUMBER_CHARS_MAX);
-            out.resize(NumberOutput.outputInt(response.body().size(), out.array(), out.size()));
-            sendWhole(out.raw(END_OF_HEAD), headOnly ? new ByteWriter(0) : response.body(), true);
+            sendWhole(endWithLength(response, out), headOnly ? new ByteWriter(0) : response.body(), true);
             return;
         }
         (request.isModern() ? out.raw(CHUNKED) : out).raw(LINE_BREAK);
@@ -95,6 +90,26 @@ final class ResponseWriter {
             isInLine = false;
             stream(response.body(), rest, request.isModern());
         }
+    }
+
+    /** Appends a response that is not streamed, and keeps its connection alive. */
+    static void writeWhole(Response response, ByteWriter out) {
+        writeOpening(response, out);
+        endWithLength(response, out)
+                .raw(response.body().array(), 0, response.body().size());
+    }
+
+    private static void writeOpening(Response response, ByteWriter out) {
+        out.raw(openingOf(response)).raw(DateHeader.now());
+        if (!response.headers().isEmpty()) {
+            out.raw(ascii(response.headers()));
+        }
+    }
+
+    private static ByteWriter endWithLength(Response response, ByteWriter out) {
+        out.raw(CONTENT_LENGTH).reserve(NUMBER_CHARS_MAX);
+        out.resize(NumberOutput.outputInt(response.body().size(), out.array(), out.size()));
+        return out.raw(END_OF_HEAD);
     }
 
     private void sendWhole(ByteWriter head, ByteWriter body, boolean reusable) {
@@ -167,6 +182,10 @@ final class ResponseWriter {
     }
 
     private ByteBuf copyOf(ByteWriter bytes) {
+        return copyOf(bytes, channel);
+    }
+
+    static ByteBuf copyOf(ByteWriter bytes, Channel channel) {
         return channel.alloc().ioBuffer(bytes.size()).writeBytes(bytes.array(), 0, bytes.size());
     }
 

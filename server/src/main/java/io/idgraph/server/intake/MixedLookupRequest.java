@@ -6,9 +6,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.wire.ByteReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +28,13 @@ public record MixedLookupRequest(List<Lookup> lookups, boolean members) {
     public record Lookup(String tenant, ByteReader identifier, OptionalLong atLeast) {
         /** Null if it is invalid, which is no reason to fail the others. */
         public @Nullable Identifier normalised(Normaliser normaliser) {
+            return normaliseIn(normaliser) ? Identifier.at(normaliser.packed(), 0) : null;
+        }
+
+        /** Says whether it is valid, and so now in {@link Normaliser#packed}. */
+        public boolean normaliseIn(Normaliser normaliser) {
             int start = identifier.position();
-            return normaliser.normalise(identifier.array(), start, start + identifier.remaining()) == null
-                    ? Identifier.at(normaliser.packed(), 0)
-                    : null;
+            return normaliser.normalise(identifier.array(), start, start + identifier.remaining()) == null;
         }
     }
 
@@ -51,6 +57,29 @@ public record MixedLookupRequest(List<Lookup> lookups, boolean members) {
             throw new MalformedJsonException(NEEDS_LOOKUPS);
         }
         return new MixedLookupRequest(lookups, members);
+    }
+
+    /** In the order in which the tenants first come. */
+    public Map<String, IntArrayList> placesByTenant() {
+        Map<String, IntArrayList> places = LinkedHashMap.newLinkedHashMap(lookups.size());
+        for (int place = 0; place < lookups.size(); place++) {
+            places.computeIfAbsent(lookups.get(place).tenant(), _ -> new IntArrayList(2))
+                    .add(place);
+        }
+        return places;
+    }
+
+    /** The highest of these lookups', or none if one of them has none. */
+    public OptionalLong leastPosition(IntArrayList places) {
+        long least = 0;
+        for (int i = 0; i < places.size(); i++) {
+            OptionalLong atLeast = lookups.get(places.getInt(i)).atLeast();
+            if (atLeast.isEmpty()) {
+                return atLeast;
+            }
+            least = Math.max(least, atLeast.getAsLong());
+        }
+        return OptionalLong.of(least);
     }
 
     private static List<Lookup> readLookups(JsonScanner json) {

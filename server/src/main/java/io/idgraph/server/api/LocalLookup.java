@@ -1,0 +1,170 @@
+package io.idgraph.server.api;
+
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.LocalOutcome;
+import io.idgraph.graph.identifier.Flaw;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.query.LookupBatch;
+import io.idgraph.server.api.Tenants.Tenant;
+import io.idgraph.server.http.Application;
+import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.Rank;
+import io.idgraph.server.http.Request;
+import io.idgraph.server.http.Response;
+import io.idgraph.server.intake.LookupRequest;
+import io.idgraph.server.intake.MalformedJsonException;
+import io.idgraph.server.intake.MixedLookupRequest;
+import io.idgraph.server.intake.MixedLookupRequest.Lookup;
+import io.idgraph.server.intake.RequestTooLargeException;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call of {@link LookupCalls}, answered from this node's tables on whatever thread has read it. It takes only lookups with a
+ * least position and no members, and never refuses or waits: all that is left to the usual path.
+ */
+record LocalLookup(Call call, Route route, Workbench bench) implements Application.Shortcut {
+    /** Bounds an answer, which no budget counts. */
+    private static final int LOOKUPS_MAX = 256;
+
+    /** What one thread uses for call after call. */
+    static final class Workbench {
+        private final Tenants tenants;
+        private final Metrics metrics;
+        private final LookupBatch batch = new LookupBatch();
+        private final ByteWriter answer = new ByteWriter();
+        private final LookupResults.Rows rows = new LookupResults.Rows(LOOKUPS_MAX);
+        private final Map<String, Normaliser> normalisers = new HashMap<>();
+
+        Workbench(Tenants tenants, Metrics metrics) {
+            this.tenants = tenants;
+            this.metrics = metrics;
+        }
+    }
+
+    @Override
+    public Request request() {
+        return call.request();
+    }
+
+    @Override
+    public String account() {
+        return call.account();
+    }
+
+    @Override
+    public Rank rank() {
+        return call.rank();
+    }
+
+    @Override
+    public @Nullable Response answer(byte[] body, int length) {
+        bench.answer.resize(0);
+        try {
+            var _ = call.timeoutMillis();
+            if (call.parameters().isEmpty()) {
+                return ofTenants(MixedLookupRequest.parse(body, length));
+            }
+            Tenant tenant = bench.tenants.known(call.tenant());
+            if (tenant == null) {
+                return null;
+            }
+            return route.isGet()
+                    ? ofOne(tenant)
+                    : ofMany(tenant, LookupRequest.parse(body, length, normaliser(tenant)));
+        } catch (HttpError | MalformedJsonException | RequestTooLargeException refused) {
+            return null;
+        }
+    }
+
+    private @Nullable Response ofOne(Tenant tenant) {
+        long atLeast = call.atLeast();
+        if (atLeast == IdentityService.LATEST || call.flag("members")) {
+            return null;
+        }
+        byte[] text = call.requiredBytes("identifier");
+        Normaliser normaliser = normaliser(tenant);
+        Flaw flaw = normaliser.normalise(text, 0, text.length);
+        bench.batch.clear();
+        if (flaw == null) {
+            bench.batch.add(normaliser.packed());
+        }
+        return (flaw == null || flaw == Flaw.PLACEHOLDER) && read(tenant, atLeast)
+                ? LookupResults.ofOne(bench.batch, bench.answer)
+                : null;
+    }
+
+    private @Nullable Response ofMany(Tenant tenant, LookupRequest asked) {
+        List<@Nullable Identifier> identifiers = asked.identifiers();
+        if (asked.members() || identifiers.size() > LOOKUPS_MAX) {
+            return null;
+        }
+        bench.rows.begin(identifiers.size());
+        bench.batch.clear();
+        for (int place = 0; place < identifiers.size(); place++) {
+            Identifier identifier = identifiers.get(place);
+            if (identifier != null) {
+                bench.rows.add(place, identifier.packed(), bench.batch);
+            }
+        }
+        if (!read(tenant, asked.atLeast().orElse(IdentityService.LATEST))) {
+            return null;
+        }
+        bench.rows.take(bench.batch);
+        return bench.rows.ofTenant(bench.batch.asOf(), bench.answer);
+    }
+
+    private @Nullable Response ofTenants(MixedLookupRequest asked) {
+        List<Lookup> lookups = asked.lookups();
+        if (asked.members() || lookups.size() > LOOKUPS_MAX) {
+            return null;
+        }
+        bench.rows.begin(lookups.size());
+        for (Map.Entry<String, IntArrayList> group : asked.placesByTenant().entrySet()) {
+            String name = group.getKey();
+            IntArrayList places = group.getValue();
+            Tenant tenant = Objects.requireNonNull(call.caller()).mayName(name) ? bench.tenants.known(name) : null;
+            if (tenant == null) {
+                return null;
+            }
+            Normaliser normaliser = normaliser(tenant);
+            bench.batch.clear();
+            for (int i = 0; i < places.size(); i++) {
+                if (lookups.get(places.getInt(i)).normaliseIn(normaliser)) {
+                    bench.rows.add(places.getInt(i), normaliser.packed(), bench.batch);
+                }
+            }
+            if (!read(tenant, asked.leastPosition(places).orElse(IdentityService.LATEST))) {
+                return null;
+            }
+            bench.rows.take(name, bench.batch);
+        }
+        return bench.rows.ofTenants(bench.answer);
+    }
+
+    private boolean read(Tenant tenant, long atLeast) {
+        if (atLeast == IdentityService.LATEST) {
+            return false;
+        }
+        ReadFloors floors = bench.tenants.floors().of(call);
+        long floor = floors.floorOf(tenant.entry());
+        LocalOutcome outcome = bench.tenants
+                .service()
+                .resolveHere(tenant.entry(), tenant.spellingCode(), bench.batch, Math.max(atLeast, floor));
+        bench.metrics.triedLocally(outcome);
+        if (outcome == LocalOutcome.ANSWERED && bench.batch.asOf() > floor) {
+            floors.raise(tenant.entry(), bench.batch.asOf());
+        }
+        return outcome == LocalOutcome.ANSWERED;
+    }
+
+    private Normaliser normaliser(Tenant tenant) {
+        return bench.normalisers.computeIfAbsent(tenant.spellingCode(), _ -> tenant.normaliser());
+    }
+}

@@ -1,0 +1,184 @@
+package io.idgraph.server.api;
+
+import static io.idgraph.server.api.StandInNode.head;
+import static io.idgraph.server.api.StandInNode.request;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.api.LocalOutcome;
+import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.query.LookupBatch;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.server.http.RawClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The stand-in's tables are behind at one position, and answer at all others. */
+class LocalLookupTest {
+    private static final long NOT_REACHED = 1_000;
+    private static final String ON_LOOKUP_THREAD = "resolveHere on lookup";
+
+    private StandInNode node;
+    private RawClient client;
+    private volatile String lastCall = "";
+
+    @BeforeEach
+    void startWithAConnectionOnTheLookupThread() throws IOException {
+        node = new StandInNode();
+        node.knowKeysOfEachScope();
+        node.answer("resolveHere", arguments -> {
+            lastCall = "resolveHere on " + Thread.currentThread().getName();
+            ((LookupBatch) arguments[2]).setAsOf((long) arguments[3]);
+            return arguments[3].equals(NOT_REACHED) ? LocalOutcome.BEHIND : LocalOutcome.ANSWERED;
+        });
+        node.answer("resolve", arguments -> {
+            lastCall = "resolve on " + Thread.currentThread().getName();
+            return completedFuture(
+                    new Resolution((long) arguments[3], Collections.nCopies(((List<?>) arguments[1]).size(), null)));
+        });
+        client = node.connect();
+        for (int lookup = 0; lookup < 20; lookup++) {
+            assertAnsweredAsOf(client.send(lookup(0)), 0);
+        }
+        assertThat(lastCall).startsWith(ON_LOOKUP_THREAD);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        client.close();
+        node.close();
+    }
+
+    @Test
+    void everyKindIsAnsweredWhileTheLoopStandsStill() throws IOException {
+        var goOn = new CompletableFuture<Void>();
+        var stands = new CompletableFuture<Void>();
+        node.loop.execute(() -> {
+            stands.complete(null);
+            goOn.join();
+        });
+        stands.join();
+        try {
+            assertAnsweredAsOf(client.send(lookup(5)), 5);
+            String many = "{\"identifiers\":[\"login:a\",\"nonsense\"],\"at_least\":6}";
+            assertThat(client.send(request("POST", "/v1/tenants/t/resolve", "resolve", many))
+                            .read()
+                            .body())
+                    .isEqualTo("{\"as_of\":6,\"profiles\":[null,null]}\n");
+            String mixed = "{\"lookups\":[{\"tenant\":\"t\",\"identifier\":\"login:a\",\"at_least\":7}]}";
+            client.send(lookup(6) + head("POST", "/v1/resolve", "resolve", mixed.length()));
+            assertAnsweredAsOf(client, 6);
+            assertThat(client.send(mixed).read().body()).isEqualTo("{\"as_of\":{\"t\":7},\"profiles\":[null]}\n");
+        } finally {
+            goOn.complete(null);
+        }
+    }
+
+    @Test
+    void whatTheTablesLackGoesToTheLoopAndTheConnectionComesBack() throws IOException {
+        assertAnsweredAsOf(client.send(lookup(NOT_REACHED)), NOT_REACHED);
+        assertThat(lastCall).startsWith("resolve on protocol");
+
+        assertAnsweredAsOf(client.send(lookup(NOT_REACHED + 1)), NOT_REACHED + 1);
+        assertThat(lastCall).startsWith(ON_LOOKUP_THREAD);
+    }
+
+    @Test
+    void aStoppingNodeCanTellThatLookupsStillCome() {
+        assertThat(node.listener.requestsEver()).isEqualTo(20);
+    }
+
+    @Test
+    void bothPathsShareTheConnectionsFloor() throws IOException {
+        assertAnsweredAsOf(client.send(lookup(70)), 70);
+        assertAnsweredAsOf(client.send(lookup(3)), 70);
+        assertAnsweredAsOf(client.send(lookup(NOT_REACHED)), NOT_REACHED);
+        assertAnsweredAsOf(client.send(lookup(3)), NOT_REACHED);
+    }
+
+    @Test
+    void aRevokedKeyFailsAtItsNextLookup() throws IOException {
+        node.answer("cachedKey", _ -> null);
+        node.answer("key", _ -> ServiceException.failed(Failure.NOT_FOUND, "no such key"));
+
+        assertThat(client.send(lookup(0)).read().status()).isEqualTo(401);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "resolve, /v1/tenants/other/resolve?identifier=login:a&at_least=0, 403",
+        "write,   /v1/tenants/t/resolve?identifier=login:a&at_least=0, 403",
+        "resolve, /v1/tenants/t/resolve?identifier=login:a&at_least=0&members=true, 403",
+        "resolve, /v1/tenants/t/resolve?identifier=nonsense&at_least=0, 400",
+        "resolve, /v1/tenants/t/resolve?identifier=login:a&at_least=-2, 400",
+        "resolve, /v1/tenants/t/resolve?identifier=login:a&at_least=0&timeout=9999, 400",
+        "resolve, /v1/tenants/t/resolve?identifier=login:a&at_least=0&atleast=1, 400"
+    })
+    void refusalsHoldAlsoOnceTheConnectionKnowsTheKey(String key, String target, int status) throws IOException {
+        for (int time = 0; time < 2; time++) {
+            assertThat(client.send(request("GET", target, key, "")).read().status())
+                    .isEqualTo(status);
+        }
+    }
+
+    @Test
+    void aBodyCannotNameAnotherKeysTenant() throws IOException {
+        String mixed = "{\"lookups\":[{\"tenant\":\"other\",\"identifier\":\"login:a\",\"at_least\":7}]}";
+
+        assertThat(client.send(request("POST", "/v1/resolve", "resolve", mixed))
+                        .read()
+                        .body())
+                .contains("unknown_tenant");
+    }
+
+    @Test
+    void pipelinedAnswersKeepTheirOrderUpToABrokenHead() throws IOException {
+        client.send(lookup(1) + lookup(2) + lookup(NOT_REACHED) + lookup(NOT_REACHED + 1) + "no request\r\n\r\n");
+
+        for (long position : new long[] {1, 2, NOT_REACHED, NOT_REACHED + 1}) {
+            assertAnsweredAsOf(client, position);
+        }
+        assertThat(client.read().status()).isEqualTo(400);
+    }
+
+    /** The answers are far more than the sockets hold. */
+    @Test
+    void aLongPipelineIsAnsweredInFullAfterTheClientHasClosedItsHalf() throws IOException {
+        int count = 50_000;
+        var sent = CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        for (int position = 1; position <= count; position++) {
+                            client.send(lookup(position));
+                        }
+                        client.endOutput();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                Thread.ofPlatform()::start);
+
+        for (int position = 1; position <= count; position++) {
+            assertAnsweredAsOf(client, position);
+        }
+        assertThat(client.readToEnd()).isEmpty();
+        sent.join();
+    }
+
+    private static String lookup(long atLeast) {
+        return request("GET", "/v1/tenants/t/resolve?identifier=login:a&at_least=" + atLeast, "resolve", "");
+    }
+
+    private static void assertAnsweredAsOf(RawClient asked, long position) throws IOException {
+        assertThat(asked.read().body()).contains("unknown_identifier").endsWith("\"as_of\":" + position + "}\n");
+    }
+}
