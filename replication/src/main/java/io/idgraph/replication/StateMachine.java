@@ -16,6 +16,11 @@ public interface StateMachine {
     /** The state as of the entries applied so far. Later entries are applied while it is being read. */
     Snapshot snapshot();
 
+    /** The same, in steps. No entry is applied until the opening has ended. */
+    default Opening openSnapshot() {
+        return this::snapshot;
+    }
+
     /**
      * The cost of applying all the entries since the last snapshot again, in bytes of ordinary log. Entries that are
      * slow for their size bring on a checkpoint sooner.
@@ -70,6 +75,16 @@ public interface StateMachine {
 
     /** The replica is leaving this node, or a new machine is replacing this one. Frees its memory. */
     void close();
+
+    /** The first part of taking a snapshot. */
+    interface Opening {
+        /** Null until the last step. */
+        @Nullable
+        Snapshot step();
+
+        /** Ends it before the last step. */
+        default void cancel() {}
+    }
 
     /** A state at one instant, read a little at a time. */
     interface Snapshot {

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import java.util.function.Function;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.request.MixedBatch;
 import io.idgraph.cluster.state.HomeOwnership;
@@ -48,7 +49,7 @@ public final class Shard implements StateMachine {
     private final Histories histories;
     private final Int2ObjectMap<TenantReplica> tenants = new Int2ObjectLinkedOpenHashMap<>();
     private final SortedMap<Integer, TenantReplica> setAside = new TreeMap<>();
-    private final List<TenantReplica> droppedInSnapshot = new ArrayList<>();
+    private final OpenSnapshots openSnapshots = new OpenSnapshots();
     private final Digests digests = new Digests();
     private final Containment containment;
     private final MixedBatchRunner mixedBatches;
@@ -59,7 +60,6 @@ public final class Shard implements StateMachine {
     private boolean leaptBeforeReopening;
     private long closure = OPEN;
     private long workAtSnapshot;
-    private int openSnapshots;
 
     Shard(
             int id,
@@ -300,16 +300,24 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public Opening openSnapshot() {
+        return new SnapshotOpening(this, context.settings().workPerTurn());
+    }
+
+    @Override
     public Snapshot snapshot() {
+        return snapshot(TenantReplica::snapshot);
+    }
+
+    Snapshot snapshot(Function<TenantReplica, Snapshot> ofTenant) {
         tenants.values().forEach(TenantReplica::finishEvent);
         if (containment.reloadIfDamaged()) {
             return Snapshots.endless();
         }
         workAtSnapshot = histories.work();
-        openSnapshots++;
         List<Snapshot> parts = new ArrayList<>();
         for (TenantReplica tenant : tenants.values()) {
-            parts.add(Snapshots.labelled(tenant.ref().writeTo(Section.TENANT.label()), tenant.snapshot()));
+            parts.add(Snapshots.labelled(tenant.ref().writeTo(Section.TENANT.label()), ofTenant.apply(tenant)));
         }
         parts.add(Snapshots.of(Section.MIXED_RECEIPTS.label().add(mixedBatches::writeTo)));
         if (leap != null) {
@@ -323,10 +331,7 @@ public final class Shard implements StateMachine {
         parts.add(Snapshots.labelled(Section.LOG.label(), histories.log().snapshot()));
         parts.add(
                 Snapshots.labelled(Section.CHANGES.label(), histories.changes().snapshot()));
-        parts.add(Snapshots.onClose(() -> {
-            openSnapshots--;
-            freeDropped();
-        }));
+        parts.add(openSnapshots.lastPart());
         return Snapshots.cut(Snapshots.concat(parts), context.settings().chunkBytes(), Section.FRAGMENT.label());
     }
 
@@ -467,17 +472,7 @@ public final class Shard implements StateMachine {
     private void drop(int tenantId) {
         TenantReplica dropped = tenants.remove(tenantId);
         if (dropped != null) {
-            dropped.stop();
-            dropped.uncount();
-            droppedInSnapshot.add(dropped);
-            freeDropped();
-        }
-    }
-
-    private void freeDropped() {
-        if (openSnapshots == 0) {
-            droppedInSnapshot.forEach(TenantReplica::close);
-            droppedInSnapshot.clear();
+            openSnapshots.drop(dropped);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.transfer;
 
+import io.idgraph.wire.ByteReader;
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.table.Stash;
 import io.idgraph.replication.StateMachine.Snapshot;
@@ -44,10 +45,7 @@ public final class Snapshots {
                     byte[] chunk = part.next();
                     return chunk == null || Snapshot.isNotYet(chunk)
                             ? chunk
-                            : new ByteWriter(label.size() + chunk.length)
-                                    .raw(label.toBytes())
-                                    .raw(chunk)
-                                    .array();
+                            : label.followedBy(new ByteReader(chunk));
                 },
                 part::close);
     }

@@ -1,5 +1,6 @@
 package io.idgraph.replication.checkpoint;
 
+import org.jspecify.annotations.Nullable;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
@@ -14,26 +15,29 @@ final class CheckpointJob {
 
     private final NodeContext context;
     private final GroupStore store;
-    private final StateMachine.Snapshot snapshot;
     private final CheckpointWriter writer;
     private final Supplier<CheckpointPace> paces;
     private final Runnable onFailure;
-    private boolean snapshotOpen = true;
+    private final Runnable onOpened;
+    private StateMachine.@Nullable Opening opening;
+    private StateMachine.@Nullable Snapshot snapshot;
     private boolean over;
     private long owedNanos;
 
     CheckpointJob(
             NodeContext context,
             GroupStore store,
-            StateMachine machine,
+            StateMachine.Opening opening,
             CommitPoint position,
             Supplier<CheckpointPace> paces,
+            Runnable onOpened,
             Runnable onFailure) {
         this.context = context;
         this.store = store;
         this.paces = paces;
         this.onFailure = onFailure;
-        this.snapshot = machine.snapshot();
+        this.opening = opening;
+        this.onOpened = onOpened;
         this.writer = new CheckpointWriter(context.platform(), context.store(), store.id(), position, this::failed);
     }
 
@@ -41,15 +45,29 @@ final class CheckpointJob {
         return over;
     }
 
+    boolean isOpening() {
+        return opening != null;
+    }
+
     void step() {
-        if (over) {
-            return;
+        if (snapshot != null) {
+            copySome(snapshot);
+        } else if (opening != null) {
+            snapshot = opening.step();
+            if (snapshot != null) {
+                opening = null;
+                onOpened.run();
+            }
+            context.loop().execute(this::step); // No rest, since the group's entries wait.
         }
+    }
+
+    private void copySome(StateMachine.Snapshot source) {
         CheckpointPace pace = paces.get();
         long started = context.loop().nanoTime();
         int chunks = 0;
         do {
-            byte[] chunk = snapshot.next();
+            byte[] chunk = source.next();
             if (chunk == null) {
                 closeSnapshot();
             } else if (StateMachine.Snapshot.isNotYet(chunk)) {
@@ -57,15 +75,15 @@ final class CheckpointJob {
             } else {
                 writer.frame().blob(chunk);
             }
-        } while (snapshotOpen
+        } while (snapshot != null
                 && ++chunks < STEP_CHUNKS
                 && writer.frameBytes() < FRAME_BYTES
                 && context.loop().nanoTime() - started < pace.stepNanos());
         owedNanos += pace.restNanosAfter(context.loop().nanoTime() - started);
-        if (snapshotOpen && chunks < STEP_CHUNKS && writer.frameBytes() < FRAME_BYTES) {
+        if (snapshot != null && chunks < STEP_CHUNKS && writer.frameBytes() < FRAME_BYTES) {
             rest();
         } else {
-            writer.writeFrame(snapshotOpen ? this::rest : this::finish);
+            writer.writeFrame(snapshot != null ? this::rest : this::finish);
         }
     }
 
@@ -77,6 +95,10 @@ final class CheckpointJob {
 
     void cancel() {
         over = true;
+        if (opening != null) {
+            opening.cancel();
+            opening = null;
+        }
         closeSnapshot();
         writer.close();
     }
@@ -94,9 +116,9 @@ final class CheckpointJob {
     }
 
     private void closeSnapshot() {
-        if (snapshotOpen) {
-            snapshotOpen = false;
+        if (snapshot != null) {
             snapshot.close();
+            snapshot = null;
         }
     }
 }

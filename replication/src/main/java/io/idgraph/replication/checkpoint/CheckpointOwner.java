@@ -13,6 +13,9 @@ public interface CheckpointOwner {
     /** The last entry that the state machine has applied. */
     CommitPoint appliedPosition();
 
+    /** A checkpoint has been {@linkplain Checkpoints#isOpening opened}. */
+    void resumeApplying();
+
     /** The node believed to lead. */
     @Nullable
     String leader();

@@ -46,6 +46,11 @@ public final class Checkpoints {
         return job != null && !job.isOver();
     }
 
+    /** Meanwhile no entry may be applied. */
+    public boolean isOpening() {
+        return job != null && job.isOpening();
+    }
+
     /** Zero if no checkpoint is due. Otherwise, the higher the sooner. */
     public long urgency() {
         long applied =
@@ -103,15 +108,19 @@ public final class Checkpoints {
     public void write() {
         StateMachine machine = owner.committedState();
         if (machine != null) {
-            writeAs(machine, owner.appliedPosition());
+            start(machine.openSnapshot(), owner.appliedPosition());
         }
     }
 
     public void writeAs(StateMachine machine, CommitPoint position) {
+        start(machine::snapshot, position);
+    }
+
+    private void start(StateMachine.Opening opening, CommitPoint position) {
         long earlierWeight = weightAtLastJob;
         weightAtLastJob = store.log().appendedWeight();
         pace = currentPace();
-        job = new CheckpointJob(context, store, machine, position, () -> pace, () -> {
+        job = new CheckpointJob(context, store, opening, position, () -> pace, owner::resumeApplying, () -> {
             weightAtLastJob = earlierWeight;
             retryAtMillis = context.now() + RETRY_SILENCES * context.settings().silenceMillis();
         });

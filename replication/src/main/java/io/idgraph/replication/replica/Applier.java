@@ -26,7 +26,7 @@ final class Applier implements AppliedState {
     private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
     private static final int STEP_BYTES = 1 << 20;
 
-    private static final long STEP_NANOS = 1_000_000;
+    private static final long STEP_NANOS = 250_000;
 
     private final NodeContext context;
     private final GroupStore store;
@@ -152,7 +152,7 @@ final class Applier implements AppliedState {
     }
 
     private boolean hasWork() {
-        if (isStranded() || (isHeldBack && !appliesUncommitted)) {
+        if (isStranded() || (isHeldBack && !appliesUncommitted) || replica.checkpoints().isOpening()) {
             return false;
         }
         if (loading != null) {

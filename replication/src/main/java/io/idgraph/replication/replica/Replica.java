@@ -328,6 +328,11 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     }
 
     @Override
+    public void resumeApplying() {
+        applier.wake();
+    }
+
+    @Override
     public long slowestMatchIndex() {
         return leadership == null ? Long.MAX_VALUE : leadership.slowestMatchIndex();
     }
