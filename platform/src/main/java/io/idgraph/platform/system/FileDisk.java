@@ -40,6 +40,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final DiskThreads threads;
     private final MemoryNote note;
 
+    /** Asked for once, since that reads the table of mounts. */
+    private volatile long blockBytes;
+
     /** Creates the directory, for its owner only, if there is none. */
     public FileDisk(Path directory, Loop loop) throws IOException {
         OwnerOnly.createDirectories(directory);
@@ -172,7 +175,10 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** Direct I/O spares the kernel a new page and a copy for every block. Not every file system has it. */
     private FileChannel openPastCache(Path file, OpenOption... options) throws IOException {
         try {
-            if (BlockAppender.BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0) {
+            if (blockBytes == 0) {
+                blockBytes = Files.getFileStore(file).getBlockSize();
+            }
+            if (BlockAppender.BLOCK_BYTES % blockBytes == 0) {
                 Set<OpenOption> direct = new HashSet<>(List.of(options));
                 direct.add(directOption());
                 return FileChannel.open(file, direct);

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /** Reads ahead in whole blocks, as direct I/O needs. Only the thread that opens it may use it. */
 final class UncachedFile implements DiskFile {
     private static final Logger LOG = LoggerFactory.getLogger(UncachedFile.class);
-    private static final int WINDOW_BYTES = 64 << 10;
+    private static final int WINDOW_BYTES = 256 << 10;
 
     private final FileChannel channel;
     private final Arena arena = Arena.ofConfined();
@@ -71,7 +71,8 @@ final class UncachedFile implements DiskFile {
         if (position < windowStart || position >= windowStart + window.limit()) {
             windowStart = position - position % BLOCK_BYTES;
             try {
-                channel.read(window.clear(), windowStart);
+                // Whoever reads a file's header mostly goes on far from it.
+                channel.read(window.clear().limit(windowStart == 0 ? BLOCK_BYTES : WINDOW_BYTES), windowStart);
             } finally {
                 window.flip();
             }

@@ -12,12 +12,14 @@ import org.slf4j.LoggerFactory;
 public final class Scrub {
     private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
     private static final long PAUSE_MILLIS = 60_000;
-    private static final int HEARTBEAT_BYTES = 256 << 10;
+    private static final int READ_BYTES = 1 << 20;
+    private static final long READ_GAP_MILLIS = 1_000;
 
     private final BackgroundIo io;
     private final Supplier<List<FileCheck>> allFiles;
     private final Deque<FileCheck> unchecked = new ArrayDeque<>();
     private long nextPassMillis;
+    private long nextReadMillis = Long.MIN_VALUE;
     private boolean isReading;
 
     /** The first pass waits too, since a start reads every file. */
@@ -32,9 +34,10 @@ public final class Scrub {
             unchecked.addAll(allFiles.get());
         }
         FileCheck file = unchecked.peekFirst();
-        if (file != null && !isReading) {
+        if (file != null && !isReading && io.loop().millis() >= nextReadMillis) {
             isReading = true;
-            io.run(() -> file.readSome(io.disk(), HEARTBEAT_BYTES), this::wasRead, failure -> {
+            nextReadMillis = io.loop().millis() + READ_GAP_MILLIS;
+            io.run(() -> file.readSome(io.disk(), READ_BYTES), this::wasRead, failure -> {
                 failed(file, failure);
                 wasRead(false);
             });
@@ -45,6 +48,7 @@ public final class Scrub {
         isReading = false;
         if (!fileHasMore) {
             unchecked.removeFirst();
+            nextReadMillis = Long.MIN_VALUE;
             pause();
         }
     }
