@@ -107,14 +107,14 @@ public final class Beat {
     }
 
     /** Like {@link Network#send}, at the end of the coming beat. */
-    public void send(String node, Network.Lane lane, byte[] message) {
+    public void send(String node, Network.Lane lane, Parcel message) {
         peers.add(node);
         if (!joinsBeat()) {
             network.send(node, lane, message);
             return;
         }
         held.add(new Held(node, lane, message));
-        if (message.length >= LARGE_MESSAGE_BYTES) {
+        if (message.size() >= LARGE_MESSAGE_BYTES) {
             sendHeld();
         }
     }
@@ -180,5 +180,5 @@ public final class Beat {
         held.clear();
     }
 
-    private record Held(String node, Network.Lane lane, byte[] message) {}
+    private record Held(String node, Network.Lane lane, Parcel message) {}
 }

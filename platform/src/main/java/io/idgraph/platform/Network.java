@@ -14,6 +14,11 @@ public interface Network {
     /** Never blocks or fails, and delivers later even to this node. The caller must not change the bytes afterwards. */
     void send(String node, Lane lane, byte[] message);
 
+    /** The same. It arrives in one piece. */
+    default void send(String node, Lane lane, Parcel message) {
+        send(node, lane, message.toBytes());
+    }
+
     /** Like {@link #send}, for what a reader is waiting for. A small message passes whatever is queued for the node. */
     default void sendExpress(String node, Lane lane, byte[] message) {
         send(node, lane, message);

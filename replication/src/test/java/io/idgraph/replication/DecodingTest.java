@@ -39,7 +39,7 @@ class DecodingTest {
                         .toList());
 
         for (byte[] sample : samples.values()) {
-            assertThat(Envelope.decode(sample).encode()).isEqualTo(sample);
+            assertThat(Envelope.decode(sample).encode().toBytes()).isEqualTo(sample);
             for (int length = 0; length < sample.length; length++) {
                 byte[] cut = Arrays.copyOf(sample, length);
                 assertThatThrownBy(() -> Envelope.decode(cut)).isInstanceOf(MalformedException.class);

@@ -3,6 +3,7 @@ package io.idgraph.rpc;
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
+import io.idgraph.platform.Parcel;
 import io.idgraph.platform.Platform;
 import io.idgraph.rpc.PeerClocks.Moment;
 import io.idgraph.wire.ByteReader;
@@ -63,7 +64,7 @@ public final class Calls {
         return network.localNode();
     }
 
-    /** Always completes, and fails only with a {@link ServiceException}. A call to this node copies nothing. */
+    /** Always completes, and fails only with a {@link ServiceException}. No request or reply may be changed once it is handed over. */
     public CompletableFuture<ByteReader> call(String node, Method method, ByteWriter request, long timeoutMillis) {
         long callId = nextCallId++;
         var reply = new CompletableFuture<ByteReader>();
@@ -213,14 +214,14 @@ public final class Calls {
     }
 
     private void send(String node, Method method, Kind kind, long callId, Moment moment, int code, ByteWriter body) {
-        byte[] message = moment.writeTo(
+        ByteWriter head = moment.writeTo(
                         new ByteWriter(HEADER_BYTES_MAX).constant(kind).i64(callId))
-                .u8(code)
-                .followedBy(body.reader());
+                .u8(code);
+        var message = new Parcel(List.of(head.reader(), body.reader()));
         if (method.keepsBeat()) {
             beat.send(node, Network.Lane.CALLS, message);
         } else if (method.isExpress()) {
-            network.sendExpress(node, Network.Lane.CALLS, message);
+            network.sendExpress(node, Network.Lane.CALLS, message.toBytes());
         } else {
             network.send(node, Network.Lane.CALLS, message);
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Network;
+import io.idgraph.platform.Parcel;
 import io.idgraph.platform.Platform;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +48,7 @@ class BeatTest {
         becomeBusy();
         world.runFor(1_000);
 
-        beat.send("b", Network.Lane.CALLS, new byte[1]);
+        beat.send("b", Network.Lane.CALLS, Parcel.of(new byte[1]));
         world.runFor(10);
 
         assertThat(seen).containsExactly("arrived");
@@ -56,7 +57,7 @@ class BeatTest {
     @Test
     void aBeatTakesItsStepsInOrderAndSendsOnceTheLogIsSynced() {
         becomeBusy();
-        beat.send("b", Network.Lane.CALLS, new byte[1]);
+        beat.send("b", Network.Lane.CALLS, Parcel.of(new byte[1]));
         beat.at(Beat.Step.SYNC, () -> seen.add("sync"));
         beat.at(Beat.Step.GATHER, () -> beat.at(Beat.Step.PROPOSE, () -> seen.add("propose")));
         world.runFor(70);
@@ -74,7 +75,7 @@ class BeatTest {
     void aStuckDiskDoesNotHoldMessagesBack() {
         becomeBusy();
         beat.at(Beat.Step.SYNC, () -> {});
-        beat.send("b", Network.Lane.CALLS, new byte[1]);
+        beat.send("b", Network.Lane.CALLS, Parcel.of(new byte[1]));
 
         world.runFor(160);
 
@@ -84,7 +85,7 @@ class BeatTest {
     private void load(int writes, int peers) {
         beat.countWrites(writes);
         for (int peer = 0; peer < peers; peer++) {
-            beat.send("absent-" + peer, Network.Lane.CALLS, new byte[1]);
+            beat.send("absent-" + peer, Network.Lane.CALLS, Parcel.of(new byte[1]));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.shard;
 
-import java.util.function.Function;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.request.MixedBatch;
 import io.idgraph.cluster.state.HomeOwnership;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: hands each committed command to its tenant, and checkpoints them all together. */

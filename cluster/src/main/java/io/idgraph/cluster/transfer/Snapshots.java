@@ -1,9 +1,9 @@
 package io.idgraph.cluster.transfer;
 
-import io.idgraph.wire.ByteReader;
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.table.Stash;
 import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -43,9 +43,7 @@ public final class Snapshots {
         return of(
                 () -> {
                     byte[] chunk = part.next();
-                    return chunk == null || Snapshot.isNotYet(chunk)
-                            ? chunk
-                            : label.followedBy(new ByteReader(chunk));
+                    return chunk == null || Snapshot.isNotYet(chunk) ? chunk : label.followedBy(new ByteReader(chunk));
                 },
                 part::close);
     }

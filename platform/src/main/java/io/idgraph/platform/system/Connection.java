@@ -257,7 +257,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void send(Frame frame) {
-        channel.writeAndFlush(frame.writeTo(channel.alloc().ioBuffer(frame.size())));
+        channel.writeAndFlush(frame.outgoing().writeTo(channel.alloc().ioBuffer()));
     }
 
     /** Closes below any TLS handler, which would first wait to flush to a peer that may be gone. */

@@ -1,7 +1,6 @@
 package io.idgraph.platform.system;
 
-import io.idgraph.platform.Network.Lane;
-import io.netty.buffer.ByteBuf;
+import io.idgraph.platform.Parcel;
 
 /** What travels between nodes: a four-byte length, a one-byte kind, and the body. */
 record Frame(int kind, byte[] body) {
@@ -34,15 +33,7 @@ record Frame(int kind, byte[] body) {
         return new Frame(kind, new byte[0]);
     }
 
-    static Frame message(Lane lane, byte[] body) {
-        return new Frame(FIRST_LANE + lane.ordinal(), body);
-    }
-
-    int size() {
-        return HEADER_BYTES + body.length;
-    }
-
-    ByteBuf writeTo(ByteBuf out) {
-        return out.writeInt(body.length).writeByte(kind).writeBytes(body);
+    OutgoingFrame outgoing() {
+        return new OutgoingFrame(kind, Parcel.of(body));
     }
 }

@@ -35,7 +35,7 @@ final class Peer {
     boolean flushDue;
     long nextSearchMillis;
 
-    private final Queue<Frame> queue = new ArrayDeque<>();
+    private final Queue<OutgoingFrame> queue = new ArrayDeque<>();
     private long queuedBytes;
 
     Peer(String node, boolean isExpress) {
@@ -64,7 +64,7 @@ final class Peer {
         return !queue.isEmpty();
     }
 
-    void offer(Frame message) {
+    void offer(OutgoingFrame message) {
         if (queuedBytes < QUEUE_BYTES_MAX) {
             queue.add(message);
             queuedBytes += message.size() + MESSAGE_OVERHEAD_BYTES;
@@ -82,7 +82,7 @@ final class Peer {
             int bytes = nextWriteBytes();
             ByteBuf out = connection.channel().alloc().ioBuffer(bytes);
             while (out.readableBytes() < bytes) {
-                Frame message = queue.remove();
+                OutgoingFrame message = queue.remove();
                 queuedBytes -= message.size() + MESSAGE_OVERHEAD_BYTES;
                 message.writeTo(out);
             }
@@ -92,7 +92,7 @@ final class Peer {
 
     private int nextWriteBytes() {
         int bytes = 0;
-        for (Frame message : queue) {
+        for (OutgoingFrame message : queue) {
             bytes += message.size();
             if (bytes >= WRITE_BYTES) {
                 break;

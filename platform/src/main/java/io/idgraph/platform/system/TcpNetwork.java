@@ -3,6 +3,7 @@ package io.idgraph.platform.system;
 import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Network.Lane;
+import io.idgraph.platform.Parcel;
 import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.Problem;
 import io.idgraph.wire.MalformedException;
@@ -70,7 +71,7 @@ public final class TcpNetwork implements Network {
         this.secret = credentials.clusterSecret();
         this.timeouts = timeouts;
         this.sockets = new PeerSockets(loop, credentials, tls, timeouts);
-        this.search = new AddressSearch(loop, peers, this::enqueue);
+        this.search = new AddressSearch(loop, peers, (peer, frame) -> enqueue(peer, frame.outgoing()));
     }
 
     /**
@@ -113,12 +114,17 @@ public final class TcpNetwork implements Network {
 
     @Override
     public void send(String node, Lane lane, byte[] message) {
-        if (message.length > MESSAGE_BYTES_MAX) {
-            warn("Dropped a message of " + message.length + " bytes for " + node);
+        send(node, lane, Parcel.of(message));
+    }
+
+    @Override
+    public void send(String node, Lane lane, Parcel message) {
+        if (message.size() > MESSAGE_BYTES_MAX) {
+            warn("Dropped a message of " + message.size() + " bytes for " + node);
         } else if (node.equals(localNode)) {
-            loop.execute(() -> deliver(node, lane, message));
+            loop.execute(() -> deliver(node, lane, message.toBytes()));
         } else if (gatekeeper.passes(lane)) {
-            enqueue(peer(node), Frame.message(lane, message));
+            enqueue(peer(node), OutgoingFrame.message(lane, message));
         }
     }
 
@@ -127,7 +133,7 @@ public final class TcpNetwork implements Network {
     public void sendExpress(String node, Lane lane, byte[] message) {
         Peer express = expressPeer(node);
         if (express.isConnected() && message.length <= EXPRESS_BYTES_MAX && gatekeeper.passes(lane)) {
-            enqueue(express, Frame.message(lane, message));
+            enqueue(express, OutgoingFrame.message(lane, Parcel.of(message)));
             return;
         }
         send(node, lane, message);
@@ -192,7 +198,7 @@ public final class TcpNetwork implements Network {
         return expressPeers.computeIfAbsent(node, name -> new Peer(name, true));
     }
 
-    private void enqueue(Peer peer, Frame frame) {
+    private void enqueue(Peer peer, OutgoingFrame frame) {
         peer.offer(frame);
         flushSoon(peer);
     }

@@ -41,13 +41,14 @@ class HandshakeFuzzTest {
         var dialer = new Handshake(SECRET, new Hello("b", "b:1", 2, 0, List.of(3L), false, null), true);
         dialer.readHello(listener.hello());
 
-        ByteBuf sent = new Frame(Frame.HELLO, dialer.hello()).writeTo(Unpooled.buffer());
-        new Frame(Frame.PROOF, dialer.proof()).writeTo(sent);
+        ByteBuf sent = new Frame(Frame.HELLO, dialer.hello()).outgoing().writeTo(Unpooled.buffer());
+        new Frame(Frame.PROOF, dialer.proof()).outgoing().writeTo(sent);
         int at = random.nextInt(sent.writerIndex());
         sent.setByte(at, sent.getByte(at) ^ damage);
-        Verdict.WELCOME.toFrame().writeTo(sent);
-        byte[] bytes = ByteBufUtil.getBytes(
-                Frame.message(Network.Lane.CALLS, new byte[9]).writeTo(sent));
+        Verdict.WELCOME.toFrame().outgoing().writeTo(sent);
+        byte[] bytes = ByteBufUtil.getBytes(new Frame(Frame.FIRST_LANE + Network.Lane.CALLS.ordinal(), new byte[9])
+                .outgoing()
+                .writeTo(sent));
         for (int start = 0, length; start < bytes.length && channel.isOpen(); start += length) {
             length = random.nextInt(1, bytes.length - start + 1);
             channel.writeInbound(Unpooled.wrappedBuffer(bytes, start, length));

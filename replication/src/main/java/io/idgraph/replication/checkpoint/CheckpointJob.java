@@ -1,11 +1,11 @@
 package io.idgraph.replication.checkpoint;
 
-import org.jspecify.annotations.Nullable;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.node.NodeContext;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one checkpoint in steps, resting between them to keep to its {@link CheckpointPace}. */
 final class CheckpointJob {

@@ -1,9 +1,11 @@
 package io.idgraph.replication.model;
 
+import io.idgraph.platform.Parcel;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.Checksum;
 import io.idgraph.wire.MalformedException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,15 +50,15 @@ public record Entry(int term, Kind kind, byte[] payload, int checksum) {
         writeHead(out).raw(payload);
     }
 
-    /** Ends a message with a list of entries. The last, which is often the only one, is copied just once. */
-    static byte[] endWith(List<Entry> entries, ByteWriter out) {
-        out.varint(entries.size());
-        if (entries.isEmpty()) {
-            return out.toBytes();
+    /** Ends a message with a list of entries, whose payloads are not copied. */
+    static Parcel endWith(List<Entry> entries, ByteWriter out) {
+        List<ByteReader> parts = new ArrayList<>(1 + 2 * entries.size());
+        parts.add(out.varint(entries.size()).reader());
+        for (Entry entry : entries) {
+            parts.add(entry.writeHead(new ByteWriter().i32(entry.checksum)).reader());
+            parts.add(new ByteReader(entry.payload));
         }
-        entries.subList(0, entries.size() - 1).forEach(entry -> entry.write(out.i32(entry.checksum)));
-        Entry last = entries.getLast();
-        return last.writeHead(out.i32(last.checksum)).followedBy(new ByteReader(last.payload));
+        return new Parcel(parts);
     }
 
     static Entry readFromMessage(ByteReader in) {

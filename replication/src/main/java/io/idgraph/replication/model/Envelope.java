@@ -1,5 +1,6 @@
 package io.idgraph.replication.model;
 
+import io.idgraph.platform.Parcel;
 import io.idgraph.replication.Hint;
 import io.idgraph.replication.model.Message.Answer;
 import io.idgraph.replication.model.Message.Append;
@@ -29,6 +30,7 @@ import io.idgraph.replication.model.Message.VoteRequest;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
+import java.util.List;
 
 /** A message, with its group and its sender's run, as sent between nodes. */
 public record Envelope(int group, Run run, Message message) {
@@ -61,7 +63,7 @@ public record Envelope(int group, Run run, Message message) {
         PROGRESS
     }
 
-    public byte[] encode() {
+    public Parcel encode() {
         ByteWriter out = new ByteWriter().u8(VERSION).i32(group);
         out.i64(run.number()).i64(run.previous()).varint(run.progress());
         switch (message) {
@@ -132,7 +134,7 @@ public record Envelope(int group, Run run, Message message) {
                         .varint(m.nextOffset())
                         .blob(m.frame());
         }
-        return out.toBytes();
+        return new Parcel(List.of(out.reader()));
     }
 
     public static Envelope decode(byte[] bytes) {
@@ -185,7 +187,7 @@ public record Envelope(int group, Run run, Message message) {
         };
     }
 
-    private static byte[] endWith(Append append, ByteWriter out) {
+    private static Parcel endWith(Append append, ByteWriter out) {
         append.previous().write(out.varint(append.term()));
         out.varint(append.commitIndex()).varint(append.flow()).bool(append.isOldest());
         return Entry.endWith(append.entries(), out);

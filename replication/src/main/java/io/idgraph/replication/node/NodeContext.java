@@ -2,6 +2,7 @@ package io.idgraph.replication.node;
 
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
+import io.idgraph.platform.Parcel;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Counters;
 import io.idgraph.replication.Guide;
@@ -60,11 +61,11 @@ public record NodeContext(
     }
 
     public void send(String node, int group, Message message) {
-        byte[] bytes = new Envelope(group, store.run(), message).encode();
+        Parcel bytes = new Envelope(group, store.run(), message).encode();
         if (message instanceof Message.Append || message instanceof Message.Appended) {
             platform.beat().send(node, Network.Lane.REPLICATION, bytes);
         } else if (message instanceof Message.Probe || message instanceof Message.ProbeAck) {
-            platform.network().sendExpress(node, Network.Lane.REPLICATION, bytes);
+            platform.network().sendExpress(node, Network.Lane.REPLICATION, bytes.toBytes());
         } else {
             platform.network().send(node, Network.Lane.REPLICATION, bytes);
         }

@@ -152,7 +152,9 @@ final class Applier implements AppliedState {
     }
 
     private boolean hasWork() {
-        if (isStranded() || (isHeldBack && !appliesUncommitted) || replica.checkpoints().isOpening()) {
+        if (isStranded()
+                || (isHeldBack && !appliesUncommitted)
+                || replica.checkpoints().isOpening()) {
             return false;
         }
         if (loading != null) {
