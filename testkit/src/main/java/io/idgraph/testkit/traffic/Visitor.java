@@ -105,7 +105,7 @@ public record Visitor(Tenant tenant, long person, long browser) {
 
     /** The nine that follow 07. */
     private long mobileDigits() {
-        return 700_000_000 + Math.floorMod(Scramble.mix(person), 300_000_000);
+        return 700_000_000L + Math.floorMod(Scramble.mix(person), 300_000_000);
     }
 
     private static Text spellUuid(Text out, long high, long low) {
