@@ -16,8 +16,8 @@ import io.idgraph.cluster.epoch.Helpers;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.gateway.Gateway;
 import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.cluster.home.EventWrites;
 import io.idgraph.cluster.home.HomeWrites;
-import io.idgraph.cluster.home.MixedWrites;
 import io.idgraph.cluster.home.Sequencers;
 import io.idgraph.cluster.home.SweepPace;
 import io.idgraph.cluster.logarchive.LogArchiver;
@@ -107,8 +107,9 @@ public final class Node {
         new Delivery(homes).serve(calls);
         var sequencers = new Sequencers(homes);
 
-        new HomeWrites(control.directory(), shards, sequencers).serve(calls);
-        new MixedWrites(homes, shards, sequencers).serve(calls);
+        var homeWrites = new HomeWrites(control.directory(), shards, sequencers);
+        homeWrites.serve(calls);
+        new EventWrites(homes, shards, sequencers, homeWrites).serve(calls);
         new SliceWrites(shards, capacity, control.directory().censuses(), loop).serve(calls);
         exports = new ExportPins(loop, calls, groups, questions, meter);
         new HomeReads(homes, shards, sequencers, exports).serve(calls);
@@ -218,6 +219,14 @@ public final class Node {
 
     public long lookupsWaited() {
         return gateway.lookupsWaited();
+    }
+
+    public long partsSentTogether() {
+        return gateway.partsSentTogether();
+    }
+
+    public long partsSentAlone() {
+        return gateway.partsSentAlone();
     }
 
     Shards shards() {

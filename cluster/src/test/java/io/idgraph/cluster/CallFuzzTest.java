@@ -72,7 +72,6 @@ class CallFuzzTest {
     private static final long ALLOCATED_BYTES_MAX = 64 << 20;
     private static final Set<Method> ANSWERS_FOR_CLIENTS = Set.of(
             Method.WRITE_EVENTS,
-            Method.WRITE_MIXED,
             Method.DESCRIBE_TENANT,
             Method.READ,
             Method.VIEW,

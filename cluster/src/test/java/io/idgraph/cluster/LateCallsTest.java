@@ -135,7 +135,7 @@ class LateCallsTest {
 
     private static boolean changesSomething(SentCall call) {
         return switch (call.method()) {
-            case WRITE_EVENTS, WRITE_MIXED, CHANGE_POLICY, RELAY -> true;
+            case WRITE_EVENTS, CHANGE_POLICY, RELAY -> true;
             case CONTROL, CONTROL_CHANGE ->
                 List.of(Ask.CREATE_KEY, Ask.ENSURE_TENANTS)
                         .contains(call.body().reader().constant(Ask.values()));

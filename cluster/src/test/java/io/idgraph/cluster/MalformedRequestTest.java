@@ -5,7 +5,7 @@ import static io.idgraph.cluster.api.IdentityService.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.request.RequestId;
-import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.request.WriteCall;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.cluster.transfer.Chunk.Ends;
@@ -58,12 +58,14 @@ class MalformedRequestTest {
         "an identifier twice,   03000000 01 02 000141 000141"
     })
     void aBatchIsRefused(String flaw, String hex) {
-        var request = new Address(tenant.home(), tenant.id())
-                .request()
-                .add(new RequestId(1, 1, 0, 0)::writeTo)
-                .string("")
-                .blob(bytes(hex));
-        assertThat(peer.send(Method.WRITE_EVENTS, request)).as(flaw).contains(Failure.INVALID);
+        byte[] batch = bytes(hex);
+        for (boolean isQueued : new boolean[] {false, true}) {
+            var call = new WriteCall.Writer(tenant.home(), 1, batch.length);
+            int start = call.addPart(tenant.id(), "", isQueued, batch.length);
+            System.arraycopy(batch, 0, call.array(), start, batch.length);
+            var request = call.finish(new RequestId(1, 1, 0, 0), WriteCall.Terms.AT_ONCE);
+            assertThat(peer.send(Method.WRITE_EVENTS, request)).as(flaw).contains(Failure.INVALID);
+        }
     }
 
     @ParameterizedTest

@@ -48,8 +48,8 @@ class MixedWritesTest {
 
         assertThat(writes)
                 .allMatch(write -> cluster.world.await(write, CALL_MILLIS).position(0) == 2);
-        assertThat(requests).doesNotContain(Method.WRITE_EVENTS);
-        assertThat(Collections.frequency(requests, Method.WRITE_MIXED)).isBetween(1, (int)
+
+        assertThat(Collections.frequency(requests, Method.WRITE_EVENTS)).isBetween(1, (int)
                 tenants.stream().map(TenantEntry::home).distinct().count());
     }
 
@@ -91,9 +91,7 @@ class MixedWritesTest {
                 .extracting(each -> each.status(1))
                 .containsExactly(Status.APPLIED, Status.HELD, Status.APPLIED);
         assertThat(results.get(1).held(1)).hasSize(1);
-        assertThat(requests)
-                .filteredOn(method -> method == Method.WRITE_MIXED || method == Method.WRITE_EVENTS)
-                .hasSize(1);
+        assertThat(requests).filteredOn(method -> method == Method.WRITE_EVENTS).hasSize(1);
     }
 
     private CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling) {

@@ -36,7 +36,7 @@ class RetriedRequestTest {
     void aWriteWhoseAnswerDiedWithTheLeaderGetsItsFirstResults(int partitions) {
         create(partitions);
         cluster.write(gateway, tenant, link(1, "login:a", "cookie:1", "cookie:2"));
-        loseFirstAnswerTo(methodOfSmallWrites(partitions));
+        loseFirstAnswerTo(Method.WRITE_EVENTS);
 
         var written = startWrite(link(2, "login:a", "cookie:1"), operator(Op.UNLINK, "u", 3, "login:a", "cookie:1"));
         cluster.world.runFor(200);
@@ -68,11 +68,11 @@ class RetriedRequestTest {
     @ValueSource(ints = {1, 4})
     void aLateCopyOfAWriteIsNotLogged(int partitions) {
         create(partitions);
-        List<ByteWriter> copies = tap(methodOfSmallWrites(partitions), true);
+        List<ByteWriter> copies = tap(Method.WRITE_EVENTS, true);
         cluster.write(gateway, tenant, link(1, "cookie:1"));
         cluster.write(gateway, tenant, link(1, "cookie:2"));
 
-        deliver(methodOfSmallWrites(partitions), copies);
+        deliver(Method.WRITE_EVENTS, copies);
 
         assertThat(position(gateway)).isEqualTo(3);
     }
@@ -150,10 +150,6 @@ class RetriedRequestTest {
 
         cluster.world.runFor(10_000);
         assertThat(describe(leader).shards()).hasSize(4);
-    }
-
-    private static Method methodOfSmallWrites(int partitions) {
-        return partitions == 1 ? Method.WRITE_MIXED : Method.WRITE_EVENTS;
     }
 
     private void create(int partitions) {

@@ -22,6 +22,8 @@ public final class Beat {
     /** A beat costs a sync and a frame for each peer, so it may last this long and a millisecond for each peer. */
     private static final long MILLIS_FOR_SYNC = 3;
 
+    private static final int BEATS_PER_TICK = 6;
+
     /** Such a message fills its packets by itself. */
     private static final int LARGE_MESSAGE_BYTES = 256 << 10;
 
@@ -95,6 +97,20 @@ public final class Beat {
             peers.clear();
         }
         return periodMillis;
+    }
+
+    /**
+     * The longer rhythm, on which epochs begin and collectors' writes are proposed. It is 0 while the node is calm. It
+     * goes by doubling, so that the ticks of nodes which are not equally busy still coincide.
+     */
+    public long tickMillis() {
+        return BEATS_PER_TICK * Long.highestOneBit(periodMillis());
+    }
+
+    /** Ticks go by the wall clock, so that a follower gets its leaders' entries together, and syncs them once. */
+    public long millisUntilTick() {
+        long tick = tickMillis();
+        return tick == 0 ? 0 : tick - Math.floorMod(loop.wallMillis(), tick);
     }
 
     /** Runs the task at that step of the coming beat, or on a calm node as the next task. */

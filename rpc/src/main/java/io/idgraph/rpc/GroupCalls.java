@@ -79,7 +79,13 @@ public final class GroupCalls {
 
     /** The deadline is in {@link Loop#millis}. */
     public CompletableFuture<ByteReader> toLeader(int group, Method method, ByteWriter request, long deadline) {
-        var call = new LeaderCall(group, method, request, deadline);
+        return toLeader(group, method, request, new Doubt(), deadline);
+    }
+
+    /** The same for a caller who has sent the request before, or may send it again. */
+    public CompletableFuture<ByteReader> toLeader(
+            int group, Method method, ByteWriter request, Doubt doubt, long deadline) {
+        var call = new LeaderCall(group, method, request, doubt, deadline);
         call.attempt();
         return call.result;
     }
@@ -143,10 +149,11 @@ public final class GroupCalls {
         int attempts;
         private int turn = firstTurns.nextInt(Short.MAX_VALUE);
         private final RetryGate gate;
-        private boolean mayHaveRun;
+        private final Doubt doubt;
         private boolean hasWaitedAtGate;
 
-        GroupCall(RetryGate gate, int group, Method method, ByteWriter request, long deadline) {
+        GroupCall(RetryGate gate, int group, Method method, ByteWriter request, Doubt doubt, long deadline) {
+            this.doubt = doubt;
             this.gate = gate;
             this.group = group;
             this.method = method;
@@ -203,11 +210,7 @@ public final class GroupCalls {
 
         /** Ends the call if this failure is final or time is up. */
         boolean endsWith(ServiceException error) {
-            mayHaveRun |= error.failure() == Failure.UNAVAILABLE;
-            // "Overloaded" promises that nothing was saved. After an unanswered attempt, only getting through can tell.
-            boolean passing = error.failure() == Failure.UNAVAILABLE
-                    || error.failure() == Failure.TRY_OTHER_NODE
-                    || (mayHaveRun && error.failure() == Failure.OVERLOADED);
+            boolean passing = doubt.mustTryAgainAfter(error.failure());
             if (passing && (millisLeft() <= pauseMillis() || hopeless.getAsBoolean())) {
                 giveUp();
             } else if (!passing) {
@@ -220,8 +223,8 @@ public final class GroupCalls {
     private final class LeaderCall extends GroupCall {
         private Loop.Timer secondOpinion = () -> {};
 
-        LeaderCall(int group, Method method, ByteWriter request, long deadline) {
-            super(gateOf(leaderGates, group), group, method, request, deadline);
+        LeaderCall(int group, Method method, ByteWriter request, Doubt doubt, long deadline) {
+            super(gateOf(leaderGates, group), group, method, request, doubt, deadline);
         }
 
         void attempt() {
@@ -302,7 +305,7 @@ public final class GroupCalls {
         private Loop.Timer nextAttempt = () -> {};
 
         ReplicaCall(int group, Method method, ByteWriter request, boolean isShort, long deadline) {
-            super(gateOf(replicaGates, group), group, method, request, deadline);
+            super(gateOf(replicaGates, group), group, method, request, new Doubt(), deadline);
             this.isShort = isShort;
             Futures.whenDone(result, (_, _) -> nextAttempt.cancel());
         }

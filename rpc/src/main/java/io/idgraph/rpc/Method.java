@@ -44,7 +44,6 @@ public enum Method {
     DRAFT_EPOCH,
     PASS_ON_WRITE_SETS,
     VIEW,
-    WRITE_MIXED,
     KEEP_EXPORT,
     COPY_RECORDS,
     SURVEY_SLICE,
@@ -72,7 +71,7 @@ public enum Method {
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {
         return switch (this) {
-            case WRITE_EVENTS, WRITE_MIXED, CHANGE_POLICY, CONTROL_CHANGE, RELAY -> true;
+            case WRITE_EVENTS, CHANGE_POLICY, CONTROL_CHANGE, RELAY -> true;
             default -> false;
         };
     }
@@ -87,9 +86,6 @@ public enum Method {
 
     /** Whether it is a step of a write, whose messages wait for the node's {@code Beat}. */
     boolean keepsBeat() {
-        return switch (this) {
-            case WRITE_EVENTS, WRITE_MIXED -> true;
-            default -> false;
-        };
+        return this == WRITE_EVENTS;
     }
 }

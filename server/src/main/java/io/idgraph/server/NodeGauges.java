@@ -48,6 +48,14 @@ final class NodeGauges {
                 "idgraph.internal.errors",
                 "Unexpected exceptions since the start; the log has each",
                 InternalErrors::count);
+        metrics.counter(
+                "idgraph.write.parts.together",
+                "Tenants' parts of requests sent in one call for their shard",
+                node::partsSentTogether);
+        metrics.counter(
+                "idgraph.write.parts.alone",
+                "Parts sent, or asked for again, in a call of their own",
+                node::partsSentAlone);
         metrics.gauge("idgraph.graph.bytes", "Memory held by tenants' graphs", node::graphBytes);
         metrics.gauge("idgraph.graph.limit.bytes", "The most that they may hold", node::graphBytesMax);
         metrics.gauge("idgraph.http.connections", "Open client connections", listener::connectionCount);

@@ -89,6 +89,7 @@ public final class Simulation {
         if (scenario.hasArchive()) {
             archive.start();
         }
+        clients.forEach(client -> client.collectFrom(clients));
         clients.forEach(Client::start);
         world.runFor(world.chance(0.8) ? CALM_START_MILLIS : 0);
         nemesis.start(scenario.firstFault(), scenario.faults(), scenario.faultGapMillis());

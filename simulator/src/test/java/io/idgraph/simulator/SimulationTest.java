@@ -37,6 +37,7 @@ class SimulationTest {
                         "called: ADOPT_HOME",
                         "called: DRAFT_EPOCH",
                         "called: PASS_ON_WRITE_SETS",
+                        "collectors' calls for several tenants",
                         "copies restored")
                 .containsAll(Stream.of("BLOCK", "PART", "RETRY")
                         .map(op -> "in a log: automatic " + op)

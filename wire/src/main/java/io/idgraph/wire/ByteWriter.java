@@ -75,6 +75,11 @@ public final class ByteWriter {
         return this;
     }
 
+    /** How many bytes {@link #varint} writes. */
+    public static int varintBytes(long value) {
+        return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7;
+    }
+
     /** A varint that is short for values near zero on either side. */
     public ByteWriter zigzag(long value) {
         return varint((value << 1) ^ (value >> 63));

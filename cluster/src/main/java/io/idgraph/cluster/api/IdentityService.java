@@ -49,8 +49,17 @@ public interface IdentityService {
     /** For a caller that has the spelling. Any thread. */
     Upgrades upgradesOf(TenantEntry tenant);
 
+    /** Rises just after a tenant's entry, fixed spelling or upgrades have changed, as this node knows them. Any thread. */
+    long tenantsVersion();
+
     /** Saves a batch of at least one event, which was normalised with the given spelling. */
     CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch);
+
+    /**
+     * Sends the parts of a collector's request that are for one shard, and ends each. A slow part does not keep the
+     * others from ending within the time given.
+     */
+    void writeTogether(ShardWrite write, long answerMillis);
 
     <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast);
 

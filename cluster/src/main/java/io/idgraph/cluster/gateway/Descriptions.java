@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ final class Descriptions {
     private final HomeRouter router;
     private final Map<Integer, Fixed> fixedSpellings = new ConcurrentHashMap<>();
     private final Map<Integer, Upgrades> upgradeTimes = new ConcurrentHashMap<>();
+
+    private final AtomicLong version = new AtomicLong();
 
     /** At most one question is under way for each tenant, however many requests wait. */
     private final Map<Integer, CompletableFuture<String>> spellingsAsked = new HashMap<>();
@@ -59,6 +62,12 @@ final class Descriptions {
     /** For a write that the home has refused for its spelling. */
     void doubtSpelling(TenantEntry tenant) {
         fixedSpellings.remove(tenant.id());
+        version.incrementAndGet();
+    }
+
+    /** Rises when what was known of a tenant with a fixed spelling no longer holds. Any thread. */
+    long version() {
+        return version.get();
     }
 
     /** Fails a read that has just begun if its answer comes from beyond a loss that has changed the spelling. */
@@ -127,16 +136,25 @@ final class Descriptions {
         return router.call(tenant, Method.DESCRIBE_TENANT, (out, _) -> out.zigzag(atLeast), atLeast, deadline)
                 .thenApply(reply -> {
                     var info = TenantInfo.read(reply);
-                    upgradeTimes.put(tenant.id(), Upgrades.of(info.policy()));
-                    if (info.policy().edition() != Edition.FIRST) {
-                        fixedSpellings.compute(
-                                tenant.id(),
-                                (_, _) -> info.counts().identifiers() > 0
-                                        ? new Fixed(spellingOf(info), Leap.eraOf(info.position()))
-                                        : null);
-                    }
+                    remember(tenant.id(), info);
                     return info;
                 });
+    }
+
+    private void remember(int tenant, TenantInfo info) {
+        Fixed before = fixedSpellings.get(tenant);
+        Upgrades upgrades = Upgrades.of(info.policy());
+        boolean isUpgraded = !upgrades.equals(upgradeTimes.put(tenant, upgrades));
+        if (info.policy().edition() != Edition.FIRST) {
+            fixedSpellings.compute(
+                    tenant,
+                    (_, _) -> info.counts().identifiers() > 0
+                            ? new Fixed(spellingOf(info), Leap.eraOf(info.position()))
+                            : null);
+        }
+        if (before != null && (isUpgraded || !before.equals(fixedSpellings.get(tenant)))) {
+            version.incrementAndGet();
+        }
     }
 
     private static String spellingOf(TenantInfo info) {

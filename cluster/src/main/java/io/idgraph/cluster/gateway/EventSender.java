@@ -1,12 +1,15 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.cluster.request.MixedBatch;
+import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestIds;
+import io.idgraph.cluster.request.WriteCall;
+import io.idgraph.cluster.request.WriteReply;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.result.Outcomes;
-import io.idgraph.platform.Beat;
-import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Doubt;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
@@ -14,207 +17,183 @@ import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /**
- * Gets batches to their tenants' homes. A tenant's small batches of one beat are joined, and those of one-shard tenants
- * share a {@link MixedBatch} for each shard.
+ * Makes {@link WriteCall}s. Whatever an answer leaves open is sent again by itself, under the same ID, so the receipts
+ * keep it from being saved twice.
  */
 final class EventSender {
-    /** Above this a batch's own call costs little beside it, and its tenant's queue keeps it from delaying others. */
-    private static final int PART_BYTES_MAX = 16 << 10;
-
-    private static final int MIXED_BYTES_WANTED = 256 << 10;
-    private static final int TIME_SHARED_ONE_IN = 8;
     private static final MixedBatch.Fate[] FATES = MixedBatch.Fate.values();
 
-    private final Loop loop;
-    private final Beat beat;
     private final HomeRouter router;
     private final Descriptions descriptions;
     private final GroupCalls groups;
-    private final RequestIds idsByTenant;
-    private final RequestIds idsByShard;
-    private final Int2ObjectMap<Gathering> byTenant = new Int2ObjectLinkedOpenHashMap<>();
-    private boolean isSendDue;
+    private final RequestIds ids;
+    private long partsTogether;
+    private long partsAlone;
 
-    EventSender(
-            Loop loop,
-            Beat beat,
-            HomeRouter router,
-            Descriptions descriptions,
-            GroupCalls groups,
-            RequestIds idsByTenant,
-            RequestIds idsByShard) {
-        this.loop = loop;
-        this.beat = beat;
+    EventSender(HomeRouter router, Descriptions descriptions, GroupCalls groups, RequestIds ids) {
         this.router = router;
         this.descriptions = descriptions;
         this.groups = groups;
-        this.idsByTenant = idsByTenant;
-        this.idsByShard = idsByShard;
+        this.ids = ids;
     }
 
-    CompletableFuture<Outcomes> send(TenantEntry tenant, String spelling, EventBatch batch, long deadline) {
-        var write = new Outgoing(tenant, spelling, batch, deadline, new CompletableFuture<>());
-        beat.countWrites(1);
-        // Retractions go alone, since their tenant's queue puts them first.
-        if (batch.hasLinks() && batch.byteSize() <= PART_BYTES_MAX) {
-            gather(write);
-        } else {
-            sendAlone(write);
-        }
-        return write.result;
+    void send(ShardWrite write, WriteCall.Terms terms, long deadline) {
+        partsTogether += write.parts();
+        Futures.detach(ids.open(id -> {
+            new ShardCall(write, id, deadline).send(terms);
+            return write.done();
+        }));
     }
 
-    private void gather(Outgoing write) {
-        if (!isSendDue) {
-            isSendDue = true;
-            beat.at(Beat.Step.GATHER, this::sendGathered);
-        }
-        Gathering earlier = byTenant.computeIfAbsent(write.tenant.id(), _ -> new Gathering());
-        boolean fits = earlier.bytes + write.batch.byteSize() <= PART_BYTES_MAX && isDueAlike(earlier, write);
-        if (!earlier.writes.isEmpty()
-                && !(fits && earlier.writes.getFirst().spelling.equals(write.spelling))) {
-            sendAlone(joined(earlier.take()));
-        }
-        earlier.add(write);
+    /** Sends one queued part, which follows its tenant's home. */
+    CompletableFuture<Outcomes> sendAlone(TenantEntry tenant, String spelling, EventBatch batch, long deadline) {
+        return ids.open(id -> sendAlone(tenant, spelling, batch, id, new Doubt(), deadline));
     }
 
-    private void sendGathered() {
-        isSendDue = false;
-        List<Gathering> due = List.copyOf(byTenant.values());
-        byTenant.clear();
-        Int2ObjectMap<Gathering> byShard = new Int2ObjectLinkedOpenHashMap<>();
-        for (Gathering ofTenant : due) {
-            Outgoing write = joined(ofTenant.writes);
-            if (!write.tenant.isMeantToBeWhole()) {
-                sendAlone(write);
-                continue;
-            }
-            int shard = router.lastKnown(write.tenant).shard();
-            Gathering forShard = byShard.computeIfAbsent(shard, _ -> new Gathering());
-            if (forShard.bytes >= MIXED_BYTES_WANTED || !isDueAlike(forShard, write)) {
-                sendMixed(shard, forShard.take());
-            }
-            forShard.add(write);
-        }
-        byShard.int2ObjectEntrySet().forEach(each -> sendMixed(each.getIntKey(), each.getValue().writes));
+    long partsTogether() {
+        return partsTogether;
     }
 
-    /** Writes that travel together end at the earliest of their deadlines, so none may lose much of its time. */
-    private boolean isDueAlike(Gathering others, Outgoing write) {
-        return others.writes.isEmpty()
-                || Math.abs(others.writes.getFirst().deadline - write.deadline)
-                        <= (write.deadline - loop.millis()) / TIME_SHARED_ONE_IN;
+    long partsAlone() {
+        return partsAlone;
     }
 
-    private static long earliestDeadline(List<Outgoing> writes) {
-        long earliest = Long.MAX_VALUE;
-        for (Outgoing write : writes) {
-            earliest = Math.min(earliest, write.deadline);
-        }
-        return earliest;
-    }
-
-    /** One tenant's writes as one, whose end is theirs. */
-    private static Outgoing joined(List<Outgoing> writes) {
-        Outgoing first = writes.getFirst();
-        if (writes.size() == 1) {
-            return first;
-        }
-        var all = new CompletableFuture<Outcomes>();
-        Futures.whenDone(all, (outcomes, thrown) -> {
-            int from = 0;
-            for (Outgoing write : writes) {
-                if (thrown != null) {
-                    write.result.completeExceptionally(thrown);
-                } else {
-                    write.result.complete(outcomes.slice(from, from + write.batch.count()));
-                }
-                from += write.batch.count();
-            }
-        });
-        EventBatch batch =
-                EventBatch.concat(writes.stream().map(Outgoing::batch).toList());
-        return new Outgoing(first.tenant, first.spelling, batch, earliestDeadline(writes), all);
-    }
-
-    private void sendMixed(int shard, List<Outgoing> writes) {
-        List<MixedBatch.Part> parts = new ArrayList<>(writes.size());
-        writes.forEach(write -> parts.add(new MixedBatch.Part(write.tenant.id(), write.batch)));
-        idsByShard
-                .open(shard, id -> {
-                    ByteWriter request = new MixedBatch(id, parts).writeTo(new ByteWriter().varint(shard));
-                    request.list(writes, (write, out) -> out.string(write.spelling));
-                    return groups.toLeader(shard, Method.WRITE_MIXED, request, earliestDeadline(writes));
-                })
-                .thenAccept(results -> writes.forEach(write -> settle(write, results)))
-                .exceptionally(thrown -> {
-                    ServiceException error = failure(thrown);
-                    writes.forEach(write -> write.result.completeExceptionally(error));
-                    return null;
-                });
-    }
-
-    private void settle(Outgoing write, ByteReader results) {
-        switch (results.constant(FATES)) {
-            case SAVED -> write.result.complete(Outcomes.read(results));
-            case DECLINED -> sendAlone(write);
-            case IN_DOUBT ->
-                write.result.completeExceptionally(
-                        new ServiceException(Failure.UNAVAILABLE, "the events may or may not be saved"));
-        }
-    }
-
-    private void sendAlone(Outgoing write) {
-        idsByTenant
-                .open(
-                        write.tenant.id(),
-                        id -> router.toLeader(
-                                write.tenant,
-                                Method.WRITE_EVENTS,
-                                (out, _) -> write.batch.writeTo(id.writeTo(out).string(write.spelling)),
-                                write.deadline))
-                .thenAccept(reply -> write.result.complete(Outcomes.read(reply)))
-                .exceptionally(thrown -> {
-                    if (ServiceException.of(thrown).failure() == Failure.CONFLICT) {
-                        descriptions.doubtSpelling(write.tenant);
+    private CompletableFuture<Outcomes> sendAlone(
+            TenantEntry tenant, String spelling, EventBatch batch, RequestId id, Doubt doubt, long deadline) {
+        partsAlone++;
+        IntFunction<ByteWriter> callTo = shard -> {
+            var call = new WriteCall.Writer(shard, 1, batch.byteSize());
+            int start = call.addPart(tenant.id(), spelling, true, batch.byteSize());
+            batch.copyTo(call.array(), start);
+            return call.finish(id, WriteCall.Terms.AT_ONCE);
+        };
+        return router.toLeader(tenant, Method.WRITE_EVENTS, callTo, doubt, deadline)
+                .thenApply(reply -> {
+                    ServiceException error = WriteReply.readFailure(reply);
+                    if (error != null) {
+                        throw error;
                     }
-                    write.result.completeExceptionally(failure(thrown));
-                    return null;
-                });
+                    return Outcomes.read(reply);
+                })
+                .exceptionallyCompose(
+                        thrown -> CompletableFuture.failedFuture(failureOf(tenant, ServiceException.of(thrown))));
     }
 
-    private static ServiceException failure(Throwable thrown) {
-        var error = ServiceException.of(thrown);
-        // Only a new request can help: its events are normalised with a new spelling, and get outcomes of their own.
+    private ServiceException failureOf(TenantEntry tenant, ServiceException error) {
+        if (error.failure() == Failure.CONFLICT) {
+            descriptions.doubtSpelling(tenant);
+        }
+        return forClient(error);
+    }
+
+    /** After a conflict only a new request can help: it is normalised with a new spelling, and gets its own outcomes. */
+    private static ServiceException forClient(ServiceException error) {
         return error.failure() == Failure.CONFLICT
                 ? new ServiceException(Failure.UNAVAILABLE, error.getMessage())
                 : error;
     }
 
-    private record Outgoing(
-            TenantEntry tenant, String spelling, EventBatch batch, long deadline, CompletableFuture<Outcomes> result) {}
+    /** One write's way to its shard. */
+    private final class ShardCall {
+        private final ShardWrite write;
+        private final RequestId id;
+        private final long deadline;
+        private final Doubt doubt = new Doubt();
+        private final BitSet sentAlone = new BitSet(0);
 
-    private static final class Gathering {
-        List<Outgoing> writes = new ArrayList<>(1);
-        int bytes;
-
-        void add(Outgoing write) {
-            writes.add(write);
-            bytes += write.batch.byteSize();
+        ShardCall(ShardWrite write, RequestId id, long deadline) {
+            this.write = write;
+            this.id = id;
+            this.deadline = deadline;
         }
 
-        List<Outgoing> take() {
-            List<Outgoing> taken = writes;
-            writes = new ArrayList<>();
-            bytes = 0;
-            return taken;
+        void send(WriteCall.Terms terms) {
+            ByteWriter request = write.call().finish(id, terms);
+            var answer = groups.toLeader(write.shard(), Method.WRITE_EVENTS, request, doubt, deadline);
+            Futures.whenDone(answer.thenApply(reply -> settle(reply, terms)), (isSettled, error) -> {
+                if (error != null) {
+                    callFailed(error);
+                }
+                if (error == null && !isSettled) {
+                    send(new WriteCall.Terms(0, false, true));
+                } else {
+                    write.dropCall();
+                }
+                write.answered();
+            });
+        }
+
+        private void callFailed(ServiceException error) {
+  if (write.parts() == 1 && write.isQueued(0) && error.failure() != Failure.UNAVAILABLE) {
+     sendAloneOrFail(0, error, doubt.mayHaveRun());
+  } else { failOpenParts(error, true); }
+}
+
+/** Returns false if the mixed batch must be sent again. */
+        private boolean settle(ByteReader reply, WriteCall.Terms terms) {
+            boolean wasInDoubt = doubt.mayHaveRun();
+            boolean isSettled = !write.hasSharedParts() || settleShared(reply, wasInDoubt);
+            for (int part = 0; !terms.skipsQueued() && part < write.parts(); part++) {
+                if (write.isQueued(part)) {
+                    settleQueued(part, reply, wasInDoubt);
+                }
+            }
+            return isSettled;
+        }
+
+        private boolean settleShared(ByteReader reply, boolean wasInDoubt) {
+            ServiceException error = WriteReply.readFailure(reply);
+            if (error != null) {
+                if (doubt.mustTryAgainAfter(error.failure())) {
+                    return false;
+                }
+                failOpenParts(error, false);
+                return true;
+            }
+            ByteReader results = reply.nested();
+            for (int part = 0; part < write.parts(); part++) {
+                if (write.isQueued(part)) {
+                    continue;
+                }
+                switch (results.constant(FATES)) {
+                    case SAVED -> write.saved(part, results);
+                    case DECLINED -> settleQueued(part, reply, wasInDoubt);
+                    case IN_DOUBT ->
+                        write.failed(
+                                part, new ServiceException(Failure.UNAVAILABLE, "the events may or may not be saved"));
+                }
+            }
+            return true;
+        }
+
+        private void settleQueued(int part, ByteReader reply, boolean wasInDoubt) {
+            ServiceException error = WriteReply.readFailure(reply);
+            if (error == null) {
+                write.saved(part, reply); } else { sendAloneOrFail(part, error, wasInDoubt); } }
+
+private void sendAloneOrFail(int part, ServiceException error, boolean wasInDoubt) {
+            var own = new Doubt(wasInDoubt);
+            TenantEntry tenant = write.tenant(part);
+            if (own.mustTryAgainAfter(error.failure()) || error.failure() == Failure.HOME_MOVED) {
+                sentAlone.set(part);
+                write.endWith(part, sendAlone(tenant, write.spelling(part), write.events(part), id, own, deadline));
+            } else {
+                write.failed(part, failureOf(tenant, error));
+            }
+        }
+
+        private void failOpenParts(ServiceException cause, boolean queuedToo) {
+            ServiceException error = forClient(cause);
+            for (int part = 0; part < write.parts(); part++) {
+                if (!write.hasEnded(part) && !sentAlone.get(part) && (queuedToo || !write.isQueued(part))) {
+                    write.failed(part, error);
+                }
+            }
         }
     }
 }

@@ -11,6 +11,7 @@ import io.idgraph.cluster.api.Refusal;
 import io.idgraph.cluster.api.RemainsPage;
 import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.cluster.comparison.Comparisons;
@@ -18,6 +19,7 @@ import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.recovery.Recoveries;
 import io.idgraph.cluster.recovery.RemainingEvents;
 import io.idgraph.cluster.request.RequestIds;
+import io.idgraph.cluster.request.WriteCall;
 import io.idgraph.cluster.restore.Restores;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
@@ -54,12 +56,17 @@ public final class Gateway {
 
     private static final long ROUNDING_MILLIS = 2;
 
+    /** A part that is asked for by itself costs a call, so this is longer than a busy cluster takes. */
+    private static final long PATIENCE_MILLIS_MAX = 1_000;
+
     private final Loop loop;
+    private final Beat beat;
     private final Calls calls;
     private final GroupCalls groups;
     private final Directory directory;
     private final HomeRouter router;
     private final EventSender events;
+    private final SmallWrites smallWrites;
 
     private final Descriptions descriptions;
 
@@ -83,6 +90,7 @@ public final class Gateway {
             SliceQuestions questions,
             Shards shards) {
         this.loop = loop;
+        this.beat = beat;
         this.calls = calls;
         this.restores = restores;
         this.groups = groups;
@@ -90,9 +98,8 @@ public final class Gateway {
         router = new HomeRouter(loop, groups, directory);
         var requestIds = new RequestIds(loop, calls.localNode());
         descriptions = new Descriptions(loop, router);
-        events = new EventSender(
-                loop, beat, router, descriptions, groups, requestIds, new RequestIds(loop, calls.localNode()));
-
+        events = new EventSender(router, descriptions, groups, requestIds);
+        smallWrites = new SmallWrites(loop, beat, router, events);
         policies = new PolicyWriter(loop, directory, router, requestIds, descriptions);
         readers = new Readers(loop, calls, directory, router, questions, shards);
         history = new HistoryReader(router, groups);
@@ -107,6 +114,16 @@ public final class Gateway {
     /** How many lookups with a least position, and without members, this node could not answer by itself at once. */
     public long lookupsWaited() {
         return lookupsWaited;
+    }
+
+    /** How many tenants' parts this node has sent in calls for a whole shard. */
+    public long partsSentTogether() {
+        return events.partsTogether();
+    }
+
+    /** How many it has sent in calls of their own, at once or after such a call had left them open. */
+    public long partsSentAlone() {
+        return events.partsAlone();
     }
 
     public void endWaits() {
@@ -166,7 +183,19 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch) {
-            return events.send(tenant, spelling, batch, deadline());
+            return smallWrites.send(tenant, spelling, batch, deadline());
+        }
+
+        @Override
+        public void writeTogether(ShardWrite write, long answerMillis) {
+            beat.countWrites(write.parts());
+            long patience = Math.clamp(answerMillis / 2, 0, PATIENCE_MILLIS_MAX);
+            events.send(write, new WriteCall.Terms(patience, true, false), deadline());
+        }
+
+        @Override
+        public long tenantsVersion() {
+            return directory.version() + descriptions.version();
         }
 
         @Override

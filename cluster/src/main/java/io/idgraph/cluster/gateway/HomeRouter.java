@@ -5,6 +5,7 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Doubt;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** Gets calls to a tenant's home: where the directory has it, or where a former home has pointed since. */
 final class HomeRouter {
@@ -49,6 +51,13 @@ final class HomeRouter {
         return call(tenant, method, body, IdentityService.LATEST, deadline);
     }
 
+    /** For a request that is made for each shard, and of which a copy may have been sent before. */
+    CompletableFuture<ByteReader> toLeader(
+            TenantEntry tenant, Method method, IntFunction<ByteWriter> requestTo, Doubt doubt, long deadline) {
+        return new Call(method, (to, _) -> requestTo.apply(to.shard()), doubt, false, false, deadline)
+                .attempt(lastKnown(tenant), 0);
+    }
+
     /** With a least position any replica may answer; without one, only the leader. */
     CompletableFuture<ByteReader> call(TenantEntry tenant, Method method, Body body, long atLeast, long deadline) {
         return call(tenant, method, body, atLeast, false, deadline);
@@ -57,7 +66,8 @@ final class HomeRouter {
     /** A short read goes to a second replica as soon as the first is late. */
     CompletableFuture<ByteReader> call(
             TenantEntry tenant, Method method, Body body, long atLeast, boolean isShort, long deadline) {
-        return new Call(method, body, atLeast != IdentityService.LATEST, isShort, deadline)
+        Request request = (to, forwarded) -> to.request().add(out -> body.writeTo(out, forwarded));
+        return new Call(method, request, new Doubt(), atLeast != IdentityService.LATEST, isShort, deadline)
                 .attempt(lastKnown(tenant), 0);
     }
 
@@ -66,30 +76,35 @@ final class HomeRouter {
         void writeTo(ByteWriter out, boolean forwarded);
     }
 
+    private interface Request {
+        ByteWriter to(Address home, boolean forwarded);
+    }
+
     /** Holds only while the directory still names the {@code listed} shard. */
     private record Forwarding(int listed, int home) {}
 
     private final class Call {
         private final Method method;
-        private final Body body;
+        private final Request requests;
+        private final Doubt doubt;
         private final boolean anyReplica;
         private final boolean isShort;
         private final long deadline;
 
-        Call(Method method, Body body, boolean anyReplica, boolean isShort, long deadline) {
+        Call(Method method, Request requests, Doubt doubt, boolean anyReplica, boolean isShort, long deadline) {
             this.isShort = isShort;
             this.method = method;
-            this.body = body;
+            this.requests = requests;
+            this.doubt = doubt;
             this.anyReplica = anyReplica;
             this.deadline = deadline;
         }
 
         CompletableFuture<ByteReader> attempt(Address to, int hops) {
-            ByteWriter request = to.request();
-            body.writeTo(request, hops > 0);
+            ByteWriter request = requests.to(to, hops > 0);
             var reply = anyReplica
                     ? groups.toAnyReplica(to.shard(), method, request, isShort, deadline)
-                    : groups.toLeader(to.shard(), method, request, deadline);
+                    : groups.toLeader(to.shard(), method, request, doubt, deadline);
             return (hops == 0 ? reply : reply.whenComplete((_, thrown) -> remember(to, thrown == null)))
                     .exceptionallyCompose(thrown -> follow(to, hops, ServiceException.of(thrown)));
         }

@@ -40,7 +40,7 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                     return refuseIfFirstAndUnfit(name, change, deadline);
                 })
                 .thenCompose(_ -> directory.ensureTenant(name, 1, deadline))
-                .thenCompose(tenant -> requestIds.open(tenant.id(), id -> save(tenant, id, change, deadline)))
+                .thenCompose(tenant -> requestIds.open(id -> save(tenant, id, change, deadline)))
                 .thenCompose(_ -> directory
                         .ensureTenant(name, partitions, deadline)
                         .thenCompose(tenant -> describeOnceSpread(tenant, partitions, spreadBy, deadline))

@@ -3,6 +3,7 @@ package io.idgraph.cluster.home;
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestPart;
+import io.idgraph.cluster.request.WriteCall;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -29,7 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the calls that add to a shard's log. */
+/** Adds what callers send for one tenant to its home's log. */
 public final class HomeWrites {
     private final Directory directory;
     private final Shards shards;
@@ -42,21 +43,20 @@ public final class HomeWrites {
     }
 
     public void serve(Calls calls) {
-        calls.serve(Method.WRITE_EVENTS, (from, in, limit) -> writeEvents(in, !from.equals(calls.localNode()), limit));
         calls.serve(Method.CHANGE_POLICY, (_, in, limit) -> changePolicy(in, limit));
         calls.serve(Method.COUNT_TYPES, (_, in) -> countTypes(in));
         calls.serve(Method.ADOPT_HOME, (_, in) -> adopt(in));
     }
 
-    private CompletableFuture<ByteWriter> writeEvents(ByteReader in, boolean fromPeer, TimeLimit limit) {
-        var address = Address.read(in);
-        Shard shard = shards.leader(address.shard());
-        var id = RequestId.read(in);
-        String spelling = in.string();
-        var batch = EventBatch.of(in);
-        return home(shard, address.tenant())
-                .thenCompose(tenant -> writeUnsaved(shard, tenant, id, batch, spelling, fromPeer, limit))
-                .thenApply(outcomes -> new ByteWriter().add(outcomes::writeTo));
+    /** Puts one part of a call in its tenant's queue. */
+    CompletableFuture<Outcomes> write(Shard shard, WriteCall call, int part, boolean fromPeer, TimeLimit limit) {
+        // A part that waits must not keep the whole call in memory.
+        EventBatch batch = call.parts() == 1
+                ? call.events(part)
+                : EventBatch.of(call.events(part).toBytes());
+        return home(shard, call.tenant(part))
+                .thenCompose(
+                        tenant -> writeUnsaved(shard, tenant, call.id(), batch, call.spelling(part), fromPeer, limit));
     }
 
     /** An earlier copy may have saved some or all of the events. If one is still on its way, the log voids the later. */

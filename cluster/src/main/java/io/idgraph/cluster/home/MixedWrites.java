@@ -3,101 +3,87 @@ package io.idgraph.cluster.home;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.request.MixedBatch;
+import io.idgraph.cluster.request.WriteCall;
 import io.idgraph.cluster.shard.Shard;
-import io.idgraph.cluster.shard.Shards;
-import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.event.EventWeight;
-import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
-import io.idgraph.rpc.Method;
-import io.idgraph.wire.ByteReader;
-import io.idgraph.wire.ByteWriter;
-import io.idgraph.wire.MalformedException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves {@link MixedBatch}es. A part goes straight into the log if its tenant has nothing else to do. Any other is
- * declined, and comes again by itself to {@link HomeWrites}, which knows how to queue, refuse or redirect it.
+ * Makes a {@link MixedBatch} of a call's shared parts. A part goes straight into the log if its tenant has nothing else
+ * to do. Any other is declined, and is left to {@link HomeWrites}, which knows how to queue, refuse or redirect it.
  */
-public final class MixedWrites {
+final class MixedWrites {
     private static final long PART_WEIGHT_MAX = 1 << 20;
 
     private final LeaderContext context;
-    private final Shards shards;
     private final Sequencers sequencers;
 
-    public MixedWrites(LeaderContext context, Shards shards, Sequencers sequencers) {
+    MixedWrites(LeaderContext context, Sequencers sequencers) {
         this.context = context;
-        this.shards = shards;
         this.sequencers = sequencers;
     }
 
-    public void serve(Calls calls) {
-        calls.serve(Method.WRITE_MIXED, (from, in) -> write(in, !from.equals(calls.localNode())));
-    }
-
     /** Even if every part is declined it is logged, since only the log can rule out that another copy is saved. */
-    private CompletableFuture<ByteWriter> write(ByteReader in, boolean fromPeer) {
-        Shard shard = shards.leader(in.smallVarint());
-        var offered = MixedBatch.read(in);
-        List<String> spellings = in.list(ByteReader::string);
-        if (spellings.size() != offered.parts().size()) {
-            throw new MalformedException("a part lacks its spelling");
-        }
-        if (fromPeer) {
-            offered.parts().forEach(MixedWrites::check);
-        }
+    CompletableFuture<byte[]> propose(Shard shard, WriteCall call) {
         context.capacity().requireDiskFor(shard.id());
-        WriteQueue.NodeBudget budget = sequencers.budget();
-        budget.requireRoomFor(offered.byteSize());
-
-        IntFunction<@Nullable Sequencer> sequencerOf = sequencers.of(shard);
-        List<MixedBatch.Part> parts = new ArrayList<>(spellings.size());
-        List<Admitted> admitted = new ArrayList<>(spellings.size());
-        for (MixedBatch.Part part : offered.parts()) {
-            Admitted taken = admit(shard, sequencerOf.apply(part.tenant()), part, spellings.get(parts.size()));
-            if (taken != null) {
-                budget.charge(taken.bytes, taken.weight);
-                admitted.add(taken);
-            }
-            parts.add(taken != null ? part : new MixedBatch.Part(part.tenant(), null));
+        int offeredBytes = 0;
+        for (int part = 0; part < call.parts(); part++) {
+            offeredBytes += call.isQueued(part) ? 0 : call.byteSize(part);
         }
-        return Futures.attempt(() -> shard.propose(new MixedBatch(offered.id(), parts)))
-                .whenCompleteAsync(
-                        (_, thrown) -> admitted.forEach(part -> {
-                            budget.charge(-part.bytes, -part.weight);
-                            part.sequencer.batchEnded(part.bytes, thrown == null);
-                        }),
-                        context.loop())
-                .thenApply(results -> new ByteWriter(results.length).raw(results));
-    }
-
-    private @Nullable Admitted admit(
-            Shard shard, @Nullable Sequencer sequencer, MixedBatch.Part part, String spelling) {
-        EventBatch events = part.events();
-        if (events == null || sequencer == null) {
-            return null;
-        }
-        long weight = EventWeight.of(events);
-        long room = context.capacity().room(shard.id(), part.tenant(), true)
-                - sequencers.budget().weight();
-        return weight <= PART_WEIGHT_MAX
-                        && room > 2 * PART_WEIGHT_MAX
-                        && sequencer.admitPastQueue(events.byteSize(), spelling)
-                ? new Admitted(sequencer, events.byteSize(), weight)
-                : null;
+        sequencers.budget().requireRoomFor(offeredBytes);
+        var admitted = new Admitted(shard, call, checkAndWeigh(call));
+        return Futures.attempt(() -> shard.propose(call, admitted.parts))
+                .whenCompleteAsync((_, thrown) -> admitted.release(thrown == null), context.loop());
     }
 
     /** Once committed, a batch that the rules cannot run would stop its tenant on every replica. */
-    private static void check(MixedBatch.Part part) {
-        if (part.events() != null) {
-            part.events().check();
+    private static long[] checkAndWeigh(WriteCall call) {
+        long[] weights = new long[call.parts()];
+        for (int part = 0; part < call.parts(); part++) {
+            weights[part] = call.isQueued(part) ? 0 : call.events(part).check();
         }
+        return weights;
     }
 
-    private record Admitted(Sequencer sequencer, int bytes, long weight) {}
+    /** The parts that go past their queues, and what they have been charged. */
+    private final class Admitted {
+        private final WriteCall call;
+        private final BitSet parts;
+        private final Sequencer[] sequencerOfPart;
+        private int bytes;
+        private long weight;
+
+        Admitted(Shard shard, WriteCall call, long[] weights) {
+            this.call = call;
+            parts = new BitSet(call.parts());
+            sequencerOfPart = new Sequencer[call.parts()];
+            WriteQueue.NodeBudget budget = sequencers.budget();
+            IntFunction<@Nullable Sequencer> sequencerOf = sequencers.of(shard);
+            long leastRoom = context.capacity().leastRoom(shard.id());
+            for (int part = 0; part < call.parts(); part++) {
+                Sequencer sequencer = call.isQueued(part) ? null : sequencerOf.apply(call.tenant(part));
+                long needed = budget.weight() + weight + 2 * PART_WEIGHT_MAX;
+                if (sequencer != null
+                        && weights[part] <= PART_WEIGHT_MAX
+                        && (leastRoom > needed || context.capacity().room(shard.id(), call.tenant(part), true) > needed)
+                        && sequencer.admitPastQueue(call.byteSize(part), call.spelling(part))) {
+                    parts.set(part);
+                    sequencerOfPart[part] = sequencer;
+                    bytes += call.byteSize(part);
+                    weight += weights[part];
+                }
+            }
+            budget.charge(bytes, weight);
+        }
+
+        void release(boolean succeeded) {
+            sequencers.budget().charge(-bytes, -weight);
+            for (int part = parts.nextSetBit(0); part >= 0; part = parts.nextSetBit(part + 1)) {
+                sequencerOfPart[part].batchEnded(call.byteSize(part), succeeded);
+            }
+        }
+    }
 }

@@ -8,7 +8,7 @@ import io.idgraph.wire.ByteWriter;
  *
  * @param node a hash of the gateway's node ID
  * @param life random for each start of that node
- * @param oldestOpen the gateway waits for none of the tenant's requests with a lower number
+ * @param oldestOpen the gateway waits for none of its requests with a lower number
  */
 public record RequestId(int node, long life, long number, long oldestOpen) {
     public static RequestId read(ByteReader in) {

@@ -3,16 +3,17 @@ package io.idgraph.cluster.request;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Numbers a gateway's requests, and knows which of them it still waits for. */
+/**
+ * Numbers a gateway's requests, and knows which of them it still waits for. There is one series for all shards, since
+ * a part keeps its call's ID when it follows its tenant to another.
+ */
 public final class RequestIds {
     private final int node;
     private final long life;
-    private final Map<Integer, LongLinkedOpenHashSet> openByTenant = new HashMap<>();
+    private final LongLinkedOpenHashSet open = new LongLinkedOpenHashSet();
     private long nextNumber;
 
     public RequestIds(Loop loop, String nodeId) {
@@ -21,8 +22,7 @@ public final class RequestIds {
     }
 
     /** Runs a request under a new ID, which is open until the request ends. */
-    public <T> CompletableFuture<T> open(int tenant, Function<RequestId, CompletableFuture<T>> request) {
-        LongLinkedOpenHashSet open = openByTenant.computeIfAbsent(tenant, _ -> new LongLinkedOpenHashSet(1));
+    public <T> CompletableFuture<T> open(Function<RequestId, CompletableFuture<T>> request) {
         long number = nextNumber++;
         open.add(number);
         var id = new RequestId(node, life, number, open.firstLong());

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.request.WriteCall;
 import io.idgraph.platform.Beat;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;
@@ -8,6 +9,7 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +42,11 @@ final class Proposer {
         waiting.add(proposal);
         scheduleFlush();
         return proposal.result();
+    }
+
+    CompletableFuture<byte[]> propose(WriteCall call, BitSet admitted) {
+        return propose(
+                1 + call.mixedBatchBytes(admitted), out -> call.writeMixedBatch(admitted, out.u8(Command.MIXED_BATCH)));
     }
 
     private void scheduleFlush() {

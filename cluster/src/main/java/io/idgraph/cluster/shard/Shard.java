@@ -2,6 +2,7 @@ package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.request.MixedBatch;
+import io.idgraph.cluster.request.WriteCall;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
@@ -20,6 +21,7 @@ import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -195,11 +197,10 @@ public final class Shard implements StateMachine {
                 .thenAccept(_ -> {});
     }
 
-    /** Completes once every part has run here, with a {@link MixedBatch.Fate} for each. */
-    public CompletableFuture<byte[]> propose(MixedBatch batch) {
+    /** Logs a call's shared parts. Completes once they have run here, with a {@link MixedBatch.Fate} for each. */
+    public CompletableFuture<byte[]> propose(WriteCall call, BitSet admitted) {
         GroupCalls.requireLeader(group);
-        return Objects.requireNonNull(proposer)
-                .propose(1 + batch.byteSize(), out -> batch.writeTo(out.u8(Command.MIXED_BATCH)));
+        return Objects.requireNonNull(proposer).propose(call, admitted);
     }
 
     public CompletableFuture<Void> propose(ArchiveMarks.Update update) {

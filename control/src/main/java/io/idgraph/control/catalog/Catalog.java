@@ -63,7 +63,7 @@ public final class Catalog {
     private final Deque<Step> recent = new ArrayDeque<>();
     private BackupSetting backup = BackupSetting.NONE;
     private int storedFormat = FORMAT;
-    private long version;
+    private volatile long version;
     private long mark;
     private int lossSeconds;
     private int nextTenantId = 1;

@@ -12,23 +12,36 @@ final class BatchCheck {
 
     private BatchCheck() {}
 
-    static void run(ByteReader in) {
+    /** Returns the batch's {@link EventWeight}, which would else take a second walk. */
+    static long run(ByteReader in) {
         int header = in.i32();
         int count = 0;
         boolean hasLinks = false;
+        long weight = 0;
         for (; in.hasMore(); count++) {
-            hasLinks |= skipEvent(in) == Op.LINK;
+            int first = in.u8();
+            Op op = opOf(first);
+            hasLinks |= op == Op.LINK;
+            weight += skipEvent(first, op, in);
         }
         require(count > 0 && count <= EventBatch.EVENTS_MAX, "a batch is empty or has too many events");
         require(header == EventBatch.header(count, hasLinks), "a batch's header disagrees with its events");
+        return weight;
     }
 
-    private static Op skipEvent(ByteReader in) {
-        int header = in.u8();
-        boolean isLong = (header & EventBatch.LONG_HEADER) == EventBatch.LONG_HEADER;
-        int code = isLong ? header & EventBatch.COUNT_MASK : header >> EventBatch.OP_SHIFT & EventBatch.OP_MASK;
+    private static boolean isLong(int header) {
+        return (header & EventBatch.LONG_HEADER) == EventBatch.LONG_HEADER;
+    }
+
+    private static Op opOf(int header) {
+        int code = isLong(header) ? header & EventBatch.COUNT_MASK : header >> EventBatch.OP_SHIFT & EventBatch.OP_MASK;
         require(code < OPS.length, "an event has an unknown op");
-        Op op = OPS[code];
+        return OPS[code];
+    }
+
+    /** Returns its weight. */
+    private static long skipEvent(int header, Op op, ByteReader in) {
+        boolean isLong = isLong(header);
         int flags = isLong ? in.u8() : Flags.NONE;
         int known = Flags.KNOWN | (op == Op.LINK ? EventBatch.HAS_IGNORED_TS : 0);
         require((flags & ~known) == 0, "an event has an unknown flag");
@@ -44,8 +57,9 @@ final class BatchCheck {
         }
         require(identifiers <= Event.IDENTIFIERS_MAX, "an event has too many identifiers");
         require(identifiers >= op.fewestIdentifiers(), "an event has too few identifiers");
+        int start = in.position();
         skipIdentifiers(identifiers, in);
-        return op;
+        return EventWeight.of(identifiers, in.position() - start);
     }
 
     private static void skipIdentifiers(int count, ByteReader in) {

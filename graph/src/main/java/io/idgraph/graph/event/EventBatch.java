@@ -41,7 +41,7 @@ public final class EventBatch {
     static final int HAS_IGNORED_TS = 0x40;
     static final int EVENTS_MAX = (1 << 23) - 1;
 
-    private static final int HEADER_BYTES = Integer.BYTES;
+    public static final int HEADER_BYTES = Integer.BYTES;
 
     private final byte[] bytes;
     private final int offset;
@@ -61,7 +61,12 @@ public final class EventBatch {
     /** Reads what {@link #writeTo} wrote. The batch shares the reader's array. */
     public static EventBatch of(ByteReader in) {
         int length = in.count();
-        var batch = new EventBatch(in.array(), in.skip(length), length);
+        return of(in.array(), in.skip(length), length);
+    }
+
+    /** The batch shares the array. */
+    public static EventBatch of(byte[] array, int offset, int length) {
+        var batch = new EventBatch(array, offset, length);
         // Callers make room for as many events as it claims.
         if (length < HEADER_BYTES || batch.count() > length) {
             throw new MalformedException("a batch is cut short");
@@ -79,6 +84,10 @@ public final class EventBatch {
         out.varint(length).raw(bytes, offset, length);
     }
 
+    public void copyTo(byte[] target, int at) {
+        System.arraycopy(bytes, offset, target, at, length);
+    }
+
     public int checksum() {
         return Checksum.of(bytes, offset, length);
     }
@@ -87,9 +96,9 @@ public final class EventBatch {
         return Arrays.copyOfRange(bytes, offset, offset + length);
     }
 
-    /** Throws a {@code MalformedException} unless the rules can run this batch. It is for bytes from another node. */
-    public void check() {
-        BatchCheck.run(new ByteReader(bytes, offset, length));
+    /** Throws a {@code MalformedException} unless the rules can run this batch. Returns its {@link EventWeight}. */
+    public long check() {
+        return BatchCheck.run(new ByteReader(bytes, offset, length));
     }
 
     public int count() {
@@ -177,6 +186,11 @@ public final class EventBatch {
             events.add(cursor.event());
         }
         return events;
+    }
+
+    /** Begins a batch whose packed events are put behind it in place. */
+    public static void writeHeader(byte[] target, int at, int count, boolean hasLinks) {
+        LittleEndian.putInt(target, at, header(count, hasLinks));
     }
 
     static int header(int count, boolean hasLinks) {
@@ -282,6 +296,12 @@ public final class EventBatch {
             EventBatch batch = of(bytesSoFar().raw(byteSize()));
             clear();
             return batch;
+        }
+
+        /** The same for the builder's last use, which need not copy an array that is well filled. */
+        public EventBatch finish() {
+            writeHeader(out.array(), 0, count, hasLinks);
+            return out.size() < out.array().length / 4 * 3 ? build() : of(out.array(), 0, out.size());
         }
 
         public void clear() {

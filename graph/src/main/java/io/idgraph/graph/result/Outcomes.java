@@ -65,6 +65,12 @@ public final class Outcomes {
         return new Outcomes(in.count(), in.blob());
     }
 
+    /** Passes over what {@link #writeTo} wrote. */
+    public static void skip(ByteReader in) {
+        in.count();
+        in.skip(in.count());
+    }
+
     public void writeTo(ByteWriter out) {
         out.varint(count).blob(bytes);
     }
@@ -196,6 +202,30 @@ public final class Outcomes {
             }
         }
         return new Index(positions, offsets, (codes & LEFT_OUT) != 0);
+    }
+
+    /** Puts outcomes in a row that lie in other arrays, with no object for each. */
+    public static final class Joiner {
+        private final ByteWriter out;
+        private int count;
+
+        public Joiner(int expectedBytes) {
+            out = new ByteWriter(expectedBytes);
+        }
+
+        /** Takes the content of the blob that {@link #writeTo} wrote. */
+        public void add(int events, byte[] array, int offset, int length) {
+            count += events;
+            out.raw(array, offset, length);
+        }
+
+        public int count() {
+            return count;
+        }
+
+        public Outcomes build() {
+            return new Outcomes(count, out.toBytes());
+        }
     }
 
     /** Collects one run of outcomes at a time. */

@@ -7,6 +7,7 @@ import io.idgraph.control.api.NodeHealth;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Futures;
+import io.idgraph.server.intake.Remark;
 import io.idgraph.server.intake.Submission;
 import java.util.List;
 import java.util.Objects;
@@ -58,18 +59,29 @@ final class EventIntake {
             metrics.saved(outcomes);
         }
         if (!submission.remarks().isEmpty()) {
-            metrics.remarked(submission.remarks());
-            List<Refusal> notes = RefusalNotes.of(submission.remarks(), source, now);
-            if (!notes.isEmpty()) {
-                Futures.detach(call.tellLoop(() -> notes.forEach(note -> service.noteRefusal(tenant, note))));
-            }
+            remarked(call, tenant, submission.remarks(), source, now);
         }
-        return new EventResults.Part(submission, outcomes, null);
+        return new EventResults.Part(submission, outcomes);
+    }
+
+    /** Counts a tenant's remarks, and notes them in its list. */
+    void remarked(Call call, TenantEntry tenant, List<Remark> remarks, String source, long now) {
+        metrics.remarked(remarks);
+        List<Refusal> notes = RefusalNotes.of(remarks, source, now);
+        if (!notes.isEmpty()) {
+            Futures.detach(call.tellLoop(() -> notes.forEach(note -> service.noteRefusal(tenant, note))));
+        }
+    }
+
+    /** For many tenants' outcomes, and the remarks that belong in no tenant's list. */
+    void count(Outcomes outcomes, List<Remark> remarks) {
+        metrics.saved(outcomes);
+        metrics.remarked(remarks);
     }
 
     /** For events that are all refused, and have no tenant in whose list to be noted. */
     EventResults.Part refused(Submission submission) {
         metrics.remarked(submission.remarks());
-        return new EventResults.Part(submission, null, null);
+        return new EventResults.Part(submission, null);
     }
 }

@@ -13,11 +13,13 @@ import io.idgraph.server.intake.Remark;
 import io.idgraph.server.intake.Submission;
 import io.idgraph.wire.ByteWriter;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one result for each event of a request. The usual one, a status and a position, goes straight to bytes. Only
@@ -30,33 +32,25 @@ final class EventResults {
     private static final byte[] SAVED_OPENING = opening(SAVED);
     private static final byte[][] OPENINGS =
             Arrays.stream(Status.values()).map(status -> opening(status.text())).toArray(byte[][]::new);
-    private static final byte[][] RETRIES =
-            Arrays.stream(Retry.values()).map(Retry::result).toArray(byte[][]::new);
+    private static final byte[][] UNSAVED =
+            Arrays.stream(Unsaved.values()).map(EventResults::resultOf).toArray(byte[][]::new);
     private static final int USUAL_RESULT_BYTES = 44;
 
     private final List<Part> parts;
-    private final int @Nullable [] partOfEvent;
+    private final @Nullable IntList partOfEvent;
     private final boolean discreet;
 
-    /** Why a tenant's valid events must be sent again. */
-    enum Retry {
-        OVERLOADED,
-        UNAVAILABLE;
-
-        private byte[] result() {
-            return ("{\"status\":\"retry\",\"reason\":\"" + name().toLowerCase(Locale.ROOT) + "\"}").getBytes(US_ASCII);
-        }
-    }
-
     /**
-     * What became of one tenant's events.
+     * What became of events that were parsed together.
      *
      * @param outcomes null if every event was refused or must be sent again
+     * @param places for each event of the batch, its place among the outcomes, or that of an {@link Unsaved}
      */
-    record Part(
-            Submission submission,
-            @Nullable Outcomes outcomes,
-            @Nullable Retry retry) {}
+    record Part(Submission submission, @Nullable Outcomes outcomes, IntUnaryOperator places) {
+        Part(Submission submission, @Nullable Outcomes outcomes) {
+            this(submission, outcomes, IntUnaryOperator.identity());
+        }
+    }
 
     /**
      * Prepares an answer.
@@ -64,7 +58,7 @@ final class EventResults {
      * @param partOfEvent null for a call that names its one tenant, whose answer has no count of retries
      * @param discreet whether to tell no more of a saved event than whether it was held or has expired, as to a write key
      */
-    EventResults(List<Part> parts, int @Nullable [] partOfEvent, boolean discreet) {
+    EventResults(List<Part> parts, @Nullable IntList partOfEvent, boolean discreet) {
         this.parts = parts;
         this.partOfEvent = partOfEvent;
         this.discreet = discreet;
@@ -81,7 +75,7 @@ final class EventResults {
 
     private void write(BodySink sink) throws IOException {
         int events = partOfEvent != null
-                ? partOfEvent.length
+                ? partOfEvent.size()
                 : parts.getFirst().submission.eventCount();
         Cursor[] cursors = new Cursor[parts.size()];
         Arrays.setAll(cursors, part -> new Cursor(parts.get(part)));
@@ -93,7 +87,7 @@ final class EventResults {
             if (event > 0) {
                 out.u8(',');
             }
-            retries += cursors[partOfEvent == null ? 0 : partOfEvent[event]].writeNext(sink) ? 0 : 1;
+            retries += cursors[partOfEvent == null ? 0 : partOfEvent.getInt(event)].writeNext(sink) ? 0 : 1;
         }
         out.u8(']');
         if (partOfEvent != null) {
@@ -111,7 +105,7 @@ final class EventResults {
 
         private int index;
         private int remarksUsed;
-        private int saved;
+        private int inBatch;
 
         Cursor(Part part) {
             this.part = part;
@@ -126,13 +120,14 @@ final class EventResults {
             if (remark != null && !isInBatch) {
                 writeRefused(remark, sink.bytes());
                 sink.passOnIfFull();
-            } else if (part.retry != null) {
-                sink.bytes().raw(RETRIES[part.retry.ordinal()]);
-                return false;
-            } else {
-                writeSaved(Objects.requireNonNull(part.outcomes), saved, remark, isUnlink, sink);
+                return true;
             }
-            saved += isInBatch ? 1 : 0;
+            int place = part.places.applyAsInt(inBatch++);
+            if (place < 0) {
+                sink.bytes().raw(UNSAVED[Unsaved.at(place).ordinal()]);
+                return Unsaved.at(place).refusal() != null;
+            }
+            writeSaved(Objects.requireNonNull(part.outcomes), place, remark, isUnlink, sink);
             return true;
         }
 
@@ -143,6 +138,16 @@ final class EventResults {
                     ? remarks.get(remarksUsed++)
                     : null;
         }
+    }
+
+    private static byte[] resultOf(Unsaved why) {
+        if (why.refusal() == null) {
+            return ("{\"status\":\"retry\",\"reason\":\"" + why.name().toLowerCase(Locale.ROOT) + "\"}")
+                    .getBytes(US_ASCII);
+        }
+        var out = new ByteWriter();
+        writeRefused(new Remark(0, null, why.refusal(), List.of()), out);
+        return out.toBytes();
     }
 
     private static void writeRefused(Remark remark, ByteWriter out) {

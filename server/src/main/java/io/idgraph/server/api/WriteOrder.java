@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ final class WriteOrder {
 
     /** By tenant, a write that is under way or has ended in doubt. Only the loop uses it. */
     private final Map<String, Unsettled> unsettled = new HashMap<>();
+
+    /** Writes under way whose tenants are listed as unsettled only if a later request comes before they end. */
+    private final Map<ShardWrite, Turn> unlisted = new HashMap<>();
 
     private final Set<String> stopped = ConcurrentHashMap.newKeySet(0);
 
@@ -89,11 +94,12 @@ final class WriteOrder {
     record Turn(WriteOrder order, Request request, TimeLimit limit) {
         /** To be called on the loop. Once the request's time is over, the next may have begun, so nothing is sent. */
         <T> CompletableFuture<T> take(String tenant, Supplier<CompletableFuture<T>> write) {
+            listEarlierWrites();
             Unsettled earlier = order.unsettled.get(tenant);
             if (limit.millisLeft() < 0) {
                 return notSent("the request has waited too long to begin");
             }
-            if (order.stopped.contains(tenant) || order.stopped.contains(EVERY_TENANT)) {
+            if (isStopped(tenant)) {
                 return notSent("an earlier write on this connection has to be sent again");
             }
             if (earlier == null) {
@@ -105,22 +111,75 @@ final class WriteOrder {
                             : notSent("an earlier write on this connection may still be saved"));
         }
 
-        private <T> CompletableFuture<T> send(String tenant, Supplier<CompletableFuture<T>> write) {
-            var sent = new Unsettled();
-            order.unsettled.put(tenant, sent);
-            return Futures.attempt(write).whenComplete((_, thrown) -> {
-                boolean isKnown = !isUnavailable(thrown);
-                if (isOverloaded(thrown) && request.isPipelining()) {
-                    order.stopped.add(tenant);
-                    request.endConnection();
+        /** On the loop. If it returns true, the caller must send the write at once. If not, each part must {@link #take} a turn. */
+        boolean takeAll(ShardWrite write) {
+            listEarlierWrites();
+            if (limit.millisLeft() < 0 || isAnyHeldUp(write)) {
+                return false;
+            }
+            order.unlisted.put(write, this);
+            write.onPartEnd(part -> {
+                if (write.failure(part) != null) {
+                    ended(write.tenant(part).name(), write.failure(part));
                 }
-                if (isKnown) {
-                    order.unsettled.remove(tenant);
-                } else {
-                    request.endConnection();
-                }
-                sent.end(isKnown);
             });
+            Futures.whenDone(write.done(), (_, _) -> order.unlisted.remove(write));
+            return true;
+        }
+
+        private boolean isAnyHeldUp(ShardWrite write) {
+            if (order.unsettled.isEmpty() && order.stopped.isEmpty()) {
+                return false;
+            }
+            return IntStream.range(0, write.parts())
+                    .mapToObj(part -> write.tenant(part).name())
+                    .anyMatch(tenant -> order.unsettled.containsKey(tenant) || isStopped(tenant));
+        }
+
+        private boolean isStopped(String tenant) {
+            return order.stopped.contains(tenant) || order.stopped.contains(EVERY_TENANT);
+        }
+
+        private void listEarlierWrites() {
+            if (order.unlisted.isEmpty()) {
+                return;
+            }
+            order.unlisted.entrySet().removeIf(earlier -> {
+                boolean isOfOtherRequest = !earlier.getValue().request.equals(request);
+                if (isOfOtherRequest) {
+                    earlier.getValue().list(earlier.getKey());
+                }
+                return isOfOtherRequest;
+            });
+        }
+
+        private void list(ShardWrite write) {
+            for (int part = 0; part < write.parts(); part++) {
+                if (!write.hasEnded(part)) {
+                    order.unsettled.put(write.tenant(part).name(), new Unsettled());
+                }
+            }
+            write.onPartEnd(part -> ended(write.tenant(part).name(), write.failure(part)));
+        }
+
+        private <T> CompletableFuture<T> send(String tenant, Supplier<CompletableFuture<T>> write) {
+            order.unsettled.put(tenant, new Unsettled());
+            return Futures.attempt(write).whenComplete((_, thrown) -> ended(tenant, thrown));
+        }
+
+        private void ended(String tenant, @Nullable Throwable thrown) {
+            Unsettled sent = order.unsettled.computeIfAbsent(tenant, _ -> new Unsettled());
+            boolean isKnown = !isUnavailable(thrown);
+            if (isOverloaded(thrown) && request.isPipelining()) {
+                order.stopped.add(tenant);
+                request.endConnection();
+            }
+            if (isKnown) {
+                order.unsettled.remove(tenant);
+            } else {
+                request.endConnection();
+            }
+            sent.end(isKnown);
         }
     }
 

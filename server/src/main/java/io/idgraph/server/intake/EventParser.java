@@ -1,7 +1,9 @@
 package io.idgraph.server.intake;
 
 import io.idgraph.graph.identifier.Spelling;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a request's body into a {@link Submission}. Every method throws {@link MalformedJsonException} if the body as a
@@ -12,6 +14,14 @@ public final class EventParser {
     private final int length;
     private final Recipient recipient;
     private final long nowMillis;
+
+    /**
+     * The tenants that a request's events may name.
+     *
+     * @param onlyTenant null if the request's key may write to all
+     * @param isName whether a tenant could have that name
+     */
+    public record Addressees(TenantTable table, @Nullable String onlyTenant, Predicate<String> isName) {}
 
     /** For a new tenant with no name, so that an event which names one is refused. */
     public EventParser(byte[] body, int length, Spelling spelling, long nowMillis) {
@@ -38,10 +48,10 @@ public final class EventParser {
     }
 
     /** Reads a JSON array or JSON Lines of events that each name their tenant, whose spelling then counts. */
-    public <T> MixedSubmission<T> mixedEvents(
-            MixedSubmission.Tenants<T> tenants, boolean isSegment, boolean linksOnly) {
+    public MixedSubmission mixedEvents(Addressees to, boolean isSegment, boolean linksOnly) {
         EventFormat format = isSegment ? new SegmentFormat(null, SegmentCall.UNKNOWN) : new NativeFormat(linksOnly);
-        return arrayOrLines(() -> new TenantSorter<>(tenants, format, nowMillis))
+        return arrayOrLines(
+                        () -> new TenantSorter(to, format, new SubmissionBuilder(recipient, nowMillis, length), length))
                 .build();
     }
 

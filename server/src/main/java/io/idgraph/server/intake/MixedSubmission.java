@@ -1,54 +1,39 @@
 package io.idgraph.server.intake;
 
+import io.idgraph.cluster.api.ShardWrite;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One request's events of many tenants, parsed and sorted by tenant.
+ * One request's events of many tenants.
  *
- * @param parts in the order in which the tenants first appear
- * @param partOfEvent for each event, its place in {@code parts}
+ * @param parsed all but the unparsed ones, in the request's order
+ * @param partOfParsed for each of those, its place in {@code parts}, or {@link #NO_PART} if it names no usable tenant
+ * @param pileOfEvent for each event, 0 if it is parsed, or else 1 more than its tenant's place in {@code unparsed}
  */
-public record MixedSubmission<T>(List<Part<T>> parts, int[] partOfEvent) {
-    private static final int PART_OVERHEAD_BYTES = 512;
+public record MixedSubmission(
+        Submission parsed, IntList partOfParsed, SortedParts parts, List<Unparsed> unparsed, IntList pileOfEvent) {
+    public static final int NO_PART = -1;
 
-    /** What the parser needs to know of the tenants that events name. */
-    public interface Tenants<T> {
-        /** Whether the name is well formed, and the request's key may write to it. */
-        boolean mayWriteTo(String name);
+    private static final int BYTES_PER_EVENT = 4 * Integer.BYTES;
 
-        /** Null if finding it would take a call to another node. */
-        @Nullable
-        T known(String name);
+    /** A JSON array of events that cannot be normalised until their tenant has been found. */
+    public record Unparsed(String name, byte[] json, int eventCount) {
+        private static final int OVERHEAD_BYTES = 512;
 
-        Recipient recipientOf(String name, T tenant);
-    }
-
-    /** One tenant's events. */
-    public sealed interface Part<T> {
-        default long bytes() {
-            return PART_OVERHEAD_BYTES
-                    + switch (this) {
-                        case Parsed<T> parsed -> parsed.submission.bytes();
-                        case Unparsed<T> unparsed -> unparsed.json.length;
-                        case Strays<T> strays -> strays.submission.bytes();
-                    };
+        public long bytes() {
+            return (long) OVERHEAD_BYTES + json.length;
         }
     }
 
-    public record Parsed<T>(T tenant, Submission submission) implements Part<T> {}
-
-    /** A JSON array of events that cannot be normalised until their tenant has been found. */
-    public record Unparsed<T>(String name, byte[] json, int eventCount) implements Part<T> {}
-
-    /** Events that are all refused: they name no tenant that the key may write to, or are too much for theirs. */
-    public record Strays<T>(Submission submission) implements Part<T> {}
-
     /** About how much memory this holds while it waits to be saved. */
     public long bytes() {
-        long bytes = (long) Integer.BYTES * partOfEvent.length;
-        for (Part<T> part : parts) {
-            bytes += part.bytes();
+        long bytes = parsed.bytes() + (long) BYTES_PER_EVENT * pileOfEvent.size();
+        for (ShardWrite write : parts.writes()) {
+            bytes += write.bytes();
+        }
+        for (Unparsed events : unparsed) {
+            bytes += events.bytes();
         }
         return bytes;
     }

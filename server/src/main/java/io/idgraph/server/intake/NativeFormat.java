@@ -54,7 +54,7 @@ final class NativeFormat implements EventFormat {
                 hasIdentifiers = true;
                 readIdentifiers(json, events);
             } else if (json.textIs(TENANT)) {
-                isOtherTenants |= events.recipient().isOtherThan(json);
+                isOtherTenants |= events.isOtherTenant(json);
             } else if (json.textIs(TS)) {
                 ts = Timestamps.read(json);
             } else if (json.textIs(ID)) {
@@ -80,7 +80,7 @@ final class NativeFormat implements EventFormat {
         if (ANY_OP.match(json)) {
             isMisspelt |= readOp(json) != Op.LINK;
         } else if (ANY_TENANT.match(json)) {
-            isOtherTenants |= events.recipient().isOtherThan(json);
+            isOtherTenants |= events.isOtherTenant(json);
         } else {
             hasEnvelope |= FieldNames.ENVELOPES.match(json);
             json.skipValue();

@@ -3,12 +3,13 @@ package io.idgraph.server.intake;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.Flaw;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Outcomes;
-import io.idgraph.graph.result.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -63,23 +64,29 @@ public record Submission(
 
     /** Adds the remarks that the batch's outcomes call for. */
     public Submission after(Outcomes outcomes) {
+        return after(outcomes, IntUnaryOperator.identity());
+    }
+
+    /** The same, given each of the batch's events' place among the outcomes, which is negative if it has none. */
+    public Submission after(Outcomes outcomes, IntUnaryOperator places) {
         if (doubts.isEmpty() && !outcomes.hasLeftOut()) {
             return this;
         }
         SortedMap<Integer, Remark> all = new TreeMap<>();
         remarks.forEach(remark -> all.put(remark.index(), remark));
         for (Doubt doubt : doubts) {
-            if (outcomes.status(doubt.indexInBatch()) == Status.STALE || outcomes.metRetraction(doubt.indexInBatch())) {
+            int place = places.applyAsInt(doubt.indexInBatch());
+            if (place >= 0 && outcomes.metRetraction(place)) {
                 all.put(doubt.ifStale().index(), doubt.ifStale());
             }
         }
         if (outcomes.hasLeftOut()) {
-            addExpired(outcomes, all);
+            addExpired(outcomes, places, all);
         }
         return new Submission(batch, eventCount, hasUnlinks, List.copyOf(all.values()), List.of());
     }
 
-    private void addExpired(Outcomes outcomes, SortedMap<Integer, Remark> all) {
+    private void addExpired(Outcomes outcomes, IntUnaryOperator places, SortedMap<Integer, Remark> all) {
         EventCursor event = batch.cursor();
         for (int index = 0, inBatch = 0; index < eventCount; index++) {
             Remark earlier = all.get(index);
@@ -87,7 +94,8 @@ public record Submission(
                 continue;
             }
             event.next();
-            var leftOut = outcomes.leftOut(inBatch++);
+            int place = places.applyAsInt(inBatch++);
+            List<Identifier> leftOut = place < 0 ? List.of() : outcomes.leftOut(place);
             if (!leftOut.isEmpty()) {
                 Remark remark = earlier != null
                         ? earlier

@@ -28,29 +28,29 @@ final class SubmissionBuilder {
     static final int EVENTS_MAX = 10_000;
 
     /** Events can outgrow their body: NFC lengthens some text, and each may inherit a Segment envelope's context. */
-    private static final int BYTES_MAX = 8 << 20;
+    static final int BYTES_MAX = 8 << 20;
 
     private static final int ECHO_BYTES_MAX = 600;
     private static final int UNREAD_LISTED_MAX = 16;
 
-    /** Most tenants have an event or two in a mixed body. */
-    private static final int SIBLING_BYTES = 160;
-
-    private final Normaliser normaliser;
     private final long nowMillis;
-    private final Recipient recipient;
     private final EventBatch.Builder batch;
     private final List<Remark> remarks = new ArrayList<>();
     private final List<Submission.Doubt> doubts = new ArrayList<>();
+    private Normaliser normaliser;
+    private Recipient recipient;
+    private Measure measure = (_, addedWeight, _) -> requireWithinLimits(addedWeight);
+    private int ownNameStart = -1;
+    private int ownNameEnd;
     private int eventCount;
     private int batchCount;
     private long inheritedBytes;
     private long weight;
     private boolean hasUnlinks;
 
-    private final IdentifierSet identifiers;
-    private final List<Remark.Ignored> ignored;
-    private final ByteWriter id;
+    private final IdentifierSet identifiers = new IdentifierSet();
+    private final List<Remark.Ignored> ignored = new ArrayList<>();
+    private final ByteWriter id = new ByteWriter();
     private final Set<Identifier> unfitForLinks = new HashSet<>();
     /** Values that were left out on purpose. Only the first are listed, so that any number of them costs no event. */
     private int unreadCount;
@@ -68,30 +68,43 @@ final class SubmissionBuilder {
      */
     record Value(@Nullable Identifier identifier, boolean isWellFormed, Remark.Ignored ifLeftOut) {}
 
+    /** Hears of each event that is packed. */
+    interface Measure {
+        void add(int bytes, long weight, boolean isLink);
+    }
+
     SubmissionBuilder(Recipient recipient, long nowMillis, int bodyBytes) {
         // Typical events pack to a third of their JSON.
         this.batch = new EventBatch.Builder(64 + bodyBytes / 8 * 3);
         this.normaliser = Normaliser.of(recipient.spelling());
         this.recipient = recipient;
         this.nowMillis = nowMillis;
-        identifiers = new IdentifierSet();
-        ignored = new ArrayList<>();
-        id = new ByteWriter();
     }
 
-    private SubmissionBuilder(SubmissionBuilder other, Recipient recipient) {
-        this.recipient = recipient;
-        batch = new EventBatch.Builder(SIBLING_BYTES);
-        normaliser = other.normaliser;
-        nowMillis = other.nowMillis;
-        identifiers = other.identifiers;
-        ignored = other.ignored;
-        id = other.id;
+    /** For a body with many tenants' events, where the limits of size are each tenant's own. */
+    void measureWith(Measure other) {
+        measure = other;
     }
 
-    /** For another tenant of the same spelling and body. They share working space, so their events must not overlap. */
-    SubmissionBuilder sibling(Recipient other) {
-        return new SubmissionBuilder(this, other);
+    /** Says whose the next event is. */
+    void address(Recipient tenant, Normaliser ofItsSpelling) {
+        recipient = tenant;
+        normaliser = ofItsSpelling;
+    }
+
+    /** Says where in the body the next event names its recipient. */
+    void noteOwnName(int start, int end) {
+        ownNameStart = start;
+        ownNameEnd = end;
+    }
+
+    /** Consumes an event's {@code tenant}. */
+    boolean isOtherTenant(JsonScanner json) {
+        if (json.position() == ownNameStart) {
+            json.seek(ownNameEnd);
+            return false;
+        }
+        return recipient.isOtherThan(json);
     }
 
     long nowMillis() {
@@ -271,8 +284,8 @@ final class SubmissionBuilder {
             batch.add(
                     op, flags | moreFlags, id.array(), 0, id.size(), received ? nowMillis : ts, ignoredTs, identifiers);
             hasUnlinks |= op == Op.UNLINK;
-            checkSize(batch.byteSize());
-            weigh(batch.byteSize() - bytesBefore);
+            int bytes = batch.byteSize() - bytesBefore;
+            measure.add(bytes, EventWeight.of(identifiers.size(), bytes), op == Op.LINK);
         }
         end(refusal);
     }
@@ -281,8 +294,13 @@ final class SubmissionBuilder {
         end(refusal);
     }
 
+    /** The batch's bytes so far. */
+    byte[] packed() {
+        return batch.bytesSoFar().array();
+    }
+
     Submission build() {
-        return new Submission(batch.build(), eventCount, hasUnlinks, remarks, doubts);
+        return new Submission(batch.finish(), eventCount, hasUnlinks, remarks, doubts);
     }
 
     private void note(@Nullable Flaw flaw, JsonScanner json) {
@@ -390,8 +408,9 @@ final class SubmissionBuilder {
         return new Remark(eventCount, eventId, refusal, List.copyOf(ignored));
     }
 
-    private void weigh(int eventBytes) {
-        weight += EventWeight.of(identifiers.size(), eventBytes);
+    private void requireWithinLimits(long addedWeight) {
+        checkSize(batch.byteSize());
+        weight += addedWeight;
         if (weight > EventWeight.REQUEST_MAX) {
             throw new RequestTooLargeException("the pairs of these events could take more than "
                     + EventWeight.REQUEST_MAX + " bytes; send fewer at a time");

@@ -1,196 +1,200 @@
 package io.idgraph.server.intake;
 
+import static io.idgraph.server.intake.MixedSubmission.NO_PART;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.idgraph.graph.identifier.Spelling;
-import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Sorts events by their {@code tenant}. It is read first, wherever it stands, since it decides how values are spelt. */
-final class TenantSorter<T> implements EventSorter {
+/**
+ * Reads events that each name their {@code tenant}. That is read first, wherever it stands, since it decides how values
+ * are spelt. All tenants' events are packed in one row, and sorted at the end.
+ */
+final class TenantSorter implements EventSorter, EventFormat {
     private static final byte[] TENANT = "tenant".getBytes(US_ASCII);
 
     /** Longer than any tenant's name. */
     private static final int NAME_BYTES_MAX = 64;
 
-    private final MixedSubmission.Tenants<T> tenants;
-    private final EventFormat format;
-    private final long nowMillis;
-    private final Map<String, Pile<T>> pilesByName = new HashMap<>();
-    private final Map<Spelling, SubmissionBuilder> firstOfSpelling = new HashMap<>();
-    private final List<Pile<T>> piles = new ArrayList<>();
-    private final IntArrayList pileOfEvent = new IntArrayList();
-    private final Pile<T> strays;
-    private Pile<T> current;
+    private static final int SHORT_EVENT_BYTES = 128;
 
-    TenantSorter(MixedSubmission.Tenants<T> tenants, EventFormat format, long nowMillis) {
-        this.tenants = tenants;
+    private final TenantTable table;
+    private final byte @Nullable [] onlyTenant;
+    private final Predicate<String> isName;
+    private final EventFormat format;
+    private final SubmissionBuilder events;
+    private final Parts parts;
+    private final Map<String, Kept> kept = new LinkedHashMap<>();
+    private final IntArrayList partOfParsed;
+    private final IntArrayList pileOfEvent;
+    private @Nullable Normaliser[] normalisers = {};
+
+    // Of the event last sorted.
+    private int part;
+    private @Nullable Kept keeper;
+
+    TenantSorter(EventParser.Addressees to, EventFormat format, SubmissionBuilder events, int bodyBytes) {
+        table = to.table();
+        onlyTenant = to.onlyTenant() == null ? null : to.onlyTenant().getBytes(US_ASCII);
+        isName = to.isName();
         this.format = format;
-        this.nowMillis = nowMillis;
-        SubmissionBuilder events = builderFor(new Recipient("", Policy.DEFAULT.spelling()));
-        strays = add(events, new Stray(), () -> new MixedSubmission.Strays<>(events.build()));
-        current = strays;
+        this.events = events;
+        int expectedEvents = Math.min(1 + bodyBytes / SHORT_EVENT_BYTES, SubmissionBuilder.EVENTS_MAX);
+        partOfParsed = new IntArrayList(expectedEvents);
+        pileOfEvent = new IntArrayList(expectedEvents);
+        parts = new Parts(table, expectedEvents);
+        table.refresh();
+        events.measureWith((bytes, weight, isLink) -> parts.addEvent(part, bytes, weight, isLink));
     }
 
     @Override
     public void sort(JsonScanner json) {
         SubmissionBuilder.requireRoomAfter(pileOfEvent.size());
-        pileOfEvent.add(strays.place);
+        part = NO_PART;
+        keeper = null;
         int start = json.position();
-        String name = json.peek() == '{' ? readTenant(json) : null;
+        if (json.peek() == '{') {
+            readTenant(json);
+        }
         json.seek(start);
-        choose(name == null ? strays : pilesByName.computeIfAbsent(name, this::pileFor));
     }
 
     @Override
     public SubmissionBuilder events() {
-        return current.events;
+        return events;
     }
 
     @Override
     public EventFormat format() {
-        return current.format;
+        return this;
     }
 
     @Override
     public void refuseUnreadable(RefusalReason reason) {
-        choose(strays);
-        strays.events.begin();
-        strays.events.refuse(reason);
+        events.begin();
+        events.refuse(reason);
+        partOfParsed.add(NO_PART);
+        pileOfEvent.add(0);
     }
 
-    MixedSubmission<T> build() {
-        return new MixedSubmission<>(piles.stream().map(pile -> pile.part.get()).toList(), pileOfEvent.toIntArray());
+    /** An event that is kept has to pass the very scan that will read it later. */
+    @Override
+    public void scan(JsonScanner json, SubmissionBuilder builder) {
+        int start = json.position();
+        if (part == NO_PART && keeper == null) {
+            json.skipValue();
+        } else {
+            format.scan(json, builder);
+        }
+        if (keeper != null) {
+            json.textSince(start);
+        }
     }
 
-    private void choose(Pile<T> pile) {
-        current = pile;
-        pileOfEvent.set(pileOfEvent.size() - 1, pile.place);
+    @Override
+    public void finish(JsonScanner json, SubmissionBuilder builder) {
+        if (keeper != null) {
+            keeper.add(json);
+            pileOfEvent.add(keeper.pile);
+            return;
+        }
+        if (part == NO_PART) {
+            builder.refuse(RefusalReason.UNKNOWN_TENANT);
+        } else {
+            format.finish(json, builder);
+        }
+        partOfParsed.add(part);
+        pileOfEvent.add(0);
     }
 
-    private static @Nullable String readTenant(JsonScanner json) {
+    MixedSubmission build() {
+        SortedParts sorted = parts.sort(events.packed());
+        return new MixedSubmission(
+                events.build(),
+                partOfParsed,
+                sorted,
+                kept.values().stream().map(Kept::build).toList(),
+                pileOfEvent);
+    }
+
+    private void readTenant(JsonScanner json) {
         for (boolean more = json.enterObject(); more; more = json.nextField()) {
+            int valueStart = json.position();
             if (json.textIs(TENANT) && json.peek() == '"') {
                 json.readString();
-                return json.textLength() <= NAME_BYTES_MAX ? json.textAsString() : null;
-            }
-            json.skipValue();
-        }
-        return null;
-    }
-
-    private Pile<T> pileFor(String name) {
-        if (!tenants.mayWriteTo(name)) {
-            return strays;
-        }
-        T tenant = tenants.known(name);
-        if (tenant == null) {
-            var kept = new Kept(format);
-            return add(strays.events, kept, () -> new MixedSubmission.Unparsed<>(name, kept.array(), kept.count));
-        }
-        SubmissionBuilder events = builderFor(tenants.recipientOf(name, tenant));
-        var bounded = new Bounded(format);
-        return add(
-                events,
-                bounded,
-                () -> bounded.isTooLarge
-                        ? new MixedSubmission.Strays<>(
-                                Submission.refusing(bounded.count, RefusalReason.REQUEST_TOO_LARGE))
-                        : new MixedSubmission.Parsed<>(tenant, events.build()));
-    }
-
-    private SubmissionBuilder builderFor(Recipient recipient) {
-        return firstOfSpelling
-                .computeIfAbsent(recipient.spelling(), _ -> new SubmissionBuilder(recipient, nowMillis, 0))
-                .sibling(recipient);
-    }
-
-    private Pile<T> add(SubmissionBuilder events, EventFormat reader, Supplier<MixedSubmission.Part<T>> part) {
-        var pile = new Pile<>(piles.size(), events, reader, part);
-        piles.add(pile);
-        return pile;
-    }
-
-    private record Pile<T>(
-            int place, SubmissionBuilder events, EventFormat format, Supplier<MixedSubmission.Part<T>> part) {}
-
-    private static final class Stray implements EventFormat {
-        @Override
-        public void scan(JsonScanner json, SubmissionBuilder events) {
-            json.skipValue();
-        }
-
-        @Override
-        public void finish(JsonScanner json, SubmissionBuilder events) {
-            events.refuse(RefusalReason.UNKNOWN_TENANT);
-        }
-    }
-
-    /** Keeps one tenant's excess from failing the other tenants' events. */
-    private static final class Bounded implements EventFormat {
-        private final EventFormat format;
-        private int count;
-        private boolean isTooLarge;
-
-        Bounded(EventFormat format) {
-            this.format = format;
-        }
-
-        @Override
-        public void scan(JsonScanner json, SubmissionBuilder events) {
-            format.scan(json, events);
-        }
-
-        @Override
-        public void finish(JsonScanner json, SubmissionBuilder events) {
-            count++;
-            if (isTooLarge) {
+                events.noteOwnName(valueStart, json.position());
+                if (json.textLength() <= NAME_BYTES_MAX && (onlyTenant == null || json.textIs(onlyTenant))) {
+                    choose(json);
+                }
                 return;
             }
-            int resume = json.position();
-            try {
-                format.finish(json, events);
-            } catch (RequestTooLargeException e) {
-                isTooLarge = true;
-                json.seek(resume);
-            }
+            json.skipValue();
         }
     }
 
-    /** Copies events as they are, once they have passed the very scan that will read them later. */
-    private static final class Kept implements EventFormat {
-        private final EventFormat format;
+    private void choose(JsonScanner name) {
+        int row = table.find(name.text(), name.textStart(), name.textLength());
+        if (row == TenantTable.ABSENT) {
+            row = loadOrKeep(name.textAsString());
+        }
+        if (row != TenantTable.ABSENT) {
+            part = parts.of(row);
+            events.address(table.recipient(row), normaliserOf(row));
+        }
+    }
+
+    /** Once one of a tenant's events is kept all are, or they could be saved out of order. */
+    private int loadOrKeep(String name) {
+        if (!isName.test(name)) {
+            return TenantTable.ABSENT;
+        }
+        int row = kept.containsKey(name) ? TenantTable.ABSENT : table.load(name);
+        if (row == TenantTable.ABSENT) {
+            keeper = kept.computeIfAbsent(name, _ -> new Kept(name, kept.size() + 1));
+        }
+        return row;
+    }
+
+    private Normaliser normaliserOf(int row) {
+        int number = table.spellingNumber(row);
+        if (number >= normalisers.length) {
+            normalisers = Arrays.copyOf(normalisers, number + 1);
+        }
+        Normaliser normaliser = normalisers[number];
+        if (normaliser == null) {
+            normaliser = Normaliser.of(table.recipient(row).spelling());
+            normalisers[number] = normaliser;
+        }
+        return normaliser;
+    }
+
+    /** The JSON of one tenant's events. */
+    private static final class Kept {
+        private final String name;
+        private final int pile;
         private final ByteWriter elements = new ByteWriter().u8('[');
         private int count;
 
-        Kept(EventFormat format) {
-            this.format = format;
+        Kept(String name, int pile) {
+            this.name = name;
+            this.pile = pile;
         }
 
-        @Override
-        public void scan(JsonScanner json, SubmissionBuilder events) {
-            int start = json.position();
-            format.scan(json, events);
-            json.textSince(start);
-        }
-
-        @Override
-        public void finish(JsonScanner json, SubmissionBuilder events) {
+        void add(JsonScanner json) {
             if (count++ > 0) {
                 elements.u8(',');
             }
             elements.raw(json.text(), json.textStart(), json.textLength());
         }
 
-        byte[] array() {
-            return elements.u8(']').toBytes();
+        MixedSubmission.Unparsed build() {
+            return new MixedSubmission.Unparsed(name, elements.u8(']').toBytes(), count);
         }
     }
 }

@@ -43,6 +43,8 @@ final class StandInNode implements AutoCloseable {
             "",
             "resolveHere",
             LocalOutcome.ELSEWHERE,
+            "tenantsVersion",
+            0L,
             "upgradesOf",
             Upgrades.NONE));
 
@@ -107,13 +109,15 @@ final class StandInNode implements AutoCloseable {
         returns.put(method, answer);
     }
 
-    /** Makes keys of the tenant, which are named by their scopes. */
+    /** Makes keys of the tenant, which are named by their scopes, and the write key {@code collector} for every tenant. */
     void knowKeysOfEachScope() {
         Map<KeyHash, KeyEntry> keys = new HashMap<>();
         for (KeyScope scope : KeyScope.values()) {
             KeyHash hash = KeyHash.of(Caller.textOf(scope));
             keys.put(hash, new KeyEntry(hash, "t", scope, 0, ""));
         }
+        KeyHash collector = KeyHash.of("collector");
+        keys.put(collector, new KeyEntry(collector, KeyEntry.EVERY_TENANT, KeyScope.WRITE, 0, ""));
         answer("cachedKey", arguments -> keys.get((KeyHash) arguments[0]));
     }
 

@@ -21,7 +21,6 @@ import java.util.function.Consumer;
 final class Ambushes {
     private static final List<Method> STEPS = List.of(
             Method.WRITE_EVENTS,
-            Method.WRITE_MIXED,
             Method.PLAN_EPOCH,
             Method.DRAFT_EPOCH,
             Method.PASS_ON_WRITE_SETS,

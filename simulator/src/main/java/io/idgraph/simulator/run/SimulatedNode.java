@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -50,7 +51,7 @@ public final class SimulatedNode {
     private int disks;
     private @Nullable RestoreMark pendingMark;
 
-    private record Running(Loop loop, Node node) {}
+    private record Running(Loop loop, Node node, Collector collector) {}
 
     SimulatedNode(World world, Observer observer, Machine machine, Map<String, String> seeds, NodeSettings settings) {
         this.world = world;
@@ -144,7 +145,8 @@ public final class SimulatedNode {
         var info = new NodeInfo(name(), machine.address(), "http://" + name(), "", 1, memoryBytes);
         platform.loop().execute(() -> {
             try {
-                running = new Running(platform.loop(), new Node(platform, info, seeds, settings));
+                var node = new Node(platform, info, seeds, settings);
+                running = new Running(platform.loop(), node, new Collector(platform.loop(), node.service(), observer));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -187,12 +189,17 @@ public final class SimulatedNode {
         }
     }
 
+    /** For use within a {@link #call}. */
+    public Collector collector() {
+        return Objects.requireNonNull(running).collector();
+    }
+
     /** Always completes, off the node. A node that runs undisturbed and yet does not answer in time fails the run. */
     public <T> CompletableFuture<T> call(String what, Function<Node, CompletableFuture<T>> request) {
         var reply = new CompletableFuture<T>();
         int number = calls++;
         openCalls.put(number, reply);
-        if (!(running instanceof Running(Loop loop, Node node))) {
+        if (!(running instanceof Running(Loop loop, Node node, Collector _))) {
             hangUp(number);
             return reply;
         }

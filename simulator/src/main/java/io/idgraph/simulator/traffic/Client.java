@@ -40,6 +40,7 @@ public final class Client {
     private final int pauseMillisMax;
     private final boolean expires;
     private List<Event> unanswered;
+    private List<Client> neighbours = List.of();
     private boolean stopped;
     private int callsOpen;
     private int loans;
@@ -71,11 +72,32 @@ public final class Client {
         return callsOpen == 0;
     }
 
+    /** Now and then it makes these clients of other tenants write with it, in one collector's request. */
+    public void collectFrom(List<Client> others) {
+        neighbours = others.stream()
+                .filter(other -> other.number == number && !other.tenant.equals(tenant))
+                .toList();
+    }
+
     public CompletableFuture<Boolean> write(SimulatedNode via) {
+        return write(via, false);
+    }
+
+    private CompletableFuture<Boolean> writeWithNeighbours(SimulatedNode via) {
+        CompletableFuture<Boolean> all = write(via, true);
+        for (Client other : neighbours) {
+            if (other.tenant.lastInfo() != null) {
+                all = all.thenCombine(other.write(via, true), Boolean::logicalAnd);
+            }
+        }
+        return all;
+    }
+
+    private CompletableFuture<Boolean> write(SimulatedNode via, boolean isCollected) {
         boolean resends = !unanswered.isEmpty();
         List<Event> batch = resends ? unanswered : newEvents(1 + random.nextInt(world.chance(0.1) ? 30 : 4));
         unanswered = List.of();
-        return tenant.write(via, batch).thenApply(answered -> {
+        return tenant.write(via, batch, isCollected).thenApply(answered -> {
             if (!answered && world.chance(0.7)) {
                 unanswered = batch;
             }
@@ -113,7 +135,9 @@ public final class Client {
             return changeExpiry(via);
         }
         int dice = random.nextInt(100);
-        if (dice < 45) {
+        if (dice < 15) {
+            return writeWithNeighbours(via);
+        } else if (dice < 45) {
             return write(via);
         } else if (dice < 75) {
             return resolve(via, world.chance(0.5) ? 1 : 2 + random.nextInt(10), leastPosition());

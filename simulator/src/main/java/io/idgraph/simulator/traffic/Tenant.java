@@ -154,12 +154,17 @@ public final class Tenant {
     }
 
     public CompletableFuture<Boolean> write(SimulatedNode via, List<Event> events) {
+        return write(via, events, false);
+    }
+
+    CompletableFuture<Boolean> write(SimulatedNode via, List<Event> events, boolean isCollected) {
         var batch = Translation.batch(events, via.machine().wallMillis(), plan.spelling());
         return call(
                 via,
                 "write of " + events.size(),
-                withEntry(
-                        (service, entry) -> service.write(entry, plan.spelling().code(), batch)),
+                withEntry((service, entry) -> isCollected
+                        ? via.collector().write(entry, plan.spelling().code(), batch)
+                        : service.write(entry, plan.spelling().code(), batch)),
                 (span, outcomes) -> {
                     history.add(Write.answered(span, events, Translation.results(outcomes)));
                     acknowledged += events.size();
