@@ -14,15 +14,12 @@ import org.jspecify.annotations.Nullable;
  * for a few senders of full batches, who would gain nothing and wait for every beat. Reads never use it.
  */
 public final class Beat {
-    private static final long WINDOW_MILLIS = 250;
-
-    /** The period is longest at this many times the calm rate. */
-    private static final int FULL_AT_TIMES_CALM = 4;
-
     /** A beat costs a sync and a frame for each peer, so it may last this long and a millisecond for each peer. */
     private static final long MILLIS_FOR_SYNC = 3;
 
     private static final int BEATS_PER_TICK = 6;
+
+    private static final int CALM_WRITES_PER_COLLECTORS_CALL = 50;
 
     /** Such a message fills its packets by itself. */
     private static final int LARGE_MESSAGE_BYTES = 256 << 10;
@@ -36,8 +33,7 @@ public final class Beat {
     private final Set<String> peers = new HashSet<>();
     private Settings settings = Settings.OFF;
     private long periodMillis;
-    private long windowStart;
-    private long writes;
+    private Ramp writes;
     private long lastBeatAt;
     private boolean isUnderWay;
     private Loop.@Nullable Timer syncWait;
@@ -68,6 +64,7 @@ public final class Beat {
     Beat(Loop loop, Network network) {
         this.loop = loop;
         this.network = network;
+        writes = new Ramp(loop, settings.calmWritesPerSecond);
         for (Step _ : STEPS) {
             waiting.add(new ArrayList<>());
         }
@@ -76,24 +73,18 @@ public final class Beat {
     /** Until this is called there is no beat. */
     public void start(Settings chosen) {
         settings = chosen;
-        windowStart = loop.millis();
-        lastBeatAt = windowStart;
+        writes = new Ramp(loop, chosen.calmWritesPerSecond);
+        lastBeatAt = loop.millis();
     }
 
     public void countWrites(int batches) {
-        writes += batches;
+        writes.count(batches);
     }
 
     /** 0 while the node is calm. */
     public long periodMillis() {
-        long elapsed = loop.millis() - windowStart;
-        if (elapsed >= WINDOW_MILLIS) {
-            long calm = settings.calmWritesPerSecond;
-            long excess = writes * 1000 / elapsed - calm;
-            long longest = Math.min(settings.longestMillis, MILLIS_FOR_SYNC + peers.size());
-            periodMillis = Math.clamp(excess * longest / ((FULL_AT_TIMES_CALM - 1) * calm), 0, longest);
-            windowStart += elapsed;
-            writes = 0;
+        if (writes.measure()) {
+            periodMillis = writes.millisUpTo(Math.min(settings.longestMillis, MILLIS_FOR_SYNC + peers.size()));
             peers.clear();
         }
         return periodMillis;
@@ -111,6 +102,11 @@ public final class Beat {
     public long millisUntilTick() {
         long tick = tickMillis();
         return tick == 0 ? 0 : tick - Math.floorMod(loop.wallMillis(), tick);
+    }
+
+    /** For the calls that one shard gets from collectors. A few senders who wait for their answers stay low on it. */
+    public Ramp newCollectorsRamp() {
+        return new Ramp(loop, Math.ceilDiv(settings.calmWritesPerSecond, CALM_WRITES_PER_COLLECTORS_CALL));
     }
 
     /** Runs the task at that step of the coming beat, or on a calm node as the next task. */

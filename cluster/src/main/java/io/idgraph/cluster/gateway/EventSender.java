@@ -129,12 +129,14 @@ final class EventSender {
         }
 
         private void callFailed(ServiceException error) {
-  if (write.parts() == 1 && write.isQueued(0) && error.failure() != Failure.UNAVAILABLE) {
-     sendAloneOrFail(0, error, doubt.mayHaveRun());
-  } else { failOpenParts(error, true); }
-}
+            if (write.parts() == 1 && write.isQueued(0) && error.failure() != Failure.UNAVAILABLE) {
+                sendAloneOrFail(0, error, doubt.mayHaveRun());
+            } else {
+                failOpenParts(error, true);
+            }
+        }
 
-/** Returns false if the mixed batch must be sent again. */
+        /** Returns false if the mixed batch must be sent again. */
         private boolean settle(ByteReader reply, WriteCall.Terms terms) {
             boolean wasInDoubt = doubt.mayHaveRun();
             boolean isSettled = !write.hasSharedParts() || settleShared(reply, wasInDoubt);
@@ -174,9 +176,13 @@ final class EventSender {
         private void settleQueued(int part, ByteReader reply, boolean wasInDoubt) {
             ServiceException error = WriteReply.readFailure(reply);
             if (error == null) {
-                write.saved(part, reply); } else { sendAloneOrFail(part, error, wasInDoubt); } }
+                write.saved(part, reply);
+            } else {
+                sendAloneOrFail(part, error, wasInDoubt);
+            }
+        }
 
-private void sendAloneOrFail(int part, ServiceException error, boolean wasInDoubt) {
+        private void sendAloneOrFail(int part, ServiceException error, boolean wasInDoubt) {
             var own = new Doubt(wasInDoubt);
             TenantEntry tenant = write.tenant(part);
             if (own.mustTryAgainAfter(error.failure()) || error.failure() == Failure.HOME_MOVED) {

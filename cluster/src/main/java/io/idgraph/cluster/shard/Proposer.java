@@ -2,6 +2,8 @@ package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.request.WriteCall;
 import io.idgraph.platform.Beat;
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.Ramp;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -16,41 +18,77 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Packs the commands of all a shard's tenants into few entries, so that many small writes cost one round. */
+/**
+ * Packs the commands of all a shard's tenants into few entries, so that many small writes cost one round. On a busy node
+ * collectors' writes <em>linger</em> until the tick, unless an earlier entry takes them along.
+ */
 final class Proposer {
     private static final int ENTRIES_IN_FLIGHT_MAX = 2;
     private static final int ENTRY_BYTES_WANTED = 1 << 20;
     private static final int COMMAND_BYTES_MAX = Group.ENTRY_BYTES_MAX - ENTRY_BYTES_WANTED;
 
+    private final Loop loop;
     private final Beat beat;
+    private final Ramp collectorsCalls;
     private final Group group;
     private final Deque<Proposal<?>> waiting = new ArrayDeque<>();
     private int entriesInFlight;
     private boolean flushScheduled;
+    private long bytesWaiting;
 
-    Proposer(Beat beat, Group group) {
+    /** When the first of those waiting must go. */
+    private long dueAt = Long.MAX_VALUE;
+
+    private Loop.Timer linger = () -> {};
+
+    Proposer(Loop loop, Beat beat, Group group) {
+        this.loop = loop;
         this.beat = beat;
         this.group = group;
+        collectorsCalls = beat.newCollectorsRamp();
     }
 
     /** The result is what {@link Shard#apply} gives for the bytes written, which may be fewer than stated. */
     <R> CompletableFuture<R> propose(int bytesMax, Consumer<ByteWriter> command) {
+        return propose(bytesMax, command, 0);
+    }
+
+    CompletableFuture<byte[]> propose(WriteCall call, BitSet admitted) {
+        long lingerMillis = 0;
+        if (call.terms().mayLinger()) {
+            collectorsCalls.count(1);
+            collectorsCalls.measure();
+            long most = Math.min(
+                    collectorsCalls.millisUpTo(beat.tickMillis()), call.terms().patienceMillis() / 2);
+            lingerMillis = Math.min(beat.millisUntilTick(), most);
+        }
+        return propose(
+                1 + call.mixedBatchBytes(admitted),
+                out -> call.writeMixedBatch(admitted, out.u8(Command.MIXED_BATCH)),
+                lingerMillis);
+    }
+
+    private <R> CompletableFuture<R> propose(int bytesMax, Consumer<ByteWriter> command, long lingerMillis) {
         if (bytesMax > COMMAND_BYTES_MAX) {
             return ServiceException.failed(Failure.TOO_LARGE, "the write is too large for one entry of the log");
         }
         var proposal = new Proposal<R>(bytesMax, command, new CompletableFuture<>());
         waiting.add(proposal);
+        bytesWaiting += bytesMax;
+        dueAt = Math.min(dueAt, loop.millis() + (bytesWaiting < ENTRY_BYTES_WANTED ? lingerMillis : 0));
         scheduleFlush();
         return proposal.result();
     }
 
-    CompletableFuture<byte[]> propose(WriteCall call, BitSet admitted) {
-        return propose(
-                1 + call.mixedBatchBytes(admitted), out -> call.writeMixedBatch(admitted, out.u8(Command.MIXED_BATCH)));
-    }
-
     private void scheduleFlush() {
-        if (!flushScheduled && !waiting.isEmpty() && entriesInFlight < ENTRIES_IN_FLIGHT_MAX) {
+        if (flushScheduled || waiting.isEmpty() || entriesInFlight >= ENTRIES_IN_FLIGHT_MAX) {
+            return;
+        }
+        linger.cancel();
+        long waitMillis = dueAt - loop.millis();
+        if (waitMillis > 0) {
+            linger = loop.schedule(waitMillis, this::scheduleFlush);
+        } else {
             flushScheduled = true;
             beat.at(Beat.Step.PROPOSE, this::flush);
         }
@@ -63,6 +101,10 @@ final class Proposer {
         while (bytes < ENTRY_BYTES_WANTED && !waiting.isEmpty()) {
             proposals.add(waiting.removeFirst());
             bytes += proposals.getLast().bytesMax();
+        }
+        bytesWaiting -= bytes;
+        if (waiting.isEmpty()) {
+            dueAt = Long.MAX_VALUE;
         }
         var entry = new ByteWriter(1 + bytes).u8(Command.FORMAT_VERSION);
         proposals.forEach(proposal -> proposal.command().accept(entry));

@@ -119,8 +119,7 @@ public final class Shard implements StateMachine {
 
     /** Its tenants go on in this era at least. Does nothing if the shard has gone back again since. */
     public CompletableFuture<Void> open(long closureJudged, int era) {
-        GroupCalls.requireLeader(group);
-        return Objects.requireNonNull(proposer)
+        return leading()
                 .propose(
                         1 + 2 * Long.BYTES,
                         out -> out.u8(Command.OPEN_SHARD).i64(closureJudged).i64(era));
@@ -174,7 +173,7 @@ public final class Shard implements StateMachine {
 
     /** Completes once the command has run here, with the outcomes of any events in it. */
     public CompletableFuture<List<Outcomes>> propose(Command command) {
-        GroupCalls.requireLeader(group);
+        Proposer leading = leading();
         if (!command.concernsSetAside()) {
             requireNotSetAside(command.tenant().id());
         }
@@ -182,7 +181,7 @@ public final class Shard implements StateMachine {
         if (known != null && !known.ref().equals(command.tenant())) {
             throw new ServiceException(Failure.CONFLICT, "shard " + id + " holds a lost tenant with the same number");
         }
-        return Objects.requireNonNull(proposer).propose(command.byteSize(), command::writeTo);
+        return leading.propose(command.byteSize(), command::writeTo);
     }
 
     /** Stops the tenant on this shard for good. The cause ends the sentence "it is set aside, since". */
@@ -199,14 +198,12 @@ public final class Shard implements StateMachine {
 
     /** Logs a call's shared parts. Completes once they have run here, with a {@link MixedBatch.Fate} for each. */
     public CompletableFuture<byte[]> propose(WriteCall call, BitSet admitted) {
-        GroupCalls.requireLeader(group);
-        return Objects.requireNonNull(proposer).propose(call, admitted);
+        return leading().propose(call, admitted);
     }
 
     public CompletableFuture<Void> propose(ArchiveMarks.Update update) {
-        GroupCalls.requireLeader(group);
         byte[] bytes = update.writeTo(new ByteWriter().u8(Command.ARCHIVED)).toBytes();
-        return Objects.requireNonNull(proposer).propose(bytes.length, out -> out.raw(bytes));
+        return leading().propose(bytes.length, out -> out.raw(bytes));
     }
 
     /** Completes once this leader has run all that was committed for the tenant before the call. */
@@ -415,7 +412,7 @@ public final class Shard implements StateMachine {
     @Override
     public void start(Group started) {
         group = started;
-        proposer = new Proposer(context.beat(), started);
+        proposer = new Proposer(context.loop(), context.beat(), started);
         tenants.values().stream().filter(TenantReplica::hasWork).forEach(context.scheduler()::wake);
         listener.started(this);
         containment.reloadIfDamaged();
@@ -454,6 +451,11 @@ public final class Shard implements StateMachine {
 
     void noteSetAside(TenantReplica tenant) {
         setAside.put(tenant.ref().id(), tenant);
+    }
+
+    private Proposer leading() {
+        GroupCalls.requireLeader(group);
+        return Objects.requireNonNull(proposer);
     }
 
     private boolean awaitsRecovery(int tenantId) {
