@@ -67,3 +67,17 @@ test("an action with a revoked key does not advise sending it again", async (con
   assert.match(outcome, /^The key is not valid.*sign in with another key/s);
   assert.doesNotMatch(outcome, /safe to send/);
 });
+
+test("the cluster's admin deletes a tenant by typing its name", async (context) => {
+  await cluster.newTenant("staying");
+  await cluster.newTenant("leaving");
+  const tab = await Tab.signIn(context, browser, cluster.url(0), await cluster.adminKey());
+  await tab.sees("Busiest hubs");
+  await tab.navigate(() => tab.page.goto(`${cluster.url(0)}/console/#overview?tenant=leaving`));
+  await tab.enter("Its name, to confirm", "staying");
+  await tab.sees("That is not this tenant's name");
+  await Promise.all([tab.page.waitForEvent("load"), tab.enter("Its name, to confirm", "leaving")]);
+  await tab.sees("Busiest hubs");
+  assert.doesNotMatch(await tab.page.content(), /leaving/);
+  assert.match(await tab.page.content(), /staying/);
+});

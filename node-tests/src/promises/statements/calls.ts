@@ -140,7 +140,7 @@ export const calls: Statements = {
     ];
     await each([...malformed, "/held?cursor=%21%21", "/explain?from=login:a"], (path) => user.fails(400, path));
     await each(["", "[]", {}, { identifiers: "login:a" }], (body) => user.fails(400, "/resolve", { body }));
-    await user.fails(405, "", { method: "DELETE" });
+    await user.fails(405, "", { method: "PATCH" });
     await user.fails(404, "/nothing");
     await user.fails(414, `/resolve?identifier=login:${"x".repeat(9000)}`);
     await user.fails(431, "", { headers: { padding: "x".repeat(17_000) } });

@@ -18,6 +18,7 @@
  * @typedef {{position: number, identifiers: number, profiles: number, held: number, shards: number[],
  *   max_profile_size: number, limits: Record<string, number>, weak_types: string[], auto_repair: boolean,
  *   confirm_emails: boolean, hashed_emails: boolean, weak_joins: string, notices: {message: string}[],
+ *   purge_after_hours: number, purged_to: number, archive_purged_to: number,
  *   phone_region: string | null, expire_after_days: Record<string, number>,
  *   horizons: Record<string, number>}} Tenant
  */
@@ -74,14 +75,15 @@ export class Api {
    * @template Answer
    * @param {string} path
    * @param {unknown} [body] makes the call a POST
+   * @param {string} [method]
    * @returns {Promise<Answer>}
    */
-  async call(path, body) {
+  async call(path, body, method = body ? "POST" : "GET") {
     let response;
     let answer;
     try {
       response = await fetch(path, {
-        method: body ? "POST" : "GET",
+        method,
         headers: { authorization: `Bearer ${this.#key}` },
         body: JSON.stringify(body),
         cache: "no-store",
@@ -108,6 +110,13 @@ export class TenantApi {
     this.#api = api;
     this.#path = `/v1/tenants/${encodeURIComponent(name)}`;
     this.name = name;
+  }
+
+  /** It expires like an event, or a late copy could end a later tenant of this name. @param {string} confirm */
+  async delete(confirm) {
+    const { now } = await this.#api.ownKey();
+    const query = new URLSearchParams({ confirm, ...(now !== undefined && { sent_at: String(now) }) });
+    await this.#api.call(`${this.#path}?${query}`, undefined, "DELETE");
   }
 
   /** @returns {Promise<Tenant>} */

@@ -1,8 +1,8 @@
 import { actionButton } from "./actions.js";
-import { html } from "./dom.js";
+import { html, setChildren } from "./dom.js";
 import { table } from "./tables.js";
 import { number, time } from "./text.js";
-import { badge, card, facts, hint, notice, row } from "./widgets.js";
+import { badge, card, errorNotice, facts, field, form, hint, input, notice, row } from "./widgets.js";
 
 /**
  * @import { Hub, Tenant } from "./api.js"
@@ -23,6 +23,7 @@ export async function overviewPage(view) {
     }),
     html("div", { class: "columns" }, hubs(view, hotspots.busiest_hubs), largest(view, hotspots.largest_profiles)),
     policy(tenant),
+    view.session.isClusterAdmin && deletion(view),
   ];
 }
 
@@ -80,8 +81,40 @@ function policy(tenant) {
     "Weak joins": tenant.weak_joins,
     "Days until expiry": expiries.join(", ") || "nothing expires",
     ...(horizons.length > 0 && { "Forgotten before": horizons.join(", ") }),
+    "Hours until a purge": number(tenant.purge_after_hours),
+    ...(tenant.purged_to > 0 && {
+      "Purged to": `${tenant.purged_to}, and ${tenant.archive_purged_to} in the archive`,
+    }),
     "Automatic repair": tenant.auto_repair ? "on" : "off",
     "Phone region": tenant.phone_region ?? "none",
   };
   return card("Policy", facts(settings, "settings"));
+}
+
+/** @param {View} view */
+function deletion(view) {
+  const name = input({});
+  const outcome = html("div");
+
+  async function submit() {
+    if (name.value !== view.tenant.name) {
+      setChildren(outcome, notice("warning", "That is not this tenant's name"));
+      return;
+    }
+    try {
+      await view.tenant.delete(name.value);
+      // The list of tenants and the address both name it.
+      history.replaceState(null, "", location.pathname);
+      location.reload();
+    } catch (error) {
+      setChildren(outcome, errorNotice(error));
+    }
+  }
+
+  return card(
+    "Delete this tenant",
+    hint("This ends its graph, its keys and its backups. It cannot be undone."),
+    form("Delete for good", submit, field("Its name, to confirm", name)),
+    outcome,
+  );
 }

@@ -70,6 +70,11 @@ public final class Tenant {
         return put(Map.of("expire_after_days", Collections.singletonMap(type, null)));
     }
 
+    /** Ends the tenant for good, with its keys and its backups. It needs the cluster's admin key, and the tenant's name again. */
+    public Deleted delete(String confirmedName) {
+        return call(Request.of("DELETE").with("confirm", confirmedName), Deleted.class);
+    }
+
     public Keys keys() {
         return new Keys(this::call);
     }

@@ -9,6 +9,8 @@ import java.util.Map;
  * @param home the ID of the shard that orders its log
  * @param weakJoins that field of its policy: {@code none}, {@code first} or {@code any}
  * @param horizons by type, the time in epoch milliseconds below which links leave that type out
+ * @param purgedTo the values of every erasure up to this position have left all replicas' files
+ * @param archivePurgedTo the same for the archive
  */
 public record TenantInfo(
         long position,
@@ -20,7 +22,10 @@ public record TenantInfo(
         String weakJoins,
         List<Notice> notices,
         Map<String, Integer> expireAfterDays,
-        Map<String, Long> horizons) {
+        Map<String, Long> horizons,
+        int purgeAfterHours,
+        long purgedTo,
+        long archivePurgedTo) {
     /** A sign that the policy does not suit the events of some type. The message gives the remedy. */
     public record Notice(String kind, String type, String message) {}
 }

@@ -238,6 +238,19 @@ class CallFuzzTest {
                         .writeTo(new ByteWriter().varint(tenant.home()))
                         .varint(1));
         add(Method.RECOVER, RecoveryRequest.EXACT.writeTo(new ByteWriter().string("nobody")));
+        add(
+                Method.PURGE_SHARD,
+                new ByteWriter()
+                        .varint(tenant.home())
+                        .varint(1)
+                        .varint(907)
+                        .varint(3)
+                        .varint(4));
+        add(Method.AWAIT_REWRITES, new ByteWriter().varint(tenant.home()).varint(0));
+        add(Method.ASK_REWRITES, new ByteWriter().varint(tenant.home()));
+        add(
+                Method.ARCHIVE_PRUNED,
+                new ByteWriter().varint(tenant.home()).zigzag(1).varint(1).varint(907));
         add(Method.HURRY_ARCHIVE, home.request().i64(1));
         add(Method.FREE_RECORDS, new Address(tenant.home(), 906).request().i64(7));
         add(Method.READ_REMAINS, new RemainsPage.Cursor(2, 0, 0, 0).writeTo(home.request()));

@@ -39,6 +39,12 @@ public interface Replicas {
     void vouch();
 
     /**
+     * Completes once the disk has no segment or checkpoint from before the call, so that nothing is left of what the
+     * state machines had dropped by then. It waits for as long as any replica cannot write a checkpoint.
+     */
+    CompletableFuture<Void> rewriteFiles();
+
+    /**
      * Reopens each of these groups that is among the {@link #stalls}, waits only for nodes that are gone for good, if
      * any, and has a majority without them. Writes that only the absent and the forgetful held are lost.
      */

@@ -65,6 +65,10 @@ public enum Method {
     BAR_STAND_IN,
     LIST_FLOORS,
     FIND_FLOORS,
+    PURGE_SHARD,
+    AWAIT_REWRITES,
+    ASK_REWRITES,
+    ARCHIVE_PRUNED,
     /** As {@link #CONTROL}, for a change that an operator has asked for. */
     CONTROL_CHANGE;
 

@@ -98,8 +98,7 @@ public final class Drive {
 
     /** Where a file's content ends, whatever room was reserved after it. */
     public int lastNonZeroByte(String name) {
-        byte[] bytes = new byte[file(name).size()];
-        file(name).read(0, bytes, 0, bytes.length);
+        byte[] bytes = contentOf(name);
         int position = bytes.length - 1;
         while (position > 0 && bytes[position] == 0) {
             position--;
@@ -146,6 +145,12 @@ public final class Drive {
     /** What the machine's memory holds for this drive. */
     public byte[] note() {
         return note.clone();
+    }
+
+    public byte[] contentOf(String name) {
+        byte[] bytes = new byte[file(name).size()];
+        file(name).read(0, bytes, 0, bytes.length);
+        return bytes;
     }
 
     public List<String> fileNames() {

@@ -52,6 +52,10 @@ public final class SimulatedStore {
         return List.copyOf(objects.keySet());
     }
 
+    public byte[] contentOf(String name) {
+        return Objects.requireNonNull(objects.get(name)).clone();
+    }
+
     public long calls() {
         return calls;
     }

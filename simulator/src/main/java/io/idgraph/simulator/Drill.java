@@ -386,6 +386,7 @@ final class Drill {
     private void restoreUnmarked() {
         Backup backup = choose(backups);
         estate.keys().excuseUntilRevokedAgain();
+        estate.leavers().excuseUntilDeletedAgain();
         goBackTo(backup, backup.people(), true).forEach(node -> node.changeDisk(Drive::wipe));
         cluster.forgetGroups();
         fleet.startSoon(cluster.nodes());
@@ -453,6 +454,9 @@ final class Drill {
     }
 
     private void markAll(List<SimulatedNode> nodes, boolean keepsKeys) {
+        if (!estate.hasArchive()) {
+            estate.leavers().excuseUntilDeletedAgain();
+        }
         if (keepsKeys && !estate.hasArchive()) {
             estate.keys().excuseUntilRevokedAgain();
         }

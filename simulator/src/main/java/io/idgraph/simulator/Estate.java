@@ -36,6 +36,7 @@ final class Estate {
     private final Operator operator;
     private final Patience patience;
     private final Keys keys;
+    private final Leavers leavers;
     private final boolean hasArchive;
     private final List<Holding> tenants = new ArrayList<>();
 
@@ -46,6 +47,7 @@ final class Estate {
         this.hasArchive = hasArchive;
         patience = new Patience(world, cluster);
         keys = new Keys(world, observer, cluster, operator);
+        leavers = new Leavers(world, observer, cluster, operator);
         for (int partitions : PARTITIONS) {
             var register = new Register(world, observer, "tenant-" + tenants.size());
             tenants.add(new Holding(register, new Households(world, observer, register), partitions));
@@ -68,6 +70,10 @@ final class Estate {
 
     Keys keys() {
         return keys;
+    }
+
+    Leavers leavers() {
+        return leavers;
     }
 
     List<String> names() {
@@ -173,6 +179,7 @@ final class Estate {
         tenants.forEach(tenant ->
                 patience.answered("an export", () -> tenant.households().compareWithModel(anyNode())));
         keys.rotate();
+        leavers.rotate();
         patience.eventually(cluster::ailment);
         world.runFor(world.random().nextInt(3_000));
     }

@@ -71,6 +71,13 @@ final class PolicyOptions {
     @Option(names = "--expire-undated", description = "Let expiry remove identifiers that have no usable time.")
     private boolean expiresUndated;
 
+    @Option(
+            names = "--purge-after-hours",
+            paramLabel = "N",
+            description =
+                    "When erased values leave the log, the changes and the disks. With 0, readers of the changes have 10 seconds.")
+    private @Nullable Integer purgeAfterHours;
+
     @Option(names = "--partitions", paramLabel = "N", description = "Spread the tenant over at least N shards.")
     private @Nullable Integer partitions;
 
@@ -85,6 +92,7 @@ final class PolicyOptions {
                 weakTypes == null
                         ? null
                         : weakTypes.stream().filter(type -> !type.isEmpty()).toList());
+        fields.put("purge_after_hours", purgeAfterHours);
         fields.put("weak_joins", weakJoins);
         fields.put("auto_repair", autoRepair);
         fields.put("phone_region", phoneRegion);

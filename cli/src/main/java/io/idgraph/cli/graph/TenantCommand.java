@@ -17,18 +17,19 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "tenant",
-        description = "Create, show and list tenants, and change their policy.",
+        description = "Create, show, list and delete tenants, and change their policy.",
         subcommands = {
             TenantCommand.Create.class,
             TenantCommand.Show.class,
             TenantCommand.Policy.class,
             TenantCommand.Recover.class,
+            TenantCommand.Delete.class,
             TenantCommand.ListAll.class
         })
 public final class TenantCommand {
     abstract static class Named implements Callable<Integer> {
         @Parameters(paramLabel = "NAME", description = "The tenant's name.")
-        private String name = "";
+        String name = "";
 
         @Mixin
         private Connection connection = new Connection();
@@ -109,10 +110,24 @@ public final class TenantCommand {
             }
             if (recovered.keptAs() != null) {
                 terminal.remark(
-                        "Later positions are lost. The old records are kept as %s: export --remains reads them, and tenant recover --discard frees them."
+                        "Later positions are lost. The old records are kept as %s: export --remains reads them, and tenant delete frees them."
                                 .formatted(recovered.keptAs()));
             }
             return Request.get();
+        }
+    }
+
+    @Command(name = "delete", description = "End a tenant for good, with its keys and its backups.")
+    static final class Delete extends Named {
+        @Option(names = "--confirm", paramLabel = "NAME", required = true, description = "The tenant's name again.")
+        private String confirmed = "";
+
+        @Override
+        Request request(Tenant tenant) {
+            if (!confirmed.equals(name)) {
+                throw new IllegalArgumentException("--confirm must repeat the tenant's name");
+            }
+            return Request.of("DELETE").with("confirm", confirmed);
         }
     }
 

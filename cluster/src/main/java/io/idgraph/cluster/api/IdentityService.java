@@ -34,6 +34,9 @@ public interface IdentityService {
     /** Creates the tenant if it is new. */
     CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change);
 
+    /** Ends the tenant for good, and revokes its keys. Gives the nodes that have not confirmed that. */
+    CompletableFuture<List<String>> deleteTenant(String name);
+
     CompletableFuture<TenantInfo> describe(TenantEntry tenant);
 
     /** Reads the whole tenant. Fails as overloaded while the count goes on, which a later call then joins. */

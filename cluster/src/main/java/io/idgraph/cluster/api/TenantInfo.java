@@ -19,7 +19,9 @@ public record TenantInfo(
         int home,
         List<Integer> shards,
         List<String> typesKeptApart,
-        Horizons horizons) {
+        Horizons horizons,
+        long purgedTo,
+        long archivePurgedTo) {
     public static TenantInfo read(ByteReader in) {
         return new TenantInfo(
                 Policy.read(in),
@@ -28,7 +30,9 @@ public record TenantInfo(
                 in.smallVarint(),
                 in.list(ByteReader::smallVarint),
                 in.list(ByteReader::string),
-                Horizons.read(in));
+                Horizons.read(in),
+                in.varint(),
+                in.varint());
     }
 
     public ByteWriter writeTo(ByteWriter out) {
@@ -36,6 +40,6 @@ public record TenantInfo(
         counts.writeTo(out.varint(position));
         horizons.writeTo(
                 out.varint(home).list(shards, (shard, to) -> to.varint(shard)).strings(typesKeptApart));
-        return out;
+        return out.varint(purgedTo).varint(archivePurgedTo);
     }
 }

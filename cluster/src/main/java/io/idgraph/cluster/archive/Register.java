@@ -1,5 +1,6 @@
 package io.idgraph.cluster.archive;
 
+import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.TenantEntry;
@@ -17,11 +18,16 @@ import java.util.random.RandomGenerator;
 
 /**
  * What a restore needs of a cluster's catalog: its tenants' names, its keys' hashes, and what must not come back. Each
- * is whole, and replaces the one before. Later kinds of record, such as deletions, are further lists.
+ * is whole, and replaces the one before.
  *
  * @param isLone for {@code backup now -o}. Such an archive cannot know of later revocations, and so has no keys
  */
-public record Register(boolean isLone, List<Tenant> tenants, List<KeyEntry> keys, Collection<KeyHash> revoked) {
+public record Register(
+        boolean isLone,
+        List<Tenant> tenants,
+        List<KeyEntry> keys,
+        Collection<KeyHash> revoked,
+        List<Deletion> deleted) {
     private static final int FORMAT = 1;
 
     /** No tenant can be restored without it, and it is small. */
@@ -47,7 +53,7 @@ public record Register(boolean isLone, List<Tenant> tenants, List<KeyEntry> keys
     public CompletableFuture<List<String>> save(Archive archive, long cluster, long version, RandomGenerator random) {
         ByteWriter content = new ByteWriter().u8(FORMAT).bool(isLone);
         content.list(tenants, (tenant, out) -> out.string(tenant.name()).add(tenant.lineage()::writeTo));
-        content.list(keys, KeyEntry::writeTo).list(revoked, KeyHash::writeTo);
+        content.list(keys, KeyEntry::writeTo).list(revoked, KeyHash::writeTo).list(deleted, Deletion::writeTo);
         List<String> copies = random.longs(COPIES)
                 .mapToObj(nonce -> Layout.register(cluster, version, nonce))
                 .toList();
@@ -109,6 +115,7 @@ public record Register(boolean isLone, List<Tenant> tenants, List<KeyEntry> keys
                 in.bool(),
                 in.list(item -> new Tenant(item.string(), TenantLineage.read(item))),
                 in.list(KeyEntry::read),
-                in.list(KeyHash::read));
+                in.list(KeyHash::read),
+                in.list(Deletion::read));
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.archive;
 
+import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.TenantLineage;
@@ -101,11 +102,31 @@ public final class Registers {
      * began beside a running cluster, and this one did not.
      */
     public Set<KeyHash> revokedFor(long cluster) {
+        return revokedBy(countsFor(cluster));
+    }
+
+    /** The same for deletions. */
+    public List<Deletion> deletedFor(long cluster) {
+        LongPredicate counts = countsFor(cluster);
+        return byCluster.entrySet().stream()
+                .filter(entry -> counts.test(entry.getKey()))
+                .flatMap(entry -> entry.getValue().deleted().stream())
+                .toList();
+    }
+
+    /** Whether any cluster has deleted a tenant of this name. */
+    public boolean hasDeleted(String name) {
+        return byCluster.values().stream()
+                .flatMap(register -> register.deleted().stream())
+                .anyMatch(deletion -> deletion.name().equals(name));
+    }
+
+    private LongPredicate countsFor(long cluster) {
         Set<Long> drills = ranBeside.values().stream()
                 .filter(rivals -> !rivals.contains(cluster))
                 .flatMap(List::stream)
                 .collect(Collectors.toSet());
-        return revokedBy(other -> !drills.contains(other));
+        return other -> !drills.contains(other);
     }
 
     private Set<KeyHash> revokedBy(LongPredicate counts) {
@@ -144,7 +165,13 @@ public final class Registers {
                 .filter(key -> !revoked.contains(key.hash()))
                 .collect(Collectors.groupingBy(KeyEntry::tenant));
         clusterKeys.put(cluster, keys.getOrDefault(KeyEntry.EVERY_TENANT, List.of()));
+        Map<Long, List<Deletion>> deleted = deletedFor(cluster).stream()
+                .collect(Collectors.groupingBy(one -> one.lineage().root()));
         for (Register.Tenant tenant : register.tenants()) {
+            if (deleted.getOrDefault(tenant.lineage().root(), List.of()).stream()
+                    .anyMatch(deletion -> deletion.ends(tenant.name(), tenant.lineage()))) {
+                continue;
+            }
             List<KeyEntry> own = keys.getOrDefault(tenant.name(), List.of());
             sources.computeIfAbsent(tenant.name(), _ -> new ArrayList<>())
                     .addFirst(new Source(cluster, tenant.name(), tenant.lineage(), own, register.isLone()));

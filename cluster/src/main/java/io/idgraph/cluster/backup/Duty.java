@@ -58,7 +58,7 @@ final class Duty {
             roundAt = now + schedule.tenants().size() / TENANTS_PER_MILLI_OF_REST;
             var retention = retention();
             schedule.run(retention, register.hasSaved());
-            pruner.tick(retention);
+            pruner.tick(retention, survey);
         }
     }
 

@@ -4,19 +4,19 @@ import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Archives.Destination;
 import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.SavedSnapshot;
+import io.idgraph.cluster.archive.SnapshotId;
+import io.idgraph.cluster.archive.SnapshotListing;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.rpc.Futures;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Deletes what belongs to no single living tenant: the shards' old logs, and the snapshots of tenants that are gone. */
 final class LogPruner {
-    /** A pass lists every object, so it waits until this much more can go. */
-    private static final long STEP_MILLIS = Duration.ofMinutes(30).toMillis();
-
+    private static final long REST_MILLIS = 10_000;
     private static final long RETRY_MILLIS = 60_000;
     private static final int SHARDS_AT_ONCE = 8;
 
@@ -26,6 +26,7 @@ final class LogPruner {
     private final SnapshotSchedule schedule;
     private long nextAt = Long.MIN_VALUE;
     private long prunedFor;
+    private int deletionsPruned;
 
     LogPruner(BackupContext context, Destination destination, SnapshotSchedule schedule) {
         this.context = context;
@@ -34,38 +35,55 @@ final class LogPruner {
         this.schedule = schedule;
     }
 
-    void tick(Retention retention) {
+    void tick(Retention retention, LogSurvey survey) {
         if (context.loop().millis() < nextAt || !retention.isAgreed()) {
             return;
         }
-        long neededFrom = retention.nowMillis() - retention.keepMillis();
+        long neededFrom = Math.min(retention.nowMillis(), survey.begunMillis()) - retention.keepMillis();
         for (TenantBackup tenant : schedule.tenants()) {
-            List<SavedSnapshot> saved = tenant.saved();
-            if (saved == null) {
+            SnapshotListing listing = tenant.listing();
+            if (listing == null) {
                 return;
             }
-            for (SavedSnapshot snapshot : saved) {
-                neededFrom = Math.min(neededFrom, snapshot.id().begunMillis());
+            LogSurvey.Home home = survey.homeOf(tenant.tenant().id());
+            for (SavedSnapshot snapshot : listing.saved()) {
+                // One that nothing has followed needs no log, and has no value that has been erased.
+                if (home == null || home.position() != snapshot.position()) {
+                    neededFrom = Math.min(neededFrom, snapshot.id().begunMillis());
+                }
             }
         }
-        if (neededFrom >= prunedFor + STEP_MILLIS) {
-            prune(neededFrom, retention);
+        int deletions = context.directory().deletions().all().size();
+        // A pass lists every object, so it waits until enough can go.
+        if (neededFrom >= prunedFor + retention.marginMillis() / 2 || deletions != deletionsPruned) {
+            prune(neededFrom, deletions, retention);
         }
     }
 
-    private void prune(long oldestSnapshot, Retention retention) {
+    private void prune(long neededFrom, int deletions, Retention retention) {
         nextAt = Long.MAX_VALUE;
-        Futures.whenDone(pruneLogs(oldestSnapshot, retention).thenCompose(_ -> pruneGone(retention)), (_, failure) -> {
-            nextAt = context.loop().millis() + RETRY_MILLIS;
-            prunedFor = failure == null ? oldestSnapshot : prunedFor;
+        long before = neededFrom - retention.marginMillis();
+        CompletableFuture<Void> pass = LogObjectName.shards(archive, cluster)
+                .thenCompose(shards ->
+                        Sweep.over(shards, SHARDS_AT_ONCE, shard -> pruneLog(shard, before, retention.nowMillis())))
+                .thenCompose(_ -> pruneGone(retention))
+                .thenCompose(
+                        _ -> new PruningNews(context, archive, cluster).send(Math.min(before, oldestUnfinished())));
+        Futures.whenDone(pass, (_, failure) -> {
+            nextAt = context.loop().millis() + (failure == null ? REST_MILLIS : RETRY_MILLIS);
+            if (failure == null) {
+                prunedFor = neededFrom;
+                deletionsPruned = deletions;
+            }
         });
     }
 
-    private CompletableFuture<Void> pruneLogs(long oldestSnapshot, Retention retention) {
-        long before = oldestSnapshot - LogObjectName.CLOCK_MARGIN_MILLIS;
-        return LogObjectName.shards(archive, cluster)
-                .thenCompose(shards ->
-                        Sweep.over(shards, SHARDS_AT_ONCE, shard -> pruneLog(shard, before, retention.nowMillis())));
+    private long oldestUnfinished() {
+        return schedule.tenants().stream()
+                .flatMap(tenant -> Stream.ofNullable(tenant.listing()))
+                .flatMap(listing -> listing.unfinished().stream())
+                .mapToLong(SnapshotId::begunMillis)
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     /** Strictly from the start, since a hole that an interrupted pass left would pass for damage. */
@@ -93,16 +111,17 @@ final class LogPruner {
 
     private CompletableFuture<Void> pruneGone(long lineage, Retention retention) {
         var files = new SnapshotFiles(archive);
+        boolean isDeleted = context.directory().deletions().coversLineage(lineage);
         return archive.snapshots(cluster, lineage)
                 .thenCompose(found -> Sweep.over(
                                 found.saved().stream()
-                                        .filter(snapshot -> retention.hasOutlived(snapshot.id()))
+                                        .filter(snapshot -> isDeleted || retention.hasOutlived(snapshot.id()))
                                         .toList(),
                                 1,
                                 files::delete)
                         .thenCompose(_ -> Sweep.over(
                                 found.unfinished().stream()
-                                        .filter(retention::isAbandoned)
+                                        .filter(parts -> isDeleted || retention.isAbandoned(parts))
                                         .toList(),
                                 1,
                                 files::deleteParts)));

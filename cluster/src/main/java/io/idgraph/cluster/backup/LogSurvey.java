@@ -22,6 +22,7 @@ final class LogSurvey {
     private final long cluster;
     private final Map<Integer, Home> homes = new HashMap<>();
     private LogExtent extent = LogExtent.UNKNOWN;
+    private long begunMillis;
 
     /**
      * One tenant's log, which lies on its home and on the homes that it had before.
@@ -71,8 +72,14 @@ final class LogSurvey {
         return extent;
     }
 
+    /** By the cluster's clock. The homes' positions are no older than this. */
+    long begunMillis() {
+        return begunMillis;
+    }
+
     /** Never fails. */
     CompletableFuture<Void> refresh() {
+        long now = context.directory().roughMillis();
         List<Integer> shards = context.directory().shards();
         Map<Integer, List<Part>> byTenant = new HashMap<>();
         SortedMap<Integer, Long> objects = new TreeMap<>(extent.objects());
@@ -85,6 +92,7 @@ final class LogSurvey {
                                         .add(part))))
                 .thenRun(() -> {
                     extent = new LogExtent(objects);
+                    begunMillis = now;
                     homes.clear();
                     byTenant.forEach(this::join);
                 });

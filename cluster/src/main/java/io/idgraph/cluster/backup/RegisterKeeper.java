@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Archives the tenants' names, the keys and the revocations at each change, and again if the archive spoils them. */
+/** Archives the tenants' names, the keys, the revocations and the deletions at each change, and again if the archive spoils them. */
 final class RegisterKeeper {
     private static final long CHECK_MILLIS = 10_000;
     private static final long RETRY_MILLIS = 1_000;
@@ -95,7 +95,12 @@ final class RegisterKeeper {
     private void save() {
         BackupCatalog catalog = context.catalog();
         long version = context.directory().version();
-        var register = new Register(false, Register.namesOf(catalog.tenants()), catalog.keys(), catalog.revoked());
+        var register = new Register(
+                false,
+                Register.namesOf(catalog.tenants()),
+                catalog.keys(),
+                catalog.revoked(),
+                List.copyOf(context.directory().deletions().all()));
         int records = register.tenants().size()
                 + register.keys().size()
                 + register.revoked().size();

@@ -2,7 +2,6 @@ package io.idgraph.cluster.backup;
 
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
-import io.idgraph.cluster.logarchive.LogObjectName;
 import java.time.Duration;
 import java.util.List;
 
@@ -18,7 +17,8 @@ record Retention(long nowMillis, long keepMillis, boolean isAgreed) {
     private static final long EVENTS_BETWEEN_SNAPSHOTS_MAX = 30_000_000;
 
     private static final long PERIOD_MILLIS_MIN = 30_000;
-    private static final long AHEAD_MILLIS_MAX = LogObjectName.CLOCK_MARGIN_MILLIS / 2;
+    private static final long MARGIN_MILLIS_MAX = Duration.ofHours(1).toMillis();
+    private static final long AHEAD_MILLIS_MAX = MARGIN_MILLIS_MAX / 2;
 
     /**
      * Even an idle tenant gets one a day: that replaces one which has rotted, and lets the shards' old logs go. One that is
@@ -50,6 +50,11 @@ record Retention(long nowMillis, long keepMillis, boolean isAgreed) {
     /** For a tenant that the cluster no longer has, and that may have lived on for a day after the snapshot. */
     boolean hasOutlived(SnapshotId snapshot) {
         return isAgreed && ageOf(snapshot) > keepMillis + DAY_MILLIS;
+    }
+
+    /** How much older than a snapshot the log objects must be that go, in case a clock dated them too early. */
+    long marginMillis() {
+        return Math.clamp(keepMillis, PERIOD_MILLIS_MIN, MARGIN_MILLIS_MAX);
     }
 
     private long ageOf(SnapshotId snapshot) {

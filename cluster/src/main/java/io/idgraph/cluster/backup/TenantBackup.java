@@ -95,8 +95,8 @@ final class TenantBackup {
 
     /** Null until the tenant's folder has been listed. */
     @Nullable
-    List<SavedSnapshot> saved() {
-        return listing == null ? null : listing.saved();
+    SnapshotListing listing() {
+        return listing;
     }
 
     /** Pruning must not wait for a snapshot that a full archive refuses, so the two are paced apart. */

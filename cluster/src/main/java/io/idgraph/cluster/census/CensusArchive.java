@@ -5,6 +5,7 @@ import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.ArchivedKeys;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.logarchive.ArchivedLog;
@@ -12,6 +13,8 @@ import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.cluster.snapshot.NewEras;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.BackupCatalog;
+import io.idgraph.control.api.Deletion;
+import io.idgraph.control.api.Deletions;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
@@ -29,6 +32,7 @@ final class CensusArchive {
     private final Archives archives;
     private final BackupCatalog backups;
     private final NewEras eras;
+    private final Deletions deletions;
 
     /** By lineage. Closed shards add nothing to the archive, so one reading does for all the rounds of a census. */
     private Map<Long, Long> lastPositions = Map.of();
@@ -39,6 +43,7 @@ final class CensusArchive {
         this.archives = archives;
         loop = context.loop();
         backups = context.directory().backups();
+        deletions = context.directory().deletions();
         eras = new NewEras(context);
     }
 
@@ -63,6 +68,23 @@ final class CensusArchive {
                         .revocations()
                         .thenCompose(revoked -> backups.revoke(revoked.hashes(), loop.millis() + COMMIT_MILLIS)
                                 .thenApply(_ -> revoked.areComplete()));
+    }
+
+    /** Has the directory take the archive's deletions. Any that ends a tenant begins the census again. */
+    CompletableFuture<Void> applyDeletions(OpenCensus census) {
+        if (!census.coversAll() || !backups.setting().hasArchive()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long own = backups.ownClusters().stream().findFirst().orElse(0L);
+        return Registers.read(archives.open(backups.setting().url())).thenCompose(registers -> {
+            List<Deletion> missing = registers.deletedFor(own).stream()
+                    .filter(deletion ->
+                            !deletions.coversLineage(deletion.lineage().id()))
+                    .toList();
+            return missing.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : deletions.commit(missing, loop.millis() + COMMIT_MILLIS).thenAccept(_ -> {});
+        });
     }
 
     /** By lineage, the last positions in what these shards have forgotten archiving, and in these tenants' snapshots and removals. */

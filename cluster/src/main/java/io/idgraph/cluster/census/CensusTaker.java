@@ -92,6 +92,7 @@ public final class CensusTaker {
                         .thenApply(ShardReport::read))
                 .toList();
         return Futures.all(asked)
+                .thenCompose(_ -> archive.applyDeletions(census))
                 .thenCompose(_ -> directory.refresh(context.deadline()))
                 .thenCompose(_ -> judge(
                         census, asked.stream().map(CompletableFuture::join).toList()));
@@ -109,7 +110,12 @@ public final class CensusTaker {
         if (!census.equals(censuses.open())) {
             return CompletableFuture.completedFuture(null);
         }
-        var tally = new Tally(census, reports, censuses.listed(), ref -> directory.isReplaced(ref.id(), ref.seed()));
+        var tally = new Tally(
+                census,
+                reports,
+                censuses.listed(),
+                ref -> directory.isReplaced(ref.id(), ref.seed()),
+                ref -> directory.deletions().covers(ref.id(), ref.seed()));
         return archive.lastPositions(census, reports, tally.mayHaveLostEntries())
                 .thenApply(tally::rulings)
                 .thenCompose(rulings -> {

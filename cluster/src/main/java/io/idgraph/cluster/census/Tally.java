@@ -27,7 +27,12 @@ final class Tally {
     private final List<Integer> givenUp = new ArrayList<>();
 
     /** @param isReplaced whether the directory has given a tenant's records up */
-    Tally(OpenCensus census, List<ShardReport> reports, List<TenantEntry> listed, Predicate<TenantRef> isReplaced) {
+    Tally(
+            OpenCensus census,
+            List<ShardReport> reports,
+            List<TenantEntry> listed,
+            Predicate<TenantRef> isReplaced,
+            Predicate<TenantRef> isDeleted) {
         SortedSet<Integer> reported =
                 reports.stream().map(ShardReport::shard).collect(Collectors.toCollection(TreeSet::new));
         Map<TenantRef, SortedMap<Integer, Part>> parts = new LinkedHashMap<>();
@@ -55,7 +60,7 @@ final class Tally {
         }
         parts.forEach((ref, found) -> {
             var unlisted = new Case(ref, null, found, census, reported, setAside.getOrDefault(ref.seed(), List.of()));
-            if (unlisted.hasRecords() && ids.add(ref.id())) {
+            if (unlisted.hasRecords() && !isDeleted.test(ref) && ids.add(ref.id())) {
                 sortUnlisted(unlisted, isReplaced.test(ref));
             }
         });

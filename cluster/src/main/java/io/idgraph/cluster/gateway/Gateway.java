@@ -157,6 +157,11 @@ public final class Gateway {
         }
 
         @Override
+        public CompletableFuture<List<String>> deleteTenant(String name) {
+            return policies.delete(name, deadline());
+        }
+
+        @Override
         public CompletableFuture<TenantInfo> describe(TenantEntry tenant) {
             return descriptions.latest(tenant, readDeadline());
         }

@@ -4,6 +4,7 @@ import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestIds;
 import io.idgraph.cluster.state.Leap;
+import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.Policy;
@@ -20,12 +21,13 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Creates tenants and changes their policies. A change names the position that the gateway last saw, and the home
+ * Creates and deletes tenants, and changes their policies. A change names the position that the gateway last saw, and the home
  * refuses it if another has come since. Only a gateway that is still waiting then sends it again.
  */
 record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestIds requestIds, Descriptions describer) {
 
     private static final long SPREAD_WAIT_MILLIS = 3_000;
+    private static final long POSITION_WAIT_MILLIS = 2_000;
     private static final long SPREAD_POLL_MILLIS = 25;
 
     /** What a count leaves of its call, for the change that follows it. */
@@ -45,6 +47,23 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                         .ensureTenant(name, partitions, deadline)
                         .thenCompose(tenant -> describeOnceSpread(tenant, partitions, spreadBy, deadline))
                         .exceptionallyCompose(PolicyWriter::failAfterSaving));
+    }
+
+    /** A tenant that is set aside or stalled cannot tell its position, and is deleted all the same. */
+    CompletableFuture<List<String>> delete(String name, long deadline) {
+        return directory
+                .refresh(deadline)
+                .thenCompose(_ -> directory.tenant(name, deadline))
+                .thenCompose(tenant -> position(tenant, Math.min(deadline, loop.millis() + POSITION_WAIT_MILLIS))
+                        .thenApply(Leap::eraOf)
+                        .exceptionally(Futures.fallingBackTo(
+                                () -> Leap.eraBeyondRestores(directory.lossSeconds(), directory.roughMillis())))
+                        .thenCompose(era -> directory
+                                .deletions()
+                                .commit(
+                                        List.of(new Deletion(
+                                                tenant.id(), name, tenant.lineage(), Math.toIntExact(era + 1))),
+                                        deadline)));
     }
 
     CompletableFuture<List<TypeCount>> countTypes(TenantEntry tenant, List<String> types, long deadline) {
@@ -93,7 +112,7 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                         (out, forwarded) -> id.writeTo(out.i64(tenant.seed()).bool(!forwarded))
                                 .add(change::writeTo)
                                 .varint(seen)
-                                .add(this::writeLeapOfNewTenant),
+                                .add(to -> writeLeapOfNewTenant(tenant.name(), to)),
                         deadline))
                 .thenAccept(_ -> {})
                 .exceptionallyCompose(thrown -> {
@@ -106,10 +125,11 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                 });
     }
 
-    /** The home's shard knows only of its own losses. */
-    private void writeLeapOfNewTenant(ByteWriter out) {
-        if (directory.lossSeconds() > 0) {
-            Leap.ofNewTenant(directory.lossSeconds(), directory.roughMillis()).writeTo(out);
+    /** The home's shard knows only of its own losses, and nothing of deleted tenants that had the name. */
+    private void writeLeapOfNewTenant(String name, ByteWriter out) {
+        int era = Math.max(directory.lossSeconds(), directory.deletions().eraOf(name));
+        if (era > 0) {
+            Leap.ofNewTenant(era, directory.roughMillis()).writeTo(out);
         }
     }
 

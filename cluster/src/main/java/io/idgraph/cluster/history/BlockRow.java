@@ -3,15 +3,15 @@ package io.idgraph.cluster.history;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A queue of blocks, oldest first, and what each tenant's records in it weigh. */
 final class BlockRow {
     private final ScratchFile scratch;
-    private final Deque<Block> blocks = new ArrayDeque<>();
+    private final List<Block> blocks = new ArrayList<>();
     /** The last block, which takes the records. The two maps leave it out. */
     private @Nullable Block open;
 
@@ -65,12 +65,7 @@ final class BlockRow {
     }
 
     void add(HistoryRecord record) {
-        record.writeContent(add(
-                record.tenant(),
-                record.lastPosition(),
-                record.weight(),
-                record.link(),
-                record.content().remaining()));
+        record.addTo(this::add);
     }
 
     /** The caller writes the content to the result. */
@@ -106,6 +101,23 @@ final class BlockRow {
         weight -= first.weight();
         bytes -= first.bytes();
         return first;
+    }
+
+    /** Puts a block with some of its records in the place of another. */
+    void replace(Block old, List<HistoryRecord> kept) {
+        var block = new Block(scratch, old);
+        kept.forEach(record -> record.addTo(block::add));
+        blocks.set(blocks.indexOf(old), block);
+        weight += block.weight() - old.weight();
+        bytes += block.bytes() - old.bytes();
+        if (old.equals(open)) {
+            open = block;
+        } else {
+            weigh(old, -1);
+            weigh(block, 1);
+            block.moveToDisk();
+        }
+        old.release();
     }
 
     private void weigh(Block block, int sign) {

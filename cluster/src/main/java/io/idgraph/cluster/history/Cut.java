@@ -27,17 +27,33 @@ public record Cut(long droppedThrough, HistoryRecord rest) {
                 droppedThrough.set(position);
             }
         });
-        byte[] newest = Changes.select(all, droppedThrough.get(), Integer.MAX_VALUE);
         return droppedThrough.get() == record.lastPosition()
                 ? null
-                : new Cut(
-                        droppedThrough.get(),
-                        new HistoryRecord(
-                                record.tenant(),
-                                record.lastPosition(),
-                                newest.length,
-                                record.link().ofRest(),
-                                new ByteReader(newest)));
+                : new Cut(droppedThrough.get(), changesAfter(record, droppedThrough.get()));
+    }
+
+    public static HistoryRecord eventsAfter(HistoryRecord record, long position) {
+        return LogEntry.part(record, position, Long.MAX_VALUE);
+    }
+
+    public static HistoryRecord changesAfter(HistoryRecord record, long position) {
+        if (Changes.firstPosition(record.content()) > position) {
+            return record;
+        }
+        byte[] all = record.content().fork().raw(record.content().remaining());
+        byte[] newest = Changes.select(all, position, Integer.MAX_VALUE);
+        return new HistoryRecord(
+                record.tenant(),
+                record.lastPosition(),
+                newest.length,
+                record.link().ofRest(),
+                new ByteReader(newest));
+    }
+
+    /** Like a {@link Cutter}, by position. */
+    public interface Trimmer {
+        /** For a record that ends after the position. */
+        HistoryRecord after(HistoryRecord record, long position);
     }
 
     /** Knows the format of a history's records. */

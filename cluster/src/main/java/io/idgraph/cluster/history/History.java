@@ -8,6 +8,7 @@ import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,7 @@ public final class History {
     private long weightSinceSifting;
     private int sparedBlocksToSift;
     private boolean awaitsBlockToSift;
+    private boolean isCompacting;
     private boolean isClosed;
 
     /**
@@ -68,12 +70,7 @@ public final class History {
     }
 
     public void append(HistoryRecord record) {
-        record.writeContent(append(
-                record.tenant(),
-                record.lastPosition(),
-                record.weight(),
-                record.link(),
-                record.content().remaining()));
+        record.addTo(this::append);
     }
 
     /** The caller writes exactly this much content to the result, at once. */
@@ -141,6 +138,40 @@ public final class History {
                 .orElse(null);
     }
 
+    /**
+     * Takes all that is no longer served out of the blocks, one block at a time. The slots that this frees keep their
+     * bytes until the scratch file is {@linkplain ScratchFile#wipe wiped}. One call at a time.
+     */
+    public CompletableFuture<Void> compact(Cut.Trimmer trimmer) {
+        isCompacting = true;
+        CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+        for (BlockRow row : List.of(sifted, spared, newest)) {
+            for (Block block : row.blocks().toList()) {
+                done = done.thenCompose(_ -> compact(row, block, trimmer));
+            }
+        }
+        return done.thenRun(() -> isCompacting = false);
+    }
+
+    private CompletableFuture<Void> compact(BlockRow row, Block block, Cut.Trimmer trimmer) {
+        if (isClosed) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return read(block).thenAccept(records -> {
+            List<HistoryRecord> kept = new ArrayList<>();
+            while (records.hasMore()) {
+                var record = HistoryRecord.read(records);
+                long dropped = droppedThrough.get(record.tenant());
+                if (record.lastPosition() > dropped) {
+                    kept.add(trimmer.after(record, dropped));
+                }
+            }
+            if (!isClosed && kept.stream().mapToLong(HistoryRecord::weight).sum() < block.weight()) {
+                row.replace(block, kept);
+            }
+        });
+    }
+
     /** The history goes on changing meanwhile. */
     public Snapshot snapshot() {
         var dropped = new ByteWriter()
@@ -195,10 +226,12 @@ public final class History {
 
     /** After damage nothing more is dropped, since the block may have records that must stay. */
     private void siftOnceRead(BlockRow row, CompletableFuture<ByteReader> reading) {
+        Block block = row.first();
         awaitsBlockToSift = true;
         Futures.onSuccess(reading, records -> {
             awaitsBlockToSift = false;
-            if (maySift()) {
+            // A compaction may have replaced the block meanwhile.
+            if (maySift() && row.first().equals(block)) {
                 siftFirst(row, records);
                 dropOldBlocks();
             }
@@ -210,7 +243,7 @@ public final class History {
     }
 
     private boolean maySift() {
-        return !isClosed;
+        return !isClosed && !isCompacting;
     }
 
     private long share() {

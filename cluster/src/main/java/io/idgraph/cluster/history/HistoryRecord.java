@@ -33,7 +33,11 @@ public record HistoryRecord(int tenant, long lastPosition, int weight, ChainLink
         return out.varint(tenant).varint(lastPosition).varint(weight).varint(contentBytes);
     }
 
-    void writeContent(ByteWriter out) {
+    void addTo(Sink sink) {
+        writeContent(sink.add(tenant, lastPosition, weight, link, content.remaining()));
+    }
+
+    private void writeContent(ByteWriter out) {
         out.raw(content.array(), content.position(), content.remaining());
     }
 
@@ -45,5 +49,10 @@ public record HistoryRecord(int tenant, long lastPosition, int weight, ChainLink
     /** For a linked record of the log: where the record before it ends. */
     public long follows() {
         return before() - link.skipped();
+    }
+
+    /** Takes a record's head, and gives the place for its content. */
+    interface Sink {
+        ByteWriter add(int tenant, long lastPosition, int weight, ChainLink link, int contentBytes);
     }
 }

@@ -2,16 +2,20 @@ package io.idgraph.cluster.history;
 
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.Checksum;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Swap space for bytes that a checkpoint and the log can rebuild, so it is never synced and never outlives the process.
@@ -24,11 +28,18 @@ public final class ScratchFile {
     private static final int BEHIND_BYTES = 8 << 20;
     private static final int UNWRITTEN_BYTES_MAX = 4 * BEHIND_BYTES;
 
+    private static final byte[] ZEROS = new byte[SLOT_BYTES];
+
     private final Disk disk;
     private final DiskFile file;
 
     private final IntArrayList freeSlots = new IntArrayList();
     private final IntSet badSlots = new IntOpenHashSet();
+    /** The free slots that hold only zeros. */
+    private final BitSet blankSlots = new BitSet();
+
+    private CompletableFuture<?> allWritten = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> lastWipe = CompletableFuture.completedFuture(null);
     private int slotCount;
     private long unwrittenBytes;
     private CompletableFuture<Void> caughtUp = CompletableFuture.completedFuture(null);
@@ -57,6 +68,7 @@ public final class ScratchFile {
         int[] slots = new int[Math.ceilDiv(length, SLOT_BYTES)];
         for (int i = 0; i < slots.length; i++) {
             slots[i] = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
+            blankSlots.clear(slots[i]);
         }
         Consumer<Optional<Extent>> finish =
                 written -> written.ifPresentOrElse(whenWritten, () -> freeSlots.addElements(freeSlots.size(), slots));
@@ -68,19 +80,57 @@ public final class ScratchFile {
         if (unwrittenBytes >= BEHIND_BYTES && caughtUp.isDone()) {
             caughtUp = new CompletableFuture<>();
         }
-        Futures.onSuccess(disk.offLoop(() -> tryWrite(slots, bytes, length)), written -> {
-            unwrittenBytes -= bytes.length;
-            finish.accept(written);
-            if (unwrittenBytes < BEHIND_BYTES) {
-                caughtUp.complete(null);
-            }
-        });
+        CompletableFuture<Void> done = disk.offLoop(() -> tryWrite(slots, bytes, length))
+                .thenAccept(written -> {
+                    unwrittenBytes -= bytes.length;
+                    finish.accept(written);
+                    if (unwrittenBytes < BEHIND_BYTES) {
+                        caughtUp.complete(null);
+                    }
+                });
+        Futures.detach(done);
+        allWritten = CompletableFuture.allOf(allWritten, done);
+    }
+
+    /** Overwrites what has been freed, or is freed when the reads and writes under way end. */
+    public CompletableFuture<Void> wipe() {
+        CompletableFuture<Void> wiped = CompletableFuture.allOf(lastWipe, allWritten, lastRead)
+                .thenCompose(_ -> disk.offLoop(file::size)) // So that their callers have freed the slots.
+                .thenCompose(_ -> wipeFreeSlots())
+                .thenCompose(_ -> allWritten.thenCompose(_ -> file.sync()))
+                .exceptionally(_ -> {
+                    throw new ServiceException(Failure.UNAVAILABLE, "cannot write " + NAME);
+                });
+        lastWipe = wiped.handle((_, _) -> true);
+        return wiped;
+    }
+
+    private CompletableFuture<?> wipeFreeSlots() {
+        int[] used = freeSlots.intStream().filter(slot -> !blankSlots.get(slot)).toArray();
+        int[] bad = badSlots.toIntArray();
+        freeSlots.removeIf((int slot) -> !blankSlots.get(slot));
+        return disk.offLoop(() -> {
+                    for (int slot : IntStream.concat(IntStream.of(used), IntStream.of(bad))
+                            .toArray()) {
+                        file.write((long) slot * SLOT_BYTES, ZEROS, 0, SLOT_BYTES);
+                    }
+                    return used;
+                })
+                .whenComplete((_, failure) -> {
+                    IntStream.of(used).forEach(slot -> blankSlots.set(slot, failure == null));
+                    freeSlots.addElements(freeSlots.size(), used);
+                });
     }
 
     private Optional<Extent> tryWrite(int[] slots, byte[] bytes, int length) {
         var extent = new Extent(slots, length, Checksum.of(bytes, 0, length));
         try {
             transfer(extent, bytes, file::write);
+            // What the last slot held before would else be out of a wipe's reach.
+            int tail = slots.length * SLOT_BYTES - length;
+            if (tail > 0) {
+                file.write((slots[slots.length - 1] + 1L) * SLOT_BYTES - tail, ZEROS, 0, tail);
+            }
             return Optional.of(extent);
         } catch (IOException e) {
             return Optional.empty();

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.history;
 
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -45,6 +46,7 @@ public final class Spool {
     public void close() {
         sheets.forEach(Sheet::free);
         sheets.clear();
+        Futures.detach(scratch.wipe()); // The archive has values that the nodes have purged.
     }
 
     private final class Sheet {

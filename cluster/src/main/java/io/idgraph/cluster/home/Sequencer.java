@@ -66,6 +66,7 @@ public final class Sequencer {
 
     private boolean inStep;
     private boolean caughtUp;
+    private boolean mustForgetEpochs;
     private boolean closed;
     private boolean failed;
     private boolean writesTurn;
@@ -257,14 +258,21 @@ public final class Sequencer {
         advance();
     }
 
+    /** For a purge. A busy tenant forgets its epochs anyway. */
+    public void forgetEpochsSoon() {
+        mustForgetEpochs = true;
+    }
+
     /** A few small write sets stay, since they can heal a slice that goes back. */
     private void forgetEpochsIfIdle(HomeReplica home) {
         if (eagerTicks == 0
                 && !inStep
                 && !epochs.isBusy()
-                && (home.recent().bytes() > IDLE_EPOCH_BYTES_MAX
+                && (mustForgetEpochs
+                        || home.recent().bytes() > IDLE_EPOCH_BYTES_MAX
                         || home.recent().hasOverflows())
                 && sender.owesNothing(home)) {
+            mustForgetEpochs = false;
             var delivered = new ByteWriter().varint(sender.deliveredEpoch());
             Futures.detach(commitExclusively(Command.of(Command.Kind.FORGET_EPOCHS, tenant.ref(), delivered)));
         }

@@ -20,9 +20,6 @@ import java.util.stream.Collectors;
  * @param nonce keeps apart the objects of two leaders
  */
 public record LogObjectName(long cluster, int shard, long millis, long sequence, int nonce) {
-    /** A snapshot needs no object that is dated earlier than this before its start. */
-    public static final long CLOCK_MARGIN_MILLIS = 3_600_000;
-
     private static final Pattern FORM = Pattern.compile("([0-9a-f]{16})-(\\d{1,18})-([0-9a-f]{8})");
 
     /** Oldest first. Others may have put files there too. */

@@ -68,7 +68,9 @@ public final class HomeReads {
                     address.shard(),
                     home.view().placement().shards(),
                     rules.typesKeptApart(),
-                    rules.horizons());
+                    rules.horizons(),
+                    home.purges().done().erasure(),
+                    home.purges().archivePurgedTo());
             return CompletableFuture.completedFuture(info.writeTo(new ByteWriter()));
         });
     }

@@ -72,6 +72,11 @@ public final class Receipts {
         policyPosition = position;
     }
 
+    /** Outcomes spell out held pairs, and the identifiers that were left out. */
+    public void dropOutcomesThrough(long position) {
+        ledger.dropResults(outcomes -> outcomes.count() > 0 && outcomes.position(0) <= position);
+    }
+
     public void writeTo(ByteWriter out) {
         ledger.writeTo(out.varint(policyPosition));
     }

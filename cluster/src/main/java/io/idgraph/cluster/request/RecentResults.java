@@ -47,6 +47,11 @@ public final class RecentResults {
         return key;
     }
 
+    /** Keys rise, and all so far are below this one. */
+    long nextKey() {
+        return newestStart + newest.size();
+    }
+
     /** Null once newer ones have taken their room. */
     <R> @Nullable R find(long key, Function<ByteReader, R> read) {
         Map.Entry<Long, ByteWriter> page = pages.floorEntry(key);

@@ -8,6 +8,7 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,8 @@ public final class RequestLedger<R> {
 
     /** The one that wrote last comes last. */
     private final SequencedMap<Long, Life> lives = new LinkedHashMap<>();
+
+    private long firstKeySaved;
 
     public RequestLedger(
             RecentResults recent, BiConsumer<R, ByteWriter> writeResult, Function<ByteReader, R> readResult) {
@@ -71,13 +74,30 @@ public final class RequestLedger<R> {
         }
     }
 
+    /** The results so far are still served, but no longer written. */
+    public void stopSavingResults() {
+        firstKeySaved = recent.nextKey();
+    }
+
+    void dropResults(Predicate<R> isUnwanted) {
+        lives.values()
+                .forEach(life -> life.receipts.replaceAll((_, receipt) -> {
+                    R result = recent.find(receipt.resultKey, readResult);
+                    return result != null && isUnwanted.test(result)
+                            ? new Receipt(receipt.saved, RecentResults.NONE)
+                            : receipt;
+                }));
+    }
+
     public void writeTo(ByteWriter out) {
         out.varint(lives.size());
         lives.forEach((id, life) -> {
             out.i64(id).i32(life.node).varint(life.oldestOpen).varint(life.receipts.size());
             life.receipts.forEach((number, receipt) -> out.varint(number)
                     .varint(receipt.saved)
-                    .optional(recent.find(receipt.resultKey, readResult), writeResult));
+                    .optional(
+                            receipt.resultKey < firstKeySaved ? null : recent.find(receipt.resultKey, readResult),
+                            writeResult));
         });
     }
 

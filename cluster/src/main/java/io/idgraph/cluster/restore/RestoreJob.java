@@ -149,6 +149,15 @@ final class RestoreJob {
     private CompletableFuture<?> findOrigin(
             Registers registers, String source, String name, @Nullable TenantEntry namesake) {
         List<Registers.Source> sources = registers.find(source, request.cluster());
+        // This cluster may know of a deletion that has yet to reach the archive.
+        if (sources.isEmpty()
+                ? registers.hasDeleted(source)
+                : context.directory()
+                                .deletions()
+                                .coversLineage(sources.getFirst().lineage().id())
+                        && !sources.getFirst().isLone()) {
+            throw new ServiceException(Failure.GONE, "the tenant " + source + " has been deleted");
+        }
         if (sources.isEmpty()) {
             throw new ServiceException(Failure.NOT_FOUND, "the archive has no tenant named " + source + ofCluster());
         }

@@ -26,6 +26,9 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
     /** In place of a command, says that the {@link Shard#closure} which follows has ended, and in which era. Since version 5. */
     static final int OPEN_SHARD = 0xFD;
 
+    /** In place of a command, has each replica's node rewrite its files. Since version 5. */
+    static final int REWRITE = 0xF0;
+
     /** In place of a kind, says that requests come first. Version 1 has none. */
     private static final int REQUESTS = 0xFF;
 
@@ -152,6 +155,10 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
          */
         YIELD,
         /** The position through which erasures have left no text in retracted pairs. */
-        CONCEALED
+        CONCEALED,
+        /** A {@code Purges.Reach}. Drops the tenant's log, changes and outcomes that far. */
+        PURGE,
+        /** The home's next {@code Purges}. */
+        NOTE_PURGES
     }
 }

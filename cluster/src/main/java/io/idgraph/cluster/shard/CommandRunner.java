@@ -8,6 +8,7 @@ import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.state.Purges;
 import io.idgraph.cluster.state.ReplayedEpoch;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.state.Standing;
@@ -170,6 +171,8 @@ final class CommandRunner {
             case GIVE_WAY -> giveWay(body.varint(), Standing.read(body));
             case YIELD -> yieldTo(body.varint(), body.varint(), Standing.read(body));
             case FORGET_EPOCHS -> ownership.require().recent().forgetThrough(body.varint());
+            case PURGE -> purge(Purges.Reach.read(body));
+            case NOTE_PURGES -> ownership.require().notePurges(Purges.read(body));
             case REPLAY -> replay(body.varint(), HistoryRecord.read(body), budget);
             case SET_ASIDE, DROP, BEGIN_STAND_IN, FINISH_STAND_IN ->
                 throw new MalformedException("a command that is never queued");
@@ -183,6 +186,14 @@ final class CommandRunner {
         }
         body.varint();
         return Objects.requireNonNull(LogEntry.eventsOf(HistoryRecord.read(body)));
+    }
+
+    private void purge(Purges.Reach reach) {
+        histories.purge(tenant, reach);
+        HomeReplica home = ownership.activeOrLeaving();
+        if (home != null) {
+            home.receipts().dropOutcomesThrough(reach.last());
+        }
     }
 
     private void giveWay(long lastMoveSeen, Standing winner) {

@@ -9,6 +9,7 @@ import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.LogChain;
+import io.idgraph.cluster.state.Purges;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.result.Changes;
@@ -16,6 +17,7 @@ import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.state.Home;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.Checksum;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -69,6 +71,23 @@ public final class Histories {
 
     void countWork(long done) {
         work += done;
+    }
+
+    /** Takes all that is no longer served out of the blocks. */
+    public CompletableFuture<Void> compact() {
+        return log.compact(Cut::eventsAfter).thenCompose(_ -> changes.compact(Cut::changesAfter));
+    }
+
+    /** An event that names an erased value again changes no profile, so the changes need not go as far. */
+    void purge(int tenant, Purges.Reach reach) {
+        // Past its own records, a former home would pass for having lost some before they were archived.
+        long end = log.lastPosition(tenant);
+        log.dropThrough(tenant, Math.min(end, reach.last()));
+        changes.dropThrough(tenant, Math.min(end, reach.erasure()));
+    }
+
+    void dropAll(int tenant) {
+        dropThrough(tenant, Math.max(log.lastPosition(tenant), changes.lastPosition(tenant)));
     }
 
     void dropThrough(int tenant, long position) {

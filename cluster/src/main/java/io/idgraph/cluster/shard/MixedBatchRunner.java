@@ -56,6 +56,10 @@ final class MixedBatchRunner {
         return results;
     }
 
+    void stopSavingResults() {
+        ledger.stopSavingResults();
+    }
+
     void writeTo(ByteWriter out) {
         ledger.writeTo(out);
     }

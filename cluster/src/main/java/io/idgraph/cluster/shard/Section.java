@@ -12,7 +12,8 @@ enum Section {
     LEAP,
     MIXED_RECEIPTS,
     ARCHIVED,
-    CLOSURE;
+    CLOSURE,
+    REWRITES;
 
     ByteWriter label() {
         return new ByteWriter().u8(Shard.FORMAT_VERSION).constant(this);

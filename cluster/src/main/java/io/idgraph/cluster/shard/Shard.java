@@ -61,6 +61,7 @@ public final class Shard implements StateMachine {
     private @Nullable Leap leap;
     private boolean leaptBeforeReopening;
     private long closure = OPEN;
+    private long rewrites;
     private long workAtSnapshot;
 
     Shard(
@@ -123,6 +124,23 @@ public final class Shard implements StateMachine {
                 .propose(
                         1 + 2 * Long.BYTES,
                         out -> out.u8(Command.OPEN_SHARD).i64(closureJudged).i64(era));
+    }
+
+    /** Rises when the shard has dropped something that must leave its replicas' files too. */
+    public long rewrites() {
+        return rewrites;
+    }
+
+    /** Raises {@link #rewrites}, and gives the new number. */
+    public CompletableFuture<Long> orderRewrite() {
+        GroupCalls.requireLeader(group);
+        return Objects.requireNonNull(proposer).propose(1, out -> out.u8(Command.REWRITE));
+    }
+
+    /** Once this completes, a checkpoint has nothing that was dropped before the call. */
+    public CompletableFuture<Void> prepareRewrite() {
+        mixedBatches.stopSavingResults();
+        return histories.compact();
     }
 
     public Histories histories() {
@@ -272,6 +290,8 @@ public final class Shard implements StateMachine {
             } else if (in.skipIf(Command.OPEN_SHARD)) {
                 applyOpening(in.i64(), in.i64());
                 results.add(CompletableFuture.completedFuture(null));
+            } else if (in.skipIf(Command.REWRITE)) {
+                results.add(CompletableFuture.completedFuture(++rewrites));
             } else if (in.skipIf(Command.ARCHIVED)) {
                 histories.archived().apply(ArchiveMarks.Update.read(in));
                 results.add(CompletableFuture.completedFuture(null));
@@ -323,6 +343,7 @@ public final class Shard implements StateMachine {
         }
         // Before the log, which would else drop what is held for the archive as it is loaded.
         parts.add(Snapshots.of(histories.archived().all().writeTo(Section.ARCHIVED.label())));
+        parts.add(Snapshots.of(Section.REWRITES.label().varint(rewrites)));
         if (isClosed()) {
             parts.add(Snapshots.of(Section.CLOSURE.label().i64(closure)));
         }
@@ -388,6 +409,7 @@ public final class Shard implements StateMachine {
             case LOG -> histories.log().restore(in);
             case CHANGES -> histories.changes().restore(in);
             case MIXED_RECEIPTS -> mixedBatches.restore(in);
+            case REWRITES -> rewrites = in.varint();
             case CLOSURE -> closure = in.i64();
             case LEAP -> restoreLeap(Leap.read(in));
             case FRAGMENT -> restoreFragment(in.bool(), in.raw(in.remaining()));
@@ -476,6 +498,8 @@ public final class Shard implements StateMachine {
         TenantReplica dropped = tenants.remove(tenantId);
         if (dropped != null) {
             openSnapshots.drop(dropped);
+            histories.dropAll(tenantId);
+            rewrites++;
         }
     }
 

@@ -157,6 +157,9 @@ public final class TenantReplica implements WorkScheduler.Worker {
     }
 
     public ServiceException setAsideFailure() {
+        if (isDropped()) {
+            return new ServiceException(Failure.SET_ASIDE, "the tenant has been deleted, or " + REPLACED);
+        }
         return new ServiceException(
                 Failure.SET_ASIDE, "the tenant is set aside, since " + whySetAside + "; see idgraph status");
     }

@@ -32,6 +32,7 @@ public final class HomeReplica {
     private final LostPositions lost = new LostPositions();
     private final IdGap idGap = new IdGap();
     private final LogChain chain = new LogChain();
+    private Purges purges = Purges.NONE;
     private View view;
 
     /** Asked for every batch, and four cache misses away in the view. */
@@ -147,6 +148,15 @@ public final class HomeReplica {
 
     public LogChain chain() {
         return chain;
+    }
+
+    public Purges purges() {
+        return purges;
+    }
+
+    /** Does nothing unless they were derived from the present ones. */
+    public void notePurges(Purges next) {
+        purges = next.version() == purges.version() + 1 ? next : purges;
     }
 
     public RecentEpochs recent() {
@@ -383,6 +393,7 @@ public final class HomeReplica {
         ledger.varint(unearnedPositions);
         idGap.writeTo(ledger);
         chain.writeTo(ledger);
+        purges.writeTo(ledger);
         return Snapshots.concat(List.of(Snapshots.of(ledger), overflows, snapshotOfRules()));
     }
 
@@ -450,6 +461,7 @@ public final class HomeReplica {
         }
         if (in.hasMore()) { // Version 4 ends here.
             chain.restore(in);
+            purges = Purges.read(in);
         }
     }
 

@@ -7,6 +7,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.time.Duration;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,12 @@ public record Leap(long seconds, boolean isLegacy) {
     public static long eraPast(long onRecord, long wallMillis) {
         long pastUnknownLeap = onRecord + Counters.SECONDS_SPREAD;
         return requireUsable(Counters.secondsPast(pastUnknownLeap, Counters.secondsSince2025(wallMillis)));
+    }
+
+    /** For a tenant whose era is unknown. Each restore leads the clock by some hours more, so this allows for dozens. */
+    public static long eraBeyondRestores(int lossSeconds, long wallMillis) {
+        return Math.max(lossSeconds, Counters.secondsSince2025(wallMillis))
+                + Duration.ofDays(7).toSeconds();
     }
 
     public static long requireUsable(long era) {

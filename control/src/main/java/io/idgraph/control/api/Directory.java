@@ -36,8 +36,10 @@ public interface Directory {
     /** Asks the control group only on a miss, and fails with {@code UNKNOWN_TENANT} only if that confirms it. */
     CompletableFuture<TenantEntry> tenant(String name, long deadline);
 
-    /** Whether a later tenant has taken this one's place, so that its records may be freed. */
+    /** Whether it is deleted, or a later tenant has taken its place, so that its records may be freed. */
     boolean isReplaced(int id, long seed);
+
+    Deletions deletions();
 
     StandIns standIns();
 

@@ -55,6 +55,7 @@ public final class Catalog {
     /** The tenants and stand-ins that others have replaced. */
     private final EndedTenants replaced = new EndedTenants();
 
+    private final DeletedTenants deleted = new DeletedTenants();
     private final EndedTenants former = new EndedTenants();
 
     private final Map<String, Long> retiredAt = new TreeMap<>();
@@ -112,6 +113,7 @@ public final class Catalog {
         if (catalog.storedFormat > 3) {
             catalog.losses.restore(in);
             catalog.unconfirmedLeavers.addAll(Lists.readNodes(in));
+            catalog.deleted.restore(in);
         }
         catalog.backup = catalog.storedFormat > 3 ? BackupSetting.read(in) : BackupSetting.NONE;
         return catalog;
@@ -140,6 +142,7 @@ public final class Catalog {
         return former.writeTo(out)
                 .add(losses::writeTo)
                 .strings(unconfirmedLeavers)
+                .add(deleted::writeTo)
                 .add(backup::writeTo);
     }
 
@@ -280,9 +283,18 @@ public final class Catalog {
         return Collections.unmodifiableCollection(tenants.values());
     }
 
-    /** Whether another tenant or stand-in has taken this one's place. */
+    /** Whether it is deleted, or another tenant or stand-in has taken its place. */
     public boolean isReplaced(int id, long seed) {
-        return replaced.contains(id, seed);
+        return replaced.contains(id, seed) || isDeleted(id, seed);
+    }
+
+    /** A deletion from another cluster's archive may have the number and the seed of a copy that lives here. */
+    public boolean isDeleted(int id, long seed) {
+        return deleted.covers(id, seed) && !tenants.containsKey(id);
+    }
+
+    public DeletedTenants deleted() {
+        return deleted;
     }
 
     EndedTenants replaced() {
@@ -363,6 +375,7 @@ public final class Catalog {
             case Change.StandInMade(var standIn, int replaces) -> new StandInChanges(this).make(standIn, replaces);
             case Change.StandInOpened opened -> new StandInChanges(this).open(opened);
             case Change.StandInGivenUp(int standIn) -> new StandInChanges(this).giveUp(standIn);
+            case Change.TenantDeleted(var deletion) -> new DeletionChanges(this).apply(deletion);
             case Change.TenantRecalled recalled -> new OldSuccessions(this).recall(recalled);
             case Change.TenantGivenUp(int tenant, long seed) -> new OldSuccessions(this).giveUp(tenant, seed);
             case Change.TenantReinstated(var tenant, int inPlaceOf) ->
@@ -429,7 +442,7 @@ public final class Catalog {
     }
 
     boolean isUsed(int tenantId) {
-        return tenants.containsKey(tenantId) || replaced.contains(tenantId);
+        return tenants.containsKey(tenantId) || replaced.contains(tenantId) || deleted.hasNumber(tenantId);
     }
 
     /** A retired node's ID may be used again, but only with another disk. */
@@ -465,6 +478,11 @@ public final class Catalog {
             standInsByName.remove(ended.entry().name());
             losses.forget(tenantId);
         }
+    }
+
+    void endWithName(TenantEntry tenant) {
+        end(tenant.id());
+        tenantsByName.remove(tenant.name());
     }
 
     /** Other threads find it by its name until another has that. */

@@ -2,6 +2,7 @@ package io.idgraph.control.catalog;
 
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.CensusResult;
+import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.NodeInfo;
@@ -65,6 +66,8 @@ public sealed interface Change {
             implements Change {}
 
     record StandInGivenUp(int standIn) implements Change {}
+
+    record TenantDeleted(Deletion deletion) implements Change {}
 
     record CellAssigned(int cell, List<String> nodes, List<Integer> shards) implements Change {}
 
@@ -149,6 +152,7 @@ public sealed interface Change {
                 new StandInOpened(
                         in.smallVarint(), in.smallVarint(), in.bool(), in.smallVarint(), in.list(KeyEntry::read));
             case 42 -> new StandInGivenUp(in.smallVarint());
+            case 43 -> new TenantDeleted(Deletion.read(in));
             case 60 -> new BackupSet(BackupSetting.read(in));
             case 70 -> new Marked(in.i64());
             case 50 -> new ClusterRestored(in.bool(), Lists.readShards(in));
@@ -221,6 +225,7 @@ public sealed interface Change {
                         .varint(partitions)
                         .list(keys, KeyEntry::writeTo);
             case StandInGivenUp(int standIn) -> out.u8(42).varint(standIn);
+            case TenantDeleted(var deletion) -> deletion.writeTo(out.u8(43));
             case BackupSet(var setting) -> setting.writeTo(out.u8(60));
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
         }

@@ -9,7 +9,7 @@ import java.util.Objects;
 
 /** What a loss and its census change in the catalog's lists of shards and tenants. */
 record LossChanges(Catalog catalog) {
-    private static final String LOST_PREFIX = "lost-";
+    static final String LOST_PREFIX = "lost-";
 
     /** Of several heirs that began from one generation, the first wins. */
     void accept(Change.LossAccepted loss) {

@@ -2,6 +2,7 @@ package io.idgraph.control.node;
 
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.Censuses;
+import io.idgraph.control.api.Deletions;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
@@ -197,6 +198,11 @@ public final class LocalDirectory implements Directory {
     @Override
     public BackupCatalog backups() {
         return new LocalBackupCatalog(loop, copy, link);
+    }
+
+    @Override
+    public Deletions deletions() {
+        return new LocalDeletions(loop, copy, link);
     }
 
     @Override

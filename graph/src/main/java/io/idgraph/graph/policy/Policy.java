@@ -31,7 +31,9 @@ public record Policy(
         long editionSince,
         long timesKeptSince,
         WeakJoins weakJoins,
-        Map<String, Integer> expireAfterDays) {
+        Map<String, Integer> expireAfterDays,
+        int purgeAfterHours) {
+    private static final int PURGE_AFTER_HOURS = 168;
 
     public static final Policy DEFAULT = defaultOf(Edition.CURRENT);
 
@@ -61,7 +63,8 @@ public record Policy(
                 0,
                 0,
                 WeakJoins.FIRST,
-                Map.of());
+                Map.of(),
+                PURGE_AFTER_HOURS);
     }
 
     /**
@@ -110,7 +113,8 @@ public record Policy(
                 since,
                 timesKeptSince,
                 weakJoins,
-                edition.isAtLeast(Edition.FOURTH) ? readByType(in) : Map.of());
+                edition.isAtLeast(Edition.FOURTH) ? readByType(in) : Map.of(),
+                edition.isAtLeast(Edition.FOURTH) ? in.smallVarint() : PURGE_AFTER_HOURS);
     }
 
     public void writeTo(ByteWriter out) {
@@ -125,6 +129,7 @@ public record Policy(
         if (edition.isAtLeast(Edition.FOURTH)) {
             out.zigzag(timesKeptSince).constant(weakJoins);
             writeByType(expireAfterDays, out);
+            out.varint(purgeAfterHours);
         }
     }
 

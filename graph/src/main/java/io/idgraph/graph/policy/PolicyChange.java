@@ -36,7 +36,8 @@ public record PolicyChange(
         Edition writtenUnder,
         @Nullable Long upgradeAt,
         @Nullable WeakJoins weakJoins,
-        @Nullable Map<String, @Nullable Integer> expireAfterDays) {
+        @Nullable Map<String, @Nullable Integer> expireAfterDays,
+        @Nullable Integer purgeAfterHours) {
 
     public static final PolicyChange NONE = new PolicyChange(null, null, null, null, null, null);
     public static final String NO_REGION = "";
@@ -56,11 +57,18 @@ public record PolicyChange(
     /** Takes its place in a change that ends with both fields, of which the first is optional. */
     private static final int HAS_EXPIRY = 4;
 
+    /** Comes before all of these, with that field. */
+    private static final int HAS_PURGE = 5;
+
+    private static final int HOURS_MAX = 8_760;
     private static final int DAYS_MAX = 36_500;
 
     public PolicyChange {
         checkRange("max_profile_size", maxProfileSize, PROFILE_SIZE_MAX);
         checkRange("partitions", partitions, PARTITIONS_MAX);
+        check(
+                purgeAfterHours == null || (purgeAfterHours >= 0 && purgeAfterHours <= HOURS_MAX),
+                "purge_after_hours must be from 0 to " + HOURS_MAX);
         if (limits != null) {
             limits = checkedByType("limits", limits, Integer.MAX_VALUE);
         }
@@ -94,6 +102,7 @@ public record PolicyChange(
                 null,
                 null,
                 Edition.CURRENT,
+                null,
                 null,
                 null,
                 null);
@@ -135,18 +144,24 @@ public record PolicyChange(
                 edition,
                 at,
                 weakJoins,
-                expireAfterDays);
+                expireAfterDays,
+                purgeAfterHours);
     }
 
     public PolicyChange withWeakJoins(@Nullable WeakJoins joins) {
-        return with(joins, expireAfterDays);
+        return with(joins, expireAfterDays, purgeAfterHours);
     }
 
     public PolicyChange withExpiry(@Nullable Map<String, @Nullable Integer> days) {
-        return with(weakJoins, days);
+        return with(weakJoins, days, purgeAfterHours);
     }
 
-    private PolicyChange with(@Nullable WeakJoins joins, @Nullable Map<String, @Nullable Integer> days) {
+    public PolicyChange withPurgeAfter(@Nullable Integer hours) {
+        return with(weakJoins, expireAfterDays, hours);
+    }
+
+    private PolicyChange with(
+            @Nullable WeakJoins joins, @Nullable Map<String, @Nullable Integer> days, @Nullable Integer hours) {
         return new PolicyChange(
                 maxProfileSize,
                 limits,
@@ -159,7 +174,8 @@ public record PolicyChange(
                 writtenUnder,
                 upgradeAt,
                 joins,
-                days);
+                days,
+                hours);
     }
 
     /** Why this change does not fit that policy, in words for the user, or null if it does. */
@@ -170,6 +186,9 @@ public record PolicyChange(
         Policy changed = applyTo(old);
         if (!changed.expireAfterDays().isEmpty() && !changed.edition().isAtLeast(Edition.FOURTH)) {
             return "the tenant is still being upgraded, so expire_after_days cannot be set yet";
+        }
+        if (purgeAfterHours != null && !changed.edition().isAtLeast(Edition.FOURTH)) {
+            return "the tenant is still being upgraded, so purge_after_hours cannot be set yet";
         }
         if (changed.expireAfterDays().size() > TYPES_MAX) {
             return "at most " + TYPES_MAX + " of a tenant's types may expire";
@@ -195,7 +214,8 @@ public record PolicyChange(
                         ? upgradeAt
                         : old.timesKeptSince(),
                 weakJoins == null ? old.weakJoins() : weakJoins,
-                changed(old.expireAfterDays(), expireAfterDays));
+                changed(old.expireAfterDays(), expireAfterDays),
+                purgeAfterHours == null ? old.purgeAfterHours() : purgeAfterHours);
     }
 
     private static Map<String, Integer> changed(
@@ -208,6 +228,7 @@ public record PolicyChange(
     }
 
     public static PolicyChange read(ByteReader in) {
+        Integer hours = in.skipIf(HAS_PURGE) ? in.smallVarint() : null;
         boolean hasExpiry = in.skipIf(HAS_EXPIRY);
         boolean hasWeakJoins = !hasExpiry && in.skipIf(HAS_WEAK_JOINS);
         boolean hasEdition = hasExpiry || hasWeakJoins || in.skipIf(HAS_EDITION);
@@ -224,13 +245,17 @@ public record PolicyChange(
                     hasEdition ? in.constant(Edition.values()) : Edition.FIRST,
                     hasEdition ? in.optional(ByteReader::zigzag) : null,
                     hasWeakJoins || (hasExpiry && in.bool()) ? in.constant(WeakJoins.values()) : null,
-                    hasExpiry ? readByType(in) : null);
+                    hasExpiry ? readByType(in) : null,
+                    hours);
         } catch (IllegalArgumentException badValue) {
             throw new MalformedException(String.valueOf(badValue.getMessage()));
         }
     }
 
     public void writeTo(ByteWriter out) {
+        if (purgeAfterHours != null) {
+            out.u8(HAS_PURGE).varint(purgeAfterHours);
+        }
         out.u8(expireAfterDays != null ? HAS_EXPIRY : weakJoins == null ? HAS_EDITION : HAS_WEAK_JOINS)
                 .optional(maxProfileSize, (size, to) -> to.varint(size))
                 .optional(limits, PolicyChange::writeByType)

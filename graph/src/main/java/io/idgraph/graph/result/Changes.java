@@ -48,6 +48,11 @@ public final class Changes {
         return decoded;
     }
 
+    /** For one change or more. The reader stays where it is. */
+    public static long firstPosition(ByteReader changes) {
+        return changes.fork().varint();
+    }
+
     /** The first {@code limit} changes after a position, and any more that share the position of the last of them. */
     public static byte[] select(byte[] changes, long after, int limit) {
         int start = 0;

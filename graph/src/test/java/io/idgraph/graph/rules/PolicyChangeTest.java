@@ -43,7 +43,8 @@ class PolicyChangeTest {
                         0,
                         0,
                         WeakJoins.FIRST,
-                        Map.of()));
+                        Map.of(),
+                        168));
     }
 
     @Test

@@ -17,6 +17,7 @@ final class CheckpointJob {
     private final GroupStore store;
     private final CheckpointWriter writer;
     private final Supplier<CheckpointPace> paces;
+    private final Runnable onSuccess;
     private final Runnable onFailure;
     private final Runnable onOpened;
     private StateMachine.@Nullable Opening opening;
@@ -31,10 +32,12 @@ final class CheckpointJob {
             CommitPoint position,
             Supplier<CheckpointPace> paces,
             Runnable onOpened,
+            Runnable onSuccess,
             Runnable onFailure) {
         this.context = context;
         this.store = store;
         this.paces = paces;
+        this.onSuccess = onSuccess;
         this.onFailure = onFailure;
         this.opening = opening;
         this.onOpened = onOpened;
@@ -107,6 +110,7 @@ final class CheckpointJob {
         writer.finish(() -> {
             cancel();
             store.checkpointed(writer.position(), writer.size());
+            onSuccess.run();
         });
     }
 

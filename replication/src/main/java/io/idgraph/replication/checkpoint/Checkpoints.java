@@ -34,6 +34,8 @@ public final class Checkpoints {
     private long seenWeight;
     private long grewAtMillis;
     private long retryAtMillis = Long.MIN_VALUE;
+    private int renewalsAsked;
+    private int renewalsDone;
 
     public Checkpoints(NodeContext context, GroupStore store, CheckpointOwner owner) {
         this.context = context;
@@ -51,12 +53,24 @@ public final class Checkpoints {
         return job != null && job.isOpening();
     }
 
+    /** Makes one due that begins after this call, even with no new entry. */
+    public void renew() {
+        renewalsAsked++;
+    }
+
+    public boolean awaitsRenewal() {
+        return renewalsDone < renewalsAsked && (store.checkpointIndex() > 0 || isWriting() || isFetching());
+    }
+
     /** Zero if no checkpoint is due. Otherwise, the higher the sooner. */
     public long urgency() {
         long applied =
                 owner.committedState() == null ? 0 : owner.appliedPosition().index();
         long last = store.checkpointIndex();
-        if (applied <= last || applied < store.log().baseIndex() || isFetching() || context.now() < retryAtMillis) {
+        if (applied < last + (awaitsRenewal() ? 0 : 1)
+                || applied < store.log().baseIndex()
+                || isFetching()
+                || context.now() < retryAtMillis) {
             return 0;
         }
         long needed = neededIndex();
@@ -69,7 +83,11 @@ public final class Checkpoints {
         long likelyBytes = store.checkpointBytes() + store.log().appendedWeight() - weightAtLastJob;
         long pinnedMax = Math.max(settings.checkpointLogBytes(), PINNED_LOG_FACTOR * likelyBytes);
         double hurriesFrom = CheckpointPace.HURRIES_FROM * context.store().logBytesMax();
-        boolean isDue = pinned > pinnedMax || pinned > hurriesFrom || ownLogWeight() > ownLogMax();
+        boolean isDue = awaitsRenewal()
+                || context.store().pinsLeftSegment(store, last)
+                || pinned > pinnedMax
+                || pinned > hurriesFrom
+                || ownLogWeight() > ownLogMax();
         return isDue ? pinned / (1 + rank()) + 1 : 0;
     }
 
@@ -120,10 +138,20 @@ public final class Checkpoints {
         long earlierWeight = weightAtLastJob;
         weightAtLastJob = store.log().appendedWeight();
         pace = currentPace();
-        job = new CheckpointJob(context, store, opening, position, () -> pace, owner::resumeApplying, () -> {
-            weightAtLastJob = earlierWeight;
-            retryAtMillis = context.now() + RETRY_SILENCES * context.settings().silenceMillis();
-        });
+        int renewals = renewalsAsked;
+        job = new CheckpointJob(
+                context,
+                store,
+                opening,
+                position,
+                () -> pace,
+                owner::resumeApplying,
+                () -> renewalsDone = renewals,
+                () -> {
+                    weightAtLastJob = earlierWeight;
+                    retryAtMillis =
+                            context.now() + RETRY_SILENCES * context.settings().silenceMillis();
+                });
         job.step();
     }
 

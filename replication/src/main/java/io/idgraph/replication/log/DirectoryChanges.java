@@ -1,7 +1,9 @@
 package io.idgraph.replication.log;
 
 import io.idgraph.platform.Disk;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Creates, renames and deletes files off the loop, since a frozen volume blocks all three. They go in the order asked
@@ -26,6 +28,17 @@ public final class DirectoryChanges {
         return run(() -> {
                     disk.rename(draft, name);
                     return name;
+                })
+                .thenCompose(_ -> disk.syncDirectory());
+    }
+
+    CompletableFuture<Void> deleteDurably(Predicate<String> names) {
+        return run(() -> {
+                    List<String> found = disk.list().stream().filter(names).toList();
+                    for (String name : found) {
+                        disk.delete(name);
+                    }
+                    return found;
                 })
                 .thenCompose(_ -> disk.syncDirectory());
     }

@@ -10,12 +10,14 @@ import io.idgraph.replication.model.Trust;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -40,6 +42,8 @@ public final class NodeStore {
         void recover(boolean logIsSound) throws IOException;
     }
 
+    private record Leaving(BooleanSupplier condition, CompletableFuture<Void> done) {}
+
     private final Loop loop;
     private final Disk disk;
     private final ReplicationSettings settings;
@@ -49,10 +53,12 @@ public final class NodeStore {
     private final DiskRecord record;
     private final Map<Integer, GroupStore> groups = new TreeMap<>();
 
+    private final List<Leaving> leavings = new ArrayList<>();
     private Trust trustInNewGroups = Trust.UNPROVEN;
     private Run run = new Run(Run.NONE, Run.NONE, 0);
     private long lastDamagedSegment = Segment.NO_NUMBER;
     private boolean hasDamagedFiles;
+    private long lastLeftSegment = Segment.NO_NUMBER;
     private long freeBytes;
     private boolean isFull;
 
@@ -242,6 +248,24 @@ public final class NodeStore {
         return first <= lastDamagedSegment ? BEYOND_ANY_LIMIT : bytesFrom(first);
     }
 
+    /** Begins a new segment. Completes once all earlier ones are deleted for good, and the condition holds. */
+    public CompletableFuture<Void> leaveSegments(BooleanSupplier condition) {
+        var leaving = new Leaving(condition, new CompletableFuture<>());
+        // A follower may have applied entries that are in no segment yet.
+        log.afterSync(() -> {
+            lastLeftSegment = log.segments().getLast().number;
+            log.leaveLastSegment();
+            record.write(log.record());
+            leavings.add(leaving);
+        });
+        return leaving.done();
+    }
+
+    /** Whether the group's entries after the index keep a segment that has been {@linkplain #leaveSegments left}. */
+    public boolean pinsLeftSegment(GroupStore group, long index) {
+        return group.log().segmentAfter(index) <= lastLeftSegment;
+    }
+
     /** For the segments as they are now. */
     public Stream<FileCheck> segmentChecks() {
         return log.segments().stream()
@@ -252,6 +276,7 @@ public final class NodeStore {
     /** Deletes the segments that hold no entry after the index that each group names. */
     public void tidy(ToLongFunction<GroupStore> keepAfter) {
         measureFreeSpace();
+        List.copyOf(leavings).forEach(this::finishIfDue);
         List<Segment> segments = log.segments();
         if (segments.size() < 2 || log.isFailing()) {
             return;
@@ -275,6 +300,26 @@ public final class NodeStore {
                 LOG.warn("Cannot delete {}: {}", name, IoSteps.describe(failure));
             }
         });
+    }
+
+    /** It deletes again, since a delete that failed was only logged. */
+    private void finishIfDue(Leaving leaving) {
+        long last = lastLeftSegment;
+        if (log.segments().getFirst().number <= last
+                || hasDamagedFiles
+                || !leaving.condition().getAsBoolean()) {
+            return;
+        }
+        leavings.remove(leaving);
+        changes.deleteDurably(name -> name.startsWith(DAMAGED_PREFIX)
+                        || (Segment.numberOf(name) != Segment.NO_NUMBER && Segment.numberOf(name) <= last))
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        leaving.done().complete(null);
+                    } else {
+                        leavings.add(leaving);
+                    }
+                });
     }
 
     private void segmentDamaged(Segment segment, CorruptFileException damage) {

@@ -223,6 +223,13 @@ public final class ReplicaHost implements Replicas {
         return self != null && store.canWrite();
     }
 
+    @Override
+    public CompletableFuture<Void> rewriteFiles() {
+        all().forEach(replica -> replica.checkpoints().renew());
+        return store.leaveSegments(
+                () -> all().stream().noneMatch(replica -> replica.checkpoints().awaitsRenewal()));
+    }
+
     private void receive(String from, Envelope envelope) {
         if (!runCheck.admits(from, envelope)) {
             return;

@@ -63,6 +63,7 @@ public final class Api implements Application {
                         new FeedCalls(tenants, readShares, authenticator).routes(),
                         new RouteCalls(backend.service(), backend.administration()).routes(),
                         new TenantCalls(tenants).routes(),
+                        new DeletionCalls(tenants.service(), backend.backups()).routes(),
                         new RestoreCalls(backend.service()).routes(),
                         new BackupCalls(backend.backups()).routes(),
                         new KeyCalls(backend.administration(), backend.backups(), authenticator, health).routes(),

@@ -27,7 +27,8 @@ final class PolicyJson {
             "confirm_emails",
             "hashed_emails",
             "weak_joins",
-            "expire_after_days");
+            "expire_after_days",
+            "purge_after_hours");
 
     private PolicyJson() {}
 
@@ -44,6 +45,7 @@ final class PolicyJson {
                             field(body, "confirm_emails", value -> bool("confirm_emails", value)),
                             field(body, "hashed_emails", value -> bool("hashed_emails", value)))
                     .withWeakJoins(field(body, "weak_joins", PolicyJson::weakJoins))
+                    .withPurgeAfter(field(body, "purge_after_hours", value -> integer("purge_after_hours", value)))
                     .withExpiry(field(
                             body,
                             "expire_after_days",
@@ -67,6 +69,7 @@ final class PolicyJson {
         if (policy.edition().compareTo(Edition.FOURTH) >= 0) {
             json.writeStringField("weak_joins", policy.weakJoins().text());
             JsonParts.numbers(json, "expire_after_days", policy.expireAfterDays());
+            json.writeNumberField("purge_after_hours", policy.purgeAfterHours());
         }
     }
 

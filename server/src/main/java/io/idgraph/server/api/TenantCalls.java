@@ -89,6 +89,8 @@ record TenantCalls(Tenants tenants) {
             json.writeNumberField("profiles", info.counts().profiles());
             json.writeNumberField("held", info.counts().held());
             JsonParts.numbers(json, "horizons", info.horizons().byType());
+            json.writeNumberField("purged_to", info.purgedTo());
+            json.writeNumberField("archive_purged_to", info.archivePurgedTo());
             json.writeNumberField("home", info.home());
             json.writeFieldName("shards");
             json.writeArray(

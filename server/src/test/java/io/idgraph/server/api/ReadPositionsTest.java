@@ -89,7 +89,15 @@ class ReadPositionsTest {
                         "",
                         "describe",
                         new TenantInfo(
-                                Policy.DEFAULT, SEEN, new Counts(0, 0, 0), 1, List.of(1), List.of(), Horizons.NONE)));
+                                Policy.DEFAULT,
+                                SEEN,
+                                new Counts(0, 0, 0),
+                                1,
+                                List.of(1),
+                                List.of(),
+                                Horizons.NONE,
+                                0,
+                                0)));
     }
 
     @ParameterizedTest

@@ -1,0 +1,154 @@
+package io.idgraph.cluster.purge;
+
+import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.platform.InternalErrors;
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.Platform;
+import io.idgraph.platform.WholeFile;
+import io.idgraph.replication.Replicas;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Rewrites all of this node's files when any of its shards {@linkplain Shard#rewrites asks for it}. The shards share one
+ * log, so none can be rid of its old entries alone. What is done is kept in a file, so a node that was down, or whose disk
+ * went back, makes up for it.
+ */
+public final class FileRewriter {
+    private static final long TICK_MILLIS = 500;
+    /** A tenant that purges all the time keeps the node at it for a quarter of that time. */
+    private static final int REST_PER_WORK = 3;
+
+    private static final long REST_MILLIS_MAX = Duration.ofMinutes(30).toMillis();
+
+    private final Loop loop;
+    private final Replicas replicas;
+    private final Shards shards;
+    private final ScratchFile scratch;
+    private final WholeFile file;
+    /** By shard. */
+    private final SortedMap<Integer, Long> done = new TreeMap<>();
+
+    private final Map<Integer, Shard> known = new TreeMap<>();
+    private Map<Integer, Long> saved = Map.of();
+    private boolean hasLostLastShard;
+    private boolean isSaving;
+    private long nextAt = Long.MIN_VALUE;
+
+    public FileRewriter(Platform platform, Replicas replicas, Shards shards, ScratchFile scratch) {
+        loop = platform.loop();
+        file = new WholeFile(platform.disk(), "rewrites");
+        this.replicas = replicas;
+        this.shards = shards;
+        this.scratch = scratch;
+    }
+
+    public void start(Calls calls) {
+        load();
+        calls.serve(Method.ASK_REWRITES, (_, in) -> {
+            followReplicas();
+            return CompletableFuture.completedFuture(new ByteWriter().varint(doneFor(in.smallVarint())));
+        });
+        loop.every(TICK_MILLIS, this::tick);
+    }
+
+    private long doneFor(int shard) {
+        return done.getOrDefault(shard, 0L);
+    }
+
+    private void tick() {
+        followReplicas();
+        saveIfChanged();
+        boolean isDue =
+                hasLostLastShard || shards.all().stream().anyMatch(shard -> shard.rewrites() != doneFor(shard.id()));
+        if (isDue && loop.millis() >= nextAt && !replicas.isLoading()) {
+            long begunAt = loop.millis();
+            nextAt = Long.MAX_VALUE;
+            Futures.whenDone(
+                    rewrite(),
+                    (_, _) -> nextAt =
+                            loop.millis() + Math.min(REST_MILLIS_MAX, REST_PER_WORK * (loop.millis() - begunAt)));
+        }
+    }
+
+    /** A replica that is loaded anew may have fetched its checkpoint from a node that had yet to rewrite it. */
+    private void followReplicas() {
+        for (Shard shard : List.copyOf(known.values())) {
+            if (!shards.all().contains(shard)) {
+                known.remove(shard.id());
+                done.remove(shard.id());
+                // No shard would ask this node again, and its log still has their entries.
+                hasLostLastShard |= replicas.copies().stream().allMatch(id -> id == ShardEntry.CONTROL_GROUP);
+            }
+        }
+        shards.all().forEach(shard -> known.put(shard.id(), shard));
+    }
+
+    private CompletableFuture<Void> rewrite() {
+        boolean hadLostLastShard = hasLostLastShard;
+        Map<Shard, Long> asked = new LinkedHashMap<>();
+        shards.all().forEach(shard -> asked.put(shard, shard.rewrites()));
+        return Sweep.over(asked.keySet(), 1, shard -> caughtUp(shard).thenCompose(_ -> shard.prepareRewrite()))
+                .thenCompose(_ -> replicas.rewriteFiles())
+                .thenCompose(_ -> scratch.wipe())
+                .thenRun(() -> {
+                    hasLostLastShard &= !hadLostLastShard;
+                    followReplicas();
+                    asked.keySet().retainAll(shards.all());
+                    asked.forEach((shard, rewrites) -> done.put(shard.id(), rewrites));
+                });
+    }
+
+    /** The commands that came before the order may still be in their tenants' queues. */
+    private static CompletableFuture<Void> caughtUp(Shard shard) {
+        return Futures.all(shard.tenants().stream()
+                .filter(TenantReplica::hasWork)
+                .map(TenantReplica::untilCaughtUp)
+                .toList());
+    }
+
+    private void load() {
+        try {
+            ByteReader in = file.load();
+            if (in != null) {
+                in.list(item -> Map.entry(item.smallVarint(), item.varint()))
+                        .forEach(shard -> done.put(shard.getKey(), shard.getValue()));
+            }
+        } catch (IOException | MalformedException damaged) {
+            done.clear(); // That only costs a rewrite.
+        }
+        saved = Map.copyOf(done);
+    }
+
+    private void saveIfChanged() {
+        if (!isSaving && !done.equals(saved)) {
+            isSaving = true;
+            Map<Integer, Long> saving = Map.copyOf(done);
+            ByteWriter body = new ByteWriter()
+                    .list(
+                            done.entrySet(),
+                            (shard, out) -> out.varint(shard.getKey()).varint(shard.getValue()));
+            InternalErrors.whenDone(file.save(body.toBytes()), (_, failure) -> {
+                isSaving = false;
+                saved = failure == null ? saving : saved;
+            });
+        }
+    }
+}

@@ -1,0 +1,224 @@
+package io.idgraph.cluster.purge;
+
+import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.history.ArchiveMarks;
+import io.idgraph.cluster.home.Sequencers;
+import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.Purges;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.state.Erasures;
+import io.idgraph.platform.Problem;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Dates the erasures of the homes that this node leads, sends those that are due in one {@link Wave}, and notes what is
+ * done. It keeps nothing that the next leader needs.
+ */
+public final class Purger {
+    private static final long TICK_MILLIS = 1_000;
+    /** Most tenants never erase, and a look at one misses the cache several times. */
+    private static final int TICKS_PER_SEARCH = 4;
+    /** After this a purge leaves a gap in the archived log, which brings on a snapshot. */
+    private static final long ARCHIVE_WAIT_MILLIS = 30_000;
+    /** A wave that waits for a node must not keep later erasures readable. */
+    private static final long NEXT_WAVE_MILLIS = Duration.ofMinutes(1).toMillis();
+
+    private static final long OVERDUE_MILLIS = Duration.ofHours(1).toMillis();
+
+    /** @param epoch the last whose write sets may have the values */
+    private record Due(Purges.Reach reach, long epoch, long since) {}
+
+    private final LeaderContext context;
+    private final Shards shards;
+    private final Sequencers sequencers;
+    /** The oldest, and perhaps the newest. */
+    private final List<Wave> waves = new ArrayList<>();
+
+    // By tenant, the stages of a purge: due, ready for a wave, and done but for being noted at the home.
+    private final Map<Integer, Due> due = new HashMap<>();
+    private final SortedMap<Integer, Purges.Reach> ready = new TreeMap<>();
+    private final Map<Integer, Purges.Reach> rewritten = new TreeMap<>();
+    private IntSet watched = IntSet.of();
+    private long ticks;
+    private boolean needsWave;
+
+    public Purger(LeaderContext context, Shards shards, Sequencers sequencers) {
+        this.context = context;
+        this.shards = shards;
+        this.sequencers = sequencers;
+    }
+
+    public void start(Calls calls) {
+        calls.serve(
+                Method.ARCHIVE_PRUNED,
+                (_, in) -> archivePruned(
+                        shards.leader(in.smallVarint()), in.zigzag(), Set.copyOf(in.list(ByteReader::smallVarint))));
+        context.loop().every(TICK_MILLIS, this::tick);
+    }
+
+    /** For a tenant that has been freed. Nodes that have given up its shards may still have its entries. */
+    public void rewriteAllNodes() {
+        needsWave = true;
+    }
+
+    public List<Problem> problems() {
+        Stream<String> late = waves.stream()
+                .filter(wave -> wave.ageMillis() > OVERDUE_MILLIS)
+                .limit(1)
+                .map(wave -> "a purge has waited over an hour for the replicas of shards " + wave.awaitedShards());
+        Stream<String> kept = rewritten.keySet().stream()
+                .flatMap(tenant -> keptCopyOf(tenant).stream())
+                .map(copy -> "erased values are still in the kept copy %s. Run: idgraph tenant delete %s --confirm %s"
+                        .formatted(copy, copy, copy));
+        return Stream.concat(late, kept)
+                .map(text -> new Problem("purge_waiting", text))
+                .toList();
+    }
+
+    private void tick() {
+        for (Wave wave : waves) {
+            if (wave.isDone()) {
+                wave.orders().forEach(order -> rewritten.put(order.tenant(), order.reach()));
+            }
+        }
+        waves.removeIf(Wave::isDone);
+        lookAtHomes();
+        if (needsWave && (waves.isEmpty() || waves.getLast().ageMillis() >= NEXT_WAVE_MILLIS)) {
+            needsWave = false;
+            waves.subList(Math.min(1, waves.size()), waves.size()).clear();
+            waves.add(new Wave(
+                    context,
+                    ready.entrySet().stream()
+                            .map(one -> new Wave.Order(one.getKey(), one.getValue()))
+                            .toList()));
+        }
+        waves.forEach(Wave::advance);
+    }
+
+    private void lookAtHomes() {
+        long now;
+        try {
+            now = context.directory().nowMillis();
+        } catch (ServiceException clocksDisagree) {
+            return; // One fast clock must not drop a week of history.
+        }
+        ticks++;
+        IntSet led = new IntOpenHashSet();
+        for (Shard shard : List.copyOf(shards.all())) {
+            if (shard.equals(shards.replicaIfAny(shard.id())) && shard.group().isLeader()) {
+                for (int id : shard.tenantIds()) {
+                    TenantReplica tenant =
+                            watched.contains(id) || (id + ticks) % TICKS_PER_SEARCH == 0 ? shard.tenant(id) : null;
+                    if (tenant != null && hasErasures(tenant)) {
+                        led.add(id);
+                        Futures.detach(Futures.attempt(() -> look(shard, tenant, now)));
+                    }
+                }
+            }
+        }
+        Stream.of(due, ready, rewritten).forEach(stage -> stage.keySet().retainAll(led));
+        watched = led;
+    }
+
+    private boolean hasErasures(TenantReplica tenant) {
+        HomeReplica home = tenant.ownership().active();
+        if (home == null || home.rules().erasures().isEmpty()) {
+            return false;
+        }
+        TenantEntry entry = context.directory().cachedTenant(tenant.ref().id());
+        return entry != null && !entry.isStandIn();
+    }
+
+    private CompletableFuture<Void> look(Shard shard, TenantReplica tenant, long now) {
+        int id = tenant.ref().id();
+        HomeReplica home = tenant.ownership().require();
+        Purges purges = home.purges();
+        Erasures erasures = home.rules().erasures();
+        int hours = home.rules().policy().purgeAfterHours();
+        Stream.of(ready, rewritten)
+                .forEach(stage -> stage.computeIfPresent(
+                        id, (_, reach) -> reach.last() > purges.done().last() ? reach : null));
+        purges.due(now, hours, erasures.concealedThrough())
+                .filter(reach -> !reach.equals(ready.get(id)))
+                .ifPresent(reach -> due.putIfAbsent(
+                        id, new Due(reach, home.view().epoch(), context.loop().millis())));
+        prepare(shard, tenant, home);
+
+        Purges.Reach done = rewritten.get(id);
+        Purges next = done != null && keptCopyOf(id).isEmpty() ? purges.purged(done, now) : purges;
+        if (next.equals(purges) && !context.directory().backups().setting().hasArchive()) {
+            next = purges.archivePrunedBefore(Long.MAX_VALUE);
+        }
+        if (next.equals(purges)) {
+            next = purges.seeing(new Purges.Reach(erasures.latest(), erasures.lastMention()), now, hours);
+        }
+        return note(shard, tenant, next);
+    }
+
+    /** The slices must have the erasure, and the home must be rid of the write sets that took it there. */
+    private void prepare(Shard shard, TenantReplica tenant, HomeReplica home) {
+        int id = tenant.ref().id();
+        Due next = due.get(id);
+        if (next == null) {
+            return;
+        }
+        ArchiveMarks marks = shard.histories().archived();
+        if (home.recent().outboxes().stream().anyMatch(outbox -> outbox.epoch() <= next.epoch())) {
+            sequencers.of(shard, tenant).forgetEpochsSoon();
+        } else if (marks.cluster() == ArchiveMarks.NO_ARCHIVE
+                || marks.spanOf(id).through() >= next.reach().last()
+                || context.loop().millis() - next.since() >= ARCHIVE_WAIT_MILLIS) {
+            due.remove(id);
+            ready.put(id, next.reach());
+            needsWave = true;
+        }
+    }
+
+    /** Such a copy may be all that is left of some events, so only an operator may end it. */
+    private Optional<String> keptCopyOf(int tenant) {
+        return context.directory().deletions().keptCopiesOf(tenant).stream()
+                .map(TenantEntry::name)
+                .findFirst();
+    }
+
+    private static CompletableFuture<ByteWriter> archivePruned(Shard shard, long beforeMillis, Set<Integer> except) {
+        List<CompletableFuture<Void>> noted = new ArrayList<>();
+        for (int id : shard.tenantIds()) {
+            TenantReplica tenant = except.contains(id) ? null : shard.tenant(id);
+            if (tenant != null && tenant.ownership().active() != null) {
+                noted.add(note(
+                        shard, tenant, tenant.ownership().require().purges().archivePrunedBefore(beforeMillis)));
+            }
+        }
+        return Futures.all(noted).thenApply(_ -> new ByteWriter());
+    }
+
+    private static CompletableFuture<Void> note(Shard shard, TenantReplica tenant, Purges next) {
+        return next.equals(tenant.ownership().require().purges())
+                ? CompletableFuture.completedFuture(null)
+                : shard.propose(Command.of(Command.Kind.NOTE_PURGES, tenant.ref(), next.writeTo(new ByteWriter())))
+                        .thenAccept(_ -> {});
+    }
+}

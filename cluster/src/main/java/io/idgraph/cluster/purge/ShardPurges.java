@@ -1,0 +1,57 @@
+package io.idgraph.cluster.purge;
+
+import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A shard leader's part in a {@link Wave}. */
+public record ShardPurges(Shards shards, Calls calls) {
+    private static final long ASK_MILLIS = 1_000;
+
+    public void serve() {
+        calls.serve(Method.PURGE_SHARD, (_, in) -> purge(shards.leader(in.smallVarint()), in.list(Wave.Order::read)));
+        calls.serve(Method.AWAIT_REWRITES, (_, in) -> haveRewritten(shards.leader(in.smallVarint()), in.varint()));
+    }
+
+    /** A shard without any of the tenants takes part too, since its nodes' logs may have entries of replicas that have left. */
+    private static CompletableFuture<ByteWriter> purge(Shard shard, List<Wave.Order> orders) {
+        return shard.group()
+                .readBarrier()
+                .thenCompose(_ -> Futures.all(
+                        orders.stream().map(order -> purge(shard, order)).toList()))
+                .thenCompose(_ -> shard.orderRewrite())
+                .thenApply(rewrites -> new ByteWriter().varint(rewrites));
+    }
+
+    private static CompletableFuture<?> purge(Shard shard, Wave.Order order) {
+        TenantReplica tenant = shard.tenant(order.tenant());
+        return tenant == null
+                ? CompletableFuture.completedFuture(null)
+                : shard.propose(Command.of(
+                        Command.Kind.PURGE, tenant.ref(), order.reach().writeTo(new ByteWriter())));
+    }
+
+    private CompletableFuture<ByteWriter> haveRewritten(Shard shard, long rewrites) {
+        return shard.group().readBarrier().thenCompose(_ -> {
+            if (shard.rewrites() < rewrites) {
+                throw new ServiceException(Failure.OVERTAKEN, "shard " + shard.id() + " has lost the purge");
+            }
+            List<CompletableFuture<Boolean>> answers = shard.group().members().stream()
+                    .map(node -> calls.call(node, Method.ASK_REWRITES, new ByteWriter().varint(shard.id()), ASK_MILLIS)
+                            .thenApply(reply -> reply.varint() >= rewrites)
+                            .exceptionally(Futures.fallingBackTo(() -> false)))
+                    .toList();
+            return Futures.all(answers)
+                    .thenApply(_ -> new ByteWriter().bool(answers.stream().allMatch(CompletableFuture::join)));
+        });
+    }
+}

@@ -1,0 +1,97 @@
+package io.idgraph.cluster.purge;
+
+import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.state.Purges;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** Has every shard drop some tenants' history, and then waits until all replicas have rewritten their files. */
+final class Wave {
+    record Order(int tenant, Purges.Reach reach) {
+        static Order read(ByteReader in) {
+            return new Order(in.smallVarint(), Purges.Reach.read(in));
+        }
+
+        void writeTo(ByteWriter out) {
+            reach.writeTo(out.varint(tenant));
+        }
+    }
+
+    private final LeaderContext context;
+    private final List<Order> orders;
+    private final long begunAt;
+    private final TreeSet<Integer> awaited;
+    /** By shard, the number that its replicas must reach. */
+    private final Map<Integer, Long> rewrites = new HashMap<>();
+
+    private long nextAt;
+
+    Wave(LeaderContext context, List<Order> orders) {
+        this.context = context;
+        this.orders = orders;
+        begunAt = context.loop().millis();
+        nextAt = begunAt;
+        awaited = new TreeSet<>(context.directory().shards());
+    }
+
+    List<Order> orders() {
+        return orders;
+    }
+
+    long ageMillis() {
+        return context.loop().millis() - begunAt;
+    }
+
+    Set<Integer> awaitedShards() {
+        return awaited;
+    }
+
+    boolean isDone() {
+        return awaited.isEmpty();
+    }
+
+    /** It asks ever less often, since a large node takes many minutes. */
+    void advance() {
+        if (context.loop().millis() >= nextAt) {
+            nextAt = Long.MAX_VALUE;
+            Futures.whenDone(
+                    Futures.allEnded(
+                            List.copyOf(awaited).stream().map(this::advance).toList()),
+                    (_, _) -> nextAt = context.loop().millis() + Math.min(ageMillis() / 16, 30_000));
+        }
+    }
+
+    private CompletableFuture<Void> advance(int shard) {
+        ByteWriter request = new ByteWriter().varint(shard);
+        Long wanted = rewrites.get(shard);
+        if (wanted == null) {
+            return call(shard, Method.PURGE_SHARD, request.list(orders, Order::writeTo))
+                    .thenAccept(reply -> rewrites.put(shard, reply.varint()));
+        }
+        return call(shard, Method.AWAIT_REWRITES, request.varint(wanted))
+                .thenAccept(reply -> {
+                    if (reply.bool()) {
+                        awaited.remove(shard);
+                    }
+                })
+                .whenComplete((_, thrown) -> {
+                    if (thrown != null && ServiceException.of(thrown).failure() == Failure.OVERTAKEN) {
+                        rewrites.remove(shard);
+                    }
+                });
+    }
+
+    private CompletableFuture<ByteReader> call(int shard, Method method, ByteWriter request) {
+        return context.groups().toLeader(shard, method, request, context.deadline());
+    }
+}

@@ -1,0 +1,146 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.RestoreFixture.one;
+import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.TimeLimit;
+import io.idgraph.simulated.Drive;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A deleted tenant leaves nothing, and nothing brings it back. */
+class DeletionTest extends PurgeFixture {
+    private static final KeyHash KEY = KeyHash.of("key");
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void itsKeysMemoryAndFilesGoAlsoOnANodeThatWasDown(int partitions) {
+        TenantEntry neighbour = fixture.tenant("neighbour", 4);
+        writeOthers(neighbour);
+        var profiles = fixture.export(neighbour);
+        TenantEntry shop = tenantWithAda(partitions);
+        cluster.world.await(cluster.administration("n0").createKey("shop", KEY, KeyScope.READ, ""), CALL_MILLIS);
+        cluster.world.runFor(2_000);
+        cluster.world.machine("n2").kill();
+        cluster.world.runFor(3_000);
+
+        assertThat(delete("shop")).containsExactly("n2");
+        cluster.world.runFor(30_000);
+        cluster.startStopped();
+
+        within(Duration.ofMinutes(1), () -> ada.onNodes().isEmpty());
+        assertThat(fixture.tenantsInMemory()).doesNotContain(shop.id());
+        for (String node : List.of("n0", "n1", "n2")) {
+            assertThat(cluster.failureOf(node, service -> service.tenant("shop")))
+                    .isEqualTo(Failure.UNKNOWN_TENANT);
+            assertThat(cluster.administration(node).cachedKey(KEY)).isNull();
+            assertThat(cluster.node(node).problems())
+                    .noneMatch(problem -> problem.kind().equals("tenant_set_aside"));
+        }
+        assertThat(cluster.failureOf("n0", service -> service.deleteTenant("shop")))
+                .isEqualTo(Failure.UNKNOWN_TENANT);
+        assertThat(fixture.export(neighbour)).isEqualTo(profiles);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, -240})
+    void itsNameGoesToATenantThatSharesNothingWithIt(int hoursOff) {
+        TenantEntry old = tenantWithAda(1);
+        for (int round = 0; round < 2; round++) {
+            long last = write(old, COOKIE);
+            assertThat(delete("shop")).isEmpty();
+            cluster.nodeMachines()
+                    .forEach(machine ->
+                            machine.jumpWallClock(Duration.ofHours(hoursOff).toMillis()));
+            cluster.world.runFor(hoursOff == 0 ? 0 : 10_000);
+
+            TenantEntry next = fixture.tenant("shop", 1);
+
+            assertThat(fixture.export(next)).isEmpty();
+            assertThat(write(next, "cookie:new")).isGreaterThan(last);
+            assertFeedsAreGone(next, last);
+            assertThat(cluster.log("n1", next, 0, 10)).hasSize(2);
+            old = next;
+        }
+    }
+
+    @Test
+    void noRestoreFromTheArchiveBringsItBackAndItsValuesLeaveThat() {
+        archiveFor(Duration.ofMinutes(1));
+        tenantWithAda(1);
+        fixture.snapshotAll();
+        cluster.world.runFor(10_000);
+
+        deleteAndArchive(fixture, "shop");
+
+        assertThat(fixture.failureOf(one("shop", null, 0))).contains("deleted");
+        assertThat(fixture.elsewhere().failureOf(one("shop", "copy", 0))).contains("deleted");
+        within(Duration.ofMinutes(4), () -> ada.inArchive().isEmpty());
+    }
+
+    @Test
+    void norOneFromTheFolderOfTheClusterThatItWasRestoredFrom() {
+        tenantWithAda(1);
+        fixture.archive();
+        RestoreFixture heir = fixture.elsewhere(new TestCluster(NodeSettings.defaults()));
+        heir.restore(one("shop", null, 0));
+        heir.archive();
+
+        deleteAndArchive(heir, "shop");
+
+        assertThat(heir.elsewhere().failureOf(one("shop", null, 0))).contains("deleted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"shop", "copy"})
+    void aCopyAndItsSourceOutliveEachOther(String deleted) {
+        var profiles = fixture.export(tenantWithAda(1));
+        fixture.archive();
+        fixture.restore(one("shop", "copy", 0));
+        fixture.snapshotAll();
+
+        deleteAndArchive(fixture, deleted);
+        cluster.world.runFor(30_000);
+
+        String other = deleted.equals("shop") ? "copy" : "shop";
+        assertThat(fixture.export(fixture.find(other))).isEqualTo(profiles);
+        assertThat(fixture.export(fixture.restore(one(other, "again", 0)))).isEqualTo(profiles);
+    }
+
+    @Test
+    void aColdBackupTakesTheDeletionFromTheArchive() {
+        TenantEntry neighbour = fixture.tenant("neighbour", 1);
+        tenantWithAda(4);
+        fixture.archive();
+        cluster.world.runFor(10_000);
+        List<Drive.Image> disks = backUp();
+        deleteAndArchive(fixture, "shop");
+
+        restore(disks);
+        awaitCensus();
+
+        assertThat(cluster.administration("n0").cachedTenants())
+                .map(TenantEntry::id)
+                .containsExactly(neighbour.id());
+        within(Duration.ofMinutes(1), () -> ada.onNodes().isEmpty());
+    }
+
+    private List<String> delete(String name) {
+        return cluster.call("n0", service -> service.deleteTenant(name));
+    }
+
+    private static void deleteAndArchive(RestoreFixture from, String name) {
+        from.cluster.call("n0", service -> service.deleteTenant(name));
+        assertThat(from.cluster.world.await(
+                        from.cluster.node("n0").backups().areKeysArchived(TimeLimit.NONE), CALL_MILLIS))
+                .contains(true);
+    }
+}

@@ -1,0 +1,67 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
+import static io.idgraph.cluster.TestCluster.link;
+import static io.idgraph.cluster.TestCluster.operator;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Op;
+import io.idgraph.rpc.TimeLimit;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+
+/** One person whose values lie in every kind of record, among many others. */
+abstract class PurgeFixture extends GrownClusterFixture {
+    static final String LOGIN = "login:ada-lovelace-1815";
+    static final String EMAIL = "email:countess.lovelace@analytical-engine.org";
+    static final String COOKIE = "cookie:0f8fad5b-d9cb-469f-a165-70867728950e";
+
+    final RestoreFixture fixture = new RestoreFixture(cluster);
+    final ValueSearch ada = new ValueSearch(cluster, List.of(LOGIN, EMAIL, COOKIE));
+    private int events;
+
+    /** With the usual sizes no segment or checkpoint is replaced by chance. */
+    PurgeFixture() {
+        super(NodeSettings.defaults());
+    }
+
+    TenantEntry tenantWithAda(int partitions) {
+        TenantEntry shop = fixture.tenant("shop", partitions);
+        writeOthers(shop);
+        cluster.write(
+                "n2",
+                shop,
+                link(1, LOGIN, EMAIL, COOKIE),
+                link(2, LOGIN, "login:held-partner"),
+                link(3, LOGIN, "device:retracted"),
+                operator(Op.UNLINK, "retraction", 4, LOGIN, "device:retracted"));
+        writeOthers(shop);
+        return shop;
+    }
+
+    /** Enough to fill a block of the history. */
+    void writeOthers(TenantEntry tenant) {
+        for (int batch = 0; batch < 8; batch++, events += 200) {
+            cluster.write("n0", tenant, RestoreFixture.history(events, events + 200));
+        }
+    }
+
+    void archiveFor(Duration keep) {
+        cluster.world.await(
+                cluster.node("n0").backups().set(ARCHIVE, OptionalLong.of(keep.toMillis()), TimeLimit.NONE),
+                CALL_MILLIS);
+        fixture.snapshotAll();
+    }
+
+    void within(Duration limit, BooleanSupplier condition) {
+        for (int seconds = 0; !condition.getAsBoolean(); seconds++) {
+            assertThat(seconds)
+                    .as(() -> "seconds, with values in " + ada.onNodes())
+                    .isLessThan((int) limit.toSeconds());
+            cluster.world.runFor(1_000);
+        }
+    }
+}

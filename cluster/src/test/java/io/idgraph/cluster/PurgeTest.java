@@ -1,0 +1,217 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.link;
+import static io.idgraph.cluster.TestCluster.operator;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.simulated.Drive;
+import io.idgraph.simulated.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Once a tenant says that an erasure is purged, no file has its values. */
+class PurgeTest extends PurgeFixture {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void valuesLeaveEveryFileAndTheFeedsGoOnAfterTheErasure(int partitions) {
+        TenantEntry neighbour = fixture.tenant("neighbour", 1);
+        TenantEntry shop = tenantWithAda(partitions);
+        int home = fixture.describe(shop).home();
+        cluster.moveHome(neighbour, home, List.of(home));
+        writeOthers(neighbour);
+        long erasure = erase(shop, 0);
+        assertThat(ada.onNodes()).contains("n1/scratch-history").anyMatch(name -> name.contains("/log-"));
+
+        awaitPurge(shop, erasure);
+
+        assertFeedsAreGone(shop, erasure - 1);
+        assertThat(cluster.log("n1", shop, erasure, 1)).map(LogEntry::position).containsExactly(erasure + 1);
+        assertThat(cluster.call("n1", service -> service.changes(shop, erasure, 1))
+                        .getFirst()
+                        .position())
+                .isEqualTo(erasure + 1);
+        assertThat(cluster.log("n1", neighbour, 1, 1000)).hasSize(1000);
+        var profiles = fixture.export(shop);
+        cluster.nodeMachines().forEach(Machine::losePower);
+        assertThat(ada.onNodes()).isEmpty();
+        cluster.startStopped();
+        assertThat(fixture.export(shop)).isEqualTo(profiles);
+        assertThat(fixture.describe(shop).purgedTo()).isEqualTo(erasure);
+        assertFeedsAreGone(shop, erasure - 1);
+    }
+
+    @Test
+    void nothingGoesBeforeItsHour() {
+        TenantEntry shop = tenantWithAda(1);
+        long erasure = erase(shop, 168);
+        cluster.world.runFor(10_000);
+
+        jumpClocks(167);
+        cluster.world
+                .machine(cluster.leaderOfHome(shop))
+                .jumpWallClock(Duration.ofDays(30).toMillis());
+        cluster.world.runFor(60_000);
+        assertThat(cluster.log("n1", shop, 0, 1)).hasSize(1);
+        assertThat(fixture.describe(shop).purgedTo()).isZero();
+
+        jumpClocks(2);
+        awaitPurge(shop, erasure);
+    }
+
+    @Test
+    void itWaitsForANodeThatIsDownButTheFeedsDoNot() {
+        TenantEntry shop = tenantWithAda(1);
+        cluster.world.runFor(1_000);
+        cluster.world.machine("n2").kill();
+        long erasure = erase(shop, 0);
+        cluster.world.runFor(120_000);
+        assertFeedsAreGone(shop, erasure - 1);
+        assertThat(fixture.describe(shop).purgedTo()).isZero();
+        assertThat(ada.onNodes()).isNotEmpty().allMatch(name -> name.startsWith("n2/"));
+
+        cluster.startStopped();
+
+        awaitPurge(shop, erasure);
+    }
+
+    @Test
+    void aDiskThatGoesBackIsPurgedAgain() {
+        TenantEntry shop = tenantWithAda(1);
+        Machine machine = cluster.world.machine("n2");
+        Drive.Image old = machine.drive().copy();
+        awaitPurge(shop, erase(shop, 0));
+
+        machine.losePower();
+        machine.drive().restore(old, true);
+        assertThat(ada.onNodes()).isNotEmpty();
+        cluster.startStopped();
+
+        within(Duration.ofMinutes(1), () -> ada.onNodes().isEmpty());
+    }
+
+    @Test
+    void formerHomesAndNodesThatGaveUpItsShardArePurgedToo() {
+        TenantEntry shop = tenantWithAda(1);
+        int shard = grow();
+        cluster.moveHome(shop, shard, List.of(shard));
+        cluster.wish(new Change.ReplicasWanted(shop.home(), NEWCOMERS));
+        cluster.world.runFor(30_000);
+
+        long erasure = erase(shop, 0);
+
+        awaitPurge(shop, erasure);
+        assertFeedsAreGone(shop, 0);
+    }
+
+    @Test
+    void soIsAnEventThatIsDeliveredAgain() {
+        TenantEntry shop = tenantWithAda(1);
+        awaitPurge(shop, erase(shop, 0));
+
+        cluster.write("n2", shop, link(1, LOGIN, EMAIL, COOKIE));
+
+        assertThat(ada.onNodes()).isNotEmpty();
+        within(Duration.ofMinutes(1), () -> ada.onNodes().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void itOutlastsCrashesMovesAndTraffic(long seed) {
+        var random = new Random(seed);
+        TenantEntry shop = tenantWithAda(seed % 2 == 0 ? 1 : 4);
+        long erasure = erase(shop, 0);
+        for (int round = 0; round < 30 && fixture.describe(shop).purgedTo() < erasure; round++) {
+            cluster.write("n1", shop, RestoreFixture.history(10_000 + 50 * round, 10_050 + 50 * round));
+            cluster.world.runFor(random.nextInt(3_000));
+            if (random.nextInt(3) == 0) {
+                cluster.nodeMachines().get(random.nextInt(3)).losePower();
+                cluster.world.runFor(random.nextInt(3_000));
+                cluster.startStopped();
+            } else if (random.nextInt(4) == 0) {
+                int home = 1 + random.nextInt(4);
+                cluster.wish(shop, home, seed % 2 == 0 ? List.of(home) : List.of(1, 2, 3, 4));
+            }
+        }
+
+        awaitPurge(shop, erasure);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theArchiveFollowsAndStillRestores(boolean isDownAtFirst) {
+        TenantEntry idle = fixture.tenant("idle", 1);
+        writeOthers(idle);
+        archiveFor(Duration.ofMinutes(1));
+        TenantEntry shop = tenantWithAda(1);
+        fixture.snapshotAll();
+        cluster.world.runFor(10_000);
+        assertThat(ada.inArchive())
+                .anyMatch(name -> name.contains("/log/"))
+                .anyMatch(name -> name.contains("/tenants/"));
+        fixture.store().setUnreachable(isDownAtFirst);
+        long erasure = erase(shop, 0);
+        awaitPurge(shop, erasure);
+        assertThat(fixture.describe(shop).archivePurgedTo()).isZero();
+        fixture.store().setUnreachable(false);
+
+        within(Duration.ofMinutes(6), () -> fixture.describe(shop).archivePurgedTo() == erasure);
+
+        assertThat(ada.inArchive()).isEmpty();
+        writeOthers(idle);
+        cluster.world.runFor(10_000);
+        RestoreFixture target = fixture.elsewhere(new TestCluster(NodeSettings.defaults()));
+        for (TenantEntry tenant : List.of(shop, idle)) {
+            assertThat(target.export(target.restore(RestoreFixture.one(tenant.name(), null, 0))))
+                    .isEqualTo(fixture.export(tenant));
+        }
+    }
+
+    @Test
+    void anEarlierFolderOfTheArchiveHoldsItBackUntilThatIsDeleted() {
+        TenantEntry shop = tenantWithAda(1);
+        fixture.loneSnapshot(shop);
+        List<String> earlier = fixture.store().names();
+        archiveFor(Duration.ofMinutes(1));
+        long erasure = erase(shop, 0);
+        cluster.world.runFor(Duration.ofMinutes(6).toMillis());
+        assertThat(fixture.describe(shop).archivePurgedTo()).isZero();
+
+        earlier.forEach(fixture.store()::lose);
+
+        within(Duration.ofMinutes(2), () -> fixture.describe(shop).archivePurgedTo() == erasure);
+        assertThat(ada.inArchive()).isEmpty();
+    }
+
+    /** In the middle of a batch. Gives its position. */
+    private long erase(TenantEntry tenant, int purgeAfterHours) {
+        cluster.call(
+                "n0", service -> service.putTenant(tenant.name(), PolicyChange.NONE.withPurgeAfter(purgeAfterHours)));
+        return cluster.write(
+                        "n0",
+                        tenant,
+                        link(5, LOGIN, COOKIE),
+                        operator(Op.ERASE, "request", 10, EMAIL),
+                        link(11, "cookie:next"))
+                .position(1);
+    }
+
+    private void awaitPurge(TenantEntry tenant, long erasure) {
+        within(Duration.ofMinutes(2), () -> fixture.describe(tenant).purgedTo() >= erasure);
+        assertThat(ada.onNodes()).isEmpty();
+    }
+
+    private void jumpClocks(int hours) {
+        cluster.nodeMachines()
+                .forEach(
+                        machine -> machine.jumpWallClock(Duration.ofHours(hours).toMillis()));
+    }
+}

@@ -1,0 +1,24 @@
+package io.idgraph.control.api;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The deleted tenants, as this node's copy of the directory has them. */
+public interface Deletions {
+    /** Oldest first. */
+    Collection<Deletion> all();
+
+    boolean covers(int tenant, long seed);
+
+    boolean coversLineage(long lineage);
+
+    /** The highest of the deleted tenants that had this name, or 0. */
+    int eraOf(String name);
+
+    /** The {@code lost-ID} tenants that hold this one's records from before a recovery. They are deleted with it. */
+    List<TenantEntry> keptCopiesOf(int tenant);
+
+    /** Ends the tenants and revokes their keys. It may be repeated. Gives the nodes that have not confirmed it. */
+    CompletableFuture<List<String>> commit(List<Deletion> deletions, long deadline);
+}

@@ -1,0 +1,58 @@
+package io.idgraph.control.catalog;
+
+import io.idgraph.control.api.Deletion;
+import io.idgraph.control.api.TenantLineage;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** Every deletion, kept for ever so that nothing which goes back can undo one. */
+public final class DeletedTenants {
+    private final Map<Long, Deletion> byLineage = new LinkedHashMap<>();
+    private final Map<String, Integer> erasByName = new HashMap<>();
+    private final Map<Integer, Set<Long>> rootsByTenant = new HashMap<>();
+
+    public Collection<Deletion> all() {
+        return Collections.unmodifiableCollection(byLineage.values());
+    }
+
+    boolean covers(int tenant, long seed) {
+        Set<Long> roots = rootsByTenant.get(tenant);
+        return roots != null && roots.contains(TenantLineage.ofSeed(seed).id());
+    }
+
+    boolean hasNumber(int tenant) {
+        return rootsByTenant.containsKey(tenant);
+    }
+
+    public boolean coversLineage(long lineage) {
+        return byLineage.containsKey(lineage);
+    }
+
+    public int eraOf(String name) {
+        return erasByName.getOrDefault(name, 0);
+    }
+
+    void add(Deletion deletion) {
+        if (byLineage.putIfAbsent(deletion.lineage().id(), deletion) == null) {
+            erasByName.merge(deletion.name(), deletion.era(), Math::max);
+            rootsByTenant
+                    .computeIfAbsent(deletion.tenant(), _ -> new HashSet<>())
+                    .add(deletion.lineage().root());
+        }
+    }
+
+    void restore(ByteReader in) {
+        in.list(Deletion::read).forEach(this::add);
+    }
+
+    void writeTo(ByteWriter out) {
+        out.list(all(), Deletion::writeTo);
+    }
+}

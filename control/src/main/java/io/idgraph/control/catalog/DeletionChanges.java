@@ -1,0 +1,41 @@
+package io.idgraph.control.catalog;
+
+import io.idgraph.control.api.Deletion;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.TenantLineage;
+import io.idgraph.control.api.Verdict;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What a deletion takes out of the catalog. */
+public record DeletionChanges(Catalog catalog) {
+    /** One that a census has found sound serves, and is a tenant like any other. */
+    public List<TenantEntry> keptCopiesOf(TenantLineage lineage) {
+        return entries()
+                .filter(entry -> entry.name().startsWith(LossChanges.LOST_PREFIX + entry.id())
+                        && entry.lineage().ancestors().indexOf(lineage.id()) == 0)
+                .filter(entry -> {
+                    Verdict verdict = catalog.losses().verdictOn(entry.id());
+                    return verdict == null || !verdict.isSound();
+                })
+                .toList();
+    }
+
+    /** A stand-in for a recovery has the lineage too. */
+    void apply(Deletion deletion) {
+        catalog.deleted().add(deletion);
+        List<TenantEntry> copies = keptCopiesOf(deletion.lineage());
+        List<TenantEntry> ended = entries()
+                .filter(entry -> entry.lineage().id() == deletion.lineage().id() || copies.contains(entry))
+                .toList();
+        for (TenantEntry entry : ended) {
+            catalog.keys().of(entry.name()).forEach(key -> catalog.keys().revoke(key.hash()));
+            catalog.endWithName(entry);
+            catalog.losses().restartCensus();
+        }
+    }
+
+    private Stream<TenantEntry> entries() {
+        return catalog.tenants().stream().map(TenantRecord::entry);
+    }
+}
