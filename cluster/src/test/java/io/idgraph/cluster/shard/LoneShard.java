@@ -1,0 +1,135 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.cluster.request.RecentResults;
+import io.idgraph.cluster.request.RequestId;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.Platform;
+import io.idgraph.replication.Group;
+import io.idgraph.simulated.World;
+import io.idgraph.wire.ByteWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** A follower's replica of a shard with no group around it. Its caller commits entries, and gives it turns. */
+final class LoneShard {
+    final Memory memory = new Memory();
+    final Shard shard;
+
+    private final World world = new World(1);
+    private final Deque<Runnable> turns = new ArrayDeque<>();
+    private long requests;
+
+    LoneShard(ShardSettings settings) {
+        Platform platform = world.addMachine("n0").start();
+        try {
+            var scratch = new ScratchFile(platform.disk());
+            var scheduler = new WorkScheduler(new TurnLoop(), scratch, settings.workPerTurn());
+            shard = new Shards(new ShardContext(
+                            platform.loop(), platform.beat(), settings, memory, scratch, scheduler, new RecentResults()))
+                    .create(1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        start();
+    }
+
+    /** To be called again after restoring a checkpoint. */
+    void start() {
+        shard.start((Group) Proxy.newProxyInstance(
+                Group.class.getClassLoader(),
+                new Class<?>[] {Group.class},
+                (_, method, _) -> switch (method.getName()) {
+                    case "stalenessMillis" -> 0L;
+                    case "isLeader" -> false;
+                    default -> throw new AssertionError("the replica called " + method.getName());
+                }));
+    }
+
+    void create(int tenant) {
+        var policy = new ByteWriter().add(PolicyChange.NONE::writeTo).varint(0);
+        run(Entries.of(Command.of(Command.Kind.POLICY, refOf(tenant), policy)));
+    }
+
+    byte[] entryOf(int tenant, EventBatch events) {
+        return Entries.of(Command.ofEvents(refOf(tenant), events));
+    }
+
+    /** A mixed batch. */
+    byte[] entryOf(Map<Integer, List<Event>> parts) {
+        var entry = new ByteWriter().u8(Command.FORMAT_VERSION).u8(Command.MIXED_BATCH);
+        requests++;
+        new RequestId(1, 1, requests, requests).writeTo(entry).varint(parts.size());
+        parts.forEach((tenant, events) -> EventBatch.of(events).writeTo(entry.varint(tenant).bool(true)));
+        return entry.toBytes();
+    }
+
+    /** Gives the result of the entry's first command, which has yet to run. */
+    CompletableFuture<?> commit(byte[] entry) {
+        return ((Proposer.Accepted) shard.apply(entry)).results().getFirst();
+    }
+
+    /** Returns false if there was nothing to do. */
+    boolean takeTurn() {
+        Runnable turn = turns.poll();
+        if (turn != null) {
+            turn.run();
+        }
+        return turn != null;
+    }
+
+    void run(byte[] entry) {
+        CompletableFuture<?> result = commit(entry);
+        while (takeTurn()) {}
+        result.resultNow();
+    }
+
+    void letDiskCatchUp() {
+        world.runFor(50);
+    }
+
+    private static TenantRef refOf(int tenant) {
+        return new TenantRef(tenant, 77L * tenant);
+    }
+
+    /** Keeps the scheduler's turns apart from the simulated disk's work. */
+    private final class TurnLoop implements Loop {
+        @Override
+        public void execute(Runnable task) {
+            turns.add(task);
+        }
+
+        @Override
+        public Timer schedule(long delayMillis, Runnable task) {
+            turns.add(task);
+            return () -> turns.remove(task);
+        }
+
+        @Override
+        public long nanoTime() {
+            return world.nanos();
+        }
+
+        @Override
+        public long wallMillis() {
+            return world.millis();
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return world.random();
+        }
+    }
+}
