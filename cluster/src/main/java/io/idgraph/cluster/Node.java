@@ -84,7 +84,8 @@ public final class Node {
         platform.beat().start(settings.beat());
         var calls = new Calls(platform);
         var scratch = new ScratchFile(platform.disk());
-        var scheduler = new WorkScheduler(loop, scratch, settings.shards().workPerTurn());
+        var scheduler =
+                new WorkScheduler(loop, scratch, memory, settings.shards().workPerTurn());
 
         var context = new ShardContext(
                 loop, platform.beat(), settings.shards(), memory, scratch, scheduler, new RecentResults());
@@ -248,6 +249,16 @@ public final class Node {
     /** What tables and stashes have taken from the system, outside the heap. Any thread. */
     public long tableBytes() {
         return memory.pooledBytes() + Stash.bytesInProcess();
+    }
+
+    /** How many repeated links of whole tenants have found their profiles by a hint. Any thread, roughly. */
+    public long hintedRepeats() {
+        return memory.hints().hits();
+    }
+
+    /** The same for those that went through the index. */
+    public long unhintedRepeats() {
+        return memory.hints().misses();
     }
 
     public long graphBytes() {

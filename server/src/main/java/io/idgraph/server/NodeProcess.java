@@ -194,6 +194,13 @@ public final class NodeProcess implements AutoCloseable {
                 "idgraph.sweeps.identifiers",
                 "Identifiers that those sweeps' entries have named",
                 node.sweeps()::identifiersNamed);
+
+        metrics.counter(
+                "idgraph.repeats.hinted", "Repeated links that found their profile by a hint", node::hintedRepeats);
+        metrics.counter(
+                "idgraph.repeats.unhinted",
+                "Repeated links that found their profile in the index",
+                node::unhintedRepeats);
         metrics.gauge("idgraph.disk.free.bytes", "Free space for the data directory", platformDisk::freeBytes);
         metrics.counter("idgraph.disk.syncs", "Syncs of the log and other files", platformDisk::syncs);
         loop.onLongHold(

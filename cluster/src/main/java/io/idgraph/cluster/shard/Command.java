@@ -68,6 +68,10 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         return new Command(kind, tenant, requests, array, offset, length);
     }
 
+    boolean hasRequests() {
+        return requestBytes.length > 0;
+    }
+
     List<RequestPart> requests() {
         return requestBytes.length == 0 ? List.of() : new ByteReader(requestBytes).list(RequestPart::read);
     }

@@ -2,7 +2,6 @@ package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
-import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeOwnership;
@@ -20,10 +19,12 @@ import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.rules.LookAhead;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.TopListRefill;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.graph.table.Prefetch;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
@@ -55,6 +56,7 @@ final class CommandRunner {
     private final Histories histories;
     private final Digests digests;
     private final Memory memory;
+    private final LookAhead lookAhead;
     private final int partBytes;
 
     private int nextEvent;
@@ -63,7 +65,7 @@ final class CommandRunner {
     /** A checkpoint has finished the epoch, and its command has yet to end. */
     private boolean epochWasFinished;
 
-    private List<Outcomes> outcomes = new ArrayList<>();
+    private List<Outcomes> outcomes = List.of();
     private long work;
 
     CommandRunner(
@@ -81,13 +83,25 @@ final class CommandRunner {
         this.histories = histories;
         this.digests = digests;
         memory = context.memory();
+        lookAhead = context.scheduler().lookAhead();
         partBytes = Math.ceilDiv(context.settings().chunkBytes(), PARTS_PER_CHUNK);
+    }
+
+    long prefetch() {
+        return shard + Prefetch.of(outcomes);
+    }
+
+    void announce(Command next) {
+        HomeReplica home = ownership.active();
+        if (next.kind() == Command.Kind.EVENTS && home != null && nextEvent == 0 && !eventIsPaused) {
+            lookAhead.expect(home.rules(), slice.records(), EventBatch.of(next.body()));
+        }
     }
 
     /** Starts or continues the command, and says whether it has ended. */
     boolean step(Command command, long budget, long freshAt) {
         HomeReplica home = ownership.active();
-        if (home != null && isBetweenCommands()) {
+        if (command.hasRequests() && home != null && isBetweenCommands()) {
             home.receipts().requireUnsaved(command.requests());
         }
         if (!slice.isMidWriteSet() && !epochWasFinished) {
@@ -100,9 +114,8 @@ final class CommandRunner {
         if (!isBetweenCommands()) {
             return false;
         }
-        List<RequestPart> saved = command.requests();
-        if (!saved.isEmpty()) {
-            ownership.require().receipts().file(saved, outcomes);
+        if (command.hasRequests()) {
+            ownership.require().receipts().file(command.requests(), outcomes);
         }
         return true;
     }
@@ -248,7 +261,7 @@ final class CommandRunner {
     /** The outcomes of the events of the command that just ended, in pieces and in order. */
     List<Outcomes> takeOutcomes() {
         List<Outcomes> taken = outcomes;
-        outcomes = new ArrayList<>();
+        outcomes = List.of();
         return taken;
     }
 
@@ -300,7 +313,7 @@ final class CommandRunner {
 
     private void decideEvents(EventBatch batch, long budget) {
         HomeReplica home = readyForEvents();
-        Decided piece = Rules.decide(home.rules(), slice.records(), batch, nextEvent, null, budget);
+        Decided piece = Rules.decideWith(lookAhead, home.rules(), slice.records(), batch, nextEvent, budget);
         eventIsPaused = home.rules().isMidEvent();
         slice.changedInPlace(home.rules().position());
         record(batch, nextEvent, piece);
@@ -329,6 +342,7 @@ final class CommandRunner {
 
     private void record(EventBatch batch, int firstEvent, Decided piece) {
         if (piece.eventCount() > 0) {
+            outcomes = outcomes.isEmpty() ? new ArrayList<>(1) : outcomes;
             outcomes.add(piece.outcomes());
             histories.decided(tenant, batch, firstEvent, piece, ownership.require());
         }

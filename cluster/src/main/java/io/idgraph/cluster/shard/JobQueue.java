@@ -1,12 +1,10 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.table.Prefetch;
 import io.idgraph.rpc.ServiceException;
-import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One tenant's committed commands that have yet to run. */
@@ -14,11 +12,14 @@ final class JobQueue {
     /** More than any leader has under way when it meets a command that throws. */
     private static final long PARKED_BYTES_MAX = 128 << 20;
 
-    record Job(Command command, long logFreshAt, CompletableFuture<List<Outcomes>> result) {}
-
     private final WorkScheduler scheduler;
-    private final Deque<Job> jobs = new ArrayDeque<>();
+
+    // Linked through the jobs, since a collection would cost each idle tenant two more cache misses.
+    private @Nullable Job first;
+    private @Nullable Job last;
+
     private long bytes;
+    private long accepted;
     private long done;
     private @Nullable ServiceException whyParked;
 
@@ -26,29 +27,38 @@ final class JobQueue {
         this.scheduler = scheduler;
     }
 
-    Job add(Command command, long logFreshAt) {
-        var job = new Job(command, logFreshAt, new CompletableFuture<>());
-        jobs.add(job);
-        bytes += command.byteSize();
+    void add(Job job) {
+        if (last == null) {
+            first = job;
+        } else {
+            last.next = job;
+        }
+        last = job;
+        accepted++;
+        int size = job.command.byteSize();
+        bytes += size;
         if (whyParked == null) {
-            scheduler.changeBacklog(command.byteSize());
+            scheduler.changeBacklog(size);
         } else if (bytes > PARKED_BYTES_MAX) {
             throw new IllegalStateException(
                     "other replicas have run a command that fails here; a restart tries it again");
         } else {
-            job.result().completeExceptionally(whyParked);
+            job.fail(whyParked);
         }
-        return job;
     }
 
     /** The next to run, or null if there is none or the queue is parked. */
     @Nullable
     Job next() {
-        return whyParked == null ? jobs.peekFirst() : null;
+        return whyParked == null ? first : null;
     }
 
     void removeNext() {
-        int size = jobs.removeFirst().command().byteSize();
+        Job removed = Objects.requireNonNull(first);
+        first = removed.next;
+        last = first == null ? null : last;
+        removed.next = null; // An old job would else keep all later ones from the young collector.
+        int size = removed.command.byteSize();
         done++;
         bytes -= size;
         scheduler.changeBacklog(-size);
@@ -59,12 +69,20 @@ final class JobQueue {
         if (whyParked == null) {
             whyParked = why;
             scheduler.changeBacklog(Math.toIntExact(-bytes));
-            List.copyOf(jobs).forEach(job -> job.result().completeExceptionally(why));
+            all().forEach(job -> job.fail(why));
         }
     }
 
-    Collection<Job> all() {
-        return jobs;
+    List<Job> all() {
+        List<Job> all = new ArrayList<>();
+        for (Job job = first; job != null; job = job.next) {
+            all.add(job);
+        }
+        return all;
+    }
+
+    long prefetch() {
+        return bytes + Prefetch.of(scheduler) + Prefetch.of(whyParked);
     }
 
     long done() {
@@ -72,6 +90,6 @@ final class JobQueue {
     }
 
     long accepted() {
-        return done + jobs.size();
+        return accepted;
     }
 }

@@ -76,7 +76,7 @@ public final class Shard implements StateMachine {
         tally = new TenantTally(sizes);
         this.listener = listener;
         histories = new Histories(context, this::awaitsRecovery, containment::reloadAfter);
-        mixedBatches = new MixedBatchRunner(context.recentResults(), tenants::get);
+        mixedBatches = new MixedBatchRunner(context, tenants::get);
     }
 
     public int id() {
@@ -284,9 +284,7 @@ public final class Shard implements StateMachine {
         in.requireVersion("an entry of a shard's log", Command.FORMAT_VERSION);
         while (in.hasMore()) {
             if (in.skipIf(Command.MIXED_BATCH)) {
-                var batch = MixedBatch.read(in);
-                context.beat().countWrites(batch.parts().size());
-                results.add(mixedBatches.accept(batch, freshAt));
+                results.add(mixedBatches.accept(in, freshAt));
             } else if (in.skipIf(Command.OPEN_SHARD)) {
                 applyOpening(in.i64(), in.i64());
                 results.add(CompletableFuture.completedFuture(null));

@@ -1,7 +1,6 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.request.Receipts;
-import io.idgraph.cluster.shard.JobQueue.Job;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Leap;
@@ -15,6 +14,7 @@ import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.graph.table.Prefetch;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Everything one shard replica has of one tenant: a slice, perhaps the home, and the committed commands that have yet
  * to run. Each tenant has its own queue, so a slow one holds up nobody else.
  */
-public final class TenantReplica implements WorkScheduler.Worker {
+public final class TenantReplica extends WorkScheduler.Worker {
     /** How far behind an {@code at_least} read may be. The promise is 10 s, less a margin for clocks' rates. */
     public static final long STALE_MILLIS_MAX = 8_000;
 
@@ -124,7 +124,9 @@ public final class TenantReplica implements WorkScheduler.Worker {
     /** If so it is nobody's home, whatever the directory says. Setting it aside leaves that to the operator. */
     public boolean isUnfinished() {
         return !setAsideForGood
-                && (stage == StandInStage.NONE ? isPartOfOldReplay() : stage == StandInStage.UNFINISHED);
+                && (stage == StandInStage.NONE
+                        ? UnstagedReplays.isUnfinished(this, shard)
+                        : stage == StandInStage.UNFINISHED);
     }
 
     /** Whether its home was made here, by a release that logged no stage, and has taken no entry since. */
@@ -134,26 +136,6 @@ public final class TenantReplica implements WorkScheduler.Worker {
                 && stage == StandInStage.NONE
                 && home.rules().edition().compareTo(Edition.THIRD) < 0
                 && ownership.lastMove() == 0;
-    }
-
-    /** Up to 0.3.0 a replay logged no stage, but its last entry leapt past the tenant that it was read from. */
-    private boolean isPartOfOldReplay() {
-        if (!mayBeOldReplay()) {
-            return false;
-        }
-        for (TenantReplica source : shard.tenantsSetAside()) {
-            if (source.setAsideForGood
-                    && source.ref.seed() == ref.seed()
-                    && source.ref.id() < ref.id()
-                    && source.rank() >= rank()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private long rank() {
-        return ownership.standing(shard.id()).position();
     }
 
     public ServiceException setAsideFailure() {
@@ -234,31 +216,67 @@ public final class TenantReplica implements WorkScheduler.Worker {
     /** A time at which nothing was committed that has not run, given such a time for the shard's log as a whole. */
     public long freshAt(long logFreshAt) {
         Job next = jobs.next();
-        return next == null ? logFreshAt : next.logFreshAt();
+        return next == null ? logFreshAt : next.logFreshAt;
     }
 
     CompletableFuture<List<Outcomes>> accept(Command command, long logFreshAt) {
+        var job = new Job.Single(command, logFreshAt);
+        accept(job);
+        return job.result;
+    }
+
+    void accept(Job job) {
+        Command command = job.command;
         if (command.kind() == Command.Kind.SET_ASIDE || command.kind() == Command.Kind.DROP) {
             ByteReader body = command.body();
             setAsideForGood(command.kind() == Command.Kind.DROP ? REPLACED : body.string());
             if (body.hasMore()) {
                 ownership.notePolicyElsewhere(Policy.read(body));
             }
-            return CompletableFuture.completedFuture(List.of());
+            job.end(List.of());
+            return;
         }
         if (setAsideForGood && !command.concernsSetAside()) {
-            return CompletableFuture.failedFuture(setAsideFailure());
+            job.fail(setAsideFailure());
+            return;
         }
         stage = stage.after(command.kind());
         if (stage == StandInStage.UNFINISHED) {
             window.shut();
         }
         if (command.kind() == Command.Kind.BEGIN_STAND_IN || command.kind() == Command.Kind.FINISH_STAND_IN) {
-            return CompletableFuture.completedFuture(List.of());
+            job.end(List.of());
+            return;
         }
-        Job job = jobs.add(command, logFreshAt);
+        jobs.add(job);
         scheduler.wake(this);
-        return job.result();
+    }
+
+    /** Loads what {@link #accept} goes through. */
+    long prefetchQueue() {
+        return jobs.prefetch() + uncountedWork + Prefetch.of(news);
+    }
+
+    @Override
+    long prefetch(int depth) {
+        return switch (depth) {
+            case 0 -> uncountedWork + Prefetch.of(news);
+            case 1 ->
+                jobs.prefetch()
+                        + runner.prefetch()
+                        + slice.prefetch(0)
+                        + ownership.prefetch(0)
+                        + (waiters.isEmpty() == window.isOpen() ? 0 : 1);
+            default -> slice.prefetch(depth - 1) + ownership.prefetch(depth - 1);
+        };
+    }
+
+    @Override
+    void announce() {
+        Job job = jobs.next();
+        if (job != null) {
+            runner.announce(job.command);
+        }
     }
 
     @Override
@@ -335,9 +353,9 @@ public final class TenantReplica implements WorkScheduler.Worker {
         Job job = jobs.next();
         if (job != null) {
             try {
-                runner.finishEvent(job.command());
+                runner.finishEvent(job.command);
             } catch (RuntimeException unexpected) {
-                stopAt(shard.containment().contain(job.command(), unexpected));
+                stopAt(shard.containment().contain(job.command, unexpected));
             }
         }
     }
@@ -365,8 +383,8 @@ public final class TenantReplica implements WorkScheduler.Worker {
             parts.add(Part.STAGE.label(Snapshots.of(new ByteWriter().constant(stage))));
         }
         for (Job job : jobs.all()) {
-            var command = new ByteWriter(job.command().byteSize());
-            job.command().writeTo(command);
+            var command = new ByteWriter(job.command.byteSize());
+            job.command.writeTo(command);
             parts.add(Part.COMMAND.label(Snapshots.of(command)));
         }
         return Snapshots.concat(parts);
@@ -389,7 +407,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
             case UNAPPLIED -> slice.unappliedParts().add(in.raw(in.remaining()));
             case HOME -> ownership.restoreHome(in.raw(in.remaining()));
             case RUNNING -> runner.readProgress(in);
-            case COMMAND -> jobs.add(Command.read(in), Long.MIN_VALUE);
+            case COMMAND -> jobs.add(new Job.Single(Command.read(in), Long.MIN_VALUE));
             case SET_ASIDE -> setAsideForGood(in.string());
             case STAGE -> stage = in.constant(StandInStage.values());
         }
@@ -400,21 +418,21 @@ public final class TenantReplica implements WorkScheduler.Worker {
     private long step(long budget) {
         long tableBytes = memory.usedBytes();
         Job job = Objects.requireNonNull(jobs.next());
-        if (failedBeforeReload != null && failedBeforeReload.is(job.command())) {
+        if (failedBeforeReload != null && failedBeforeReload.is(job.command)) {
             stopAt(failedBeforeReload);
             return 1;
         }
         try {
-            if (runner.step(job.command(), budget, job.logFreshAt())) {
-                dequeue(job).complete(runner.takeOutcomes());
+            if (runner.step(job.command, budget, job.logFreshAt)) {
+                dequeue(job).end(runner.takeOutcomes());
             }
         } catch (ServiceException refused) {
-            dequeue(job).completeExceptionally(refused);
+            dequeue(job).fail(refused);
         } catch (RuntimeException unexpected) {
-            stopAt(shard.containment().contain(job.command(), unexpected));
+            stopAt(shard.containment().contain(job.command, unexpected));
         }
         long work = runner.takeWork();
-        if (job.command().kind() == Command.Kind.EVENTS) {
+        if (job.command.kind() == Command.Kind.EVENTS) {
             noteWork(tableBytes, work);
         } else {
             note(News.OTHER);
@@ -459,10 +477,10 @@ public final class TenantReplica implements WorkScheduler.Worker {
         });
     }
 
-    private CompletableFuture<List<Outcomes>> dequeue(Job job) {
+    private Job dequeue(Job job) {
         jobs.removeNext();
         waiters.recheck();
-        return job.result();
+        return job;
     }
 
     private void stopAt(FailedCommand failed) {

@@ -15,6 +15,9 @@ final class Waiters {
     private final Loop loop;
     private final Set<Waiter> waiting = new LinkedHashSet<>();
 
+    /** Asked after every batch, and two cache misses away in the set. */
+    private boolean isEmpty = true;
+
     Waiters(Loop loop) {
         this.loop = loop;
     }
@@ -26,16 +29,22 @@ final class Waiters {
         }
         var waiter = new Waiter(condition, new CompletableFuture<>());
         waiting.add(waiter);
+        isEmpty = false;
         Loop.Timer timeout = loop.schedule(timeoutMillis, () -> waiter.met().complete(false));
         Futures.whenDone(waiter.met(), (_, _) -> {
             timeout.cancel();
             waiting.remove(waiter);
+            isEmpty = waiting.isEmpty();
         });
         return waiter.met();
     }
 
+    boolean isEmpty() {
+        return isEmpty;
+    }
+
     void recheck() {
-        if (waiting.isEmpty()) {
+        if (isEmpty) {
             return;
         }
         for (Waiter waiter : new ArrayList<>(waiting)) {

@@ -1,9 +1,14 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.graph.rules.LookAhead;
+import io.idgraph.graph.table.Memory;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
@@ -15,6 +20,9 @@ import java.util.concurrent.Executor;
  *
  * <p>Moving half of a very large profile takes many turns' worth in one. A tenant that keeps doing so rests after each,
  * for as long again. Otherwise every message of a neighbour's write would wait behind another such move.
+ *
+ * <p>Most tenants have only a few events, whose time would go to cache misses. So they run in rows, and all that a row
+ * needs is fetched at once.
  */
 public final class WorkScheduler {
     private static final long BACKLOG_BYTES_MAX = 48 << 20;
@@ -24,9 +32,13 @@ public final class WorkScheduler {
     private static final long TURN_NANOS_MAX = 1_000_000;
     private static final int BUDGET_CUT_MAX = 8;
 
+    private static final int ROW_MAX = 64;
+    private static final int PREFETCH_DEPTHS = 5;
+
     private final Loop loop;
     private final ScratchFile scratch;
     private final long workPerTurn;
+    private final LookAhead lookAhead;
     /** Tenants whose work has just come. They are ordinary tasks of the loop. */
     private final Line arrived;
     /** Tenants whom one turn did not finish. A write is dozens of chained tasks, so they let all tasks go first. */
@@ -40,7 +52,11 @@ public final class WorkScheduler {
     /** Less than a turn's work while units cost more than usual, as when the tables are growing. */
     private long budget;
 
-    public WorkScheduler(Loop loop, ScratchFile scratch, long workPerTurn) {
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+    private long prefetched;
+
+    public WorkScheduler(Loop loop, ScratchFile scratch, Memory memory, long workPerTurn) {
+        lookAhead = new LookAhead(memory.hints());
         this.scratch = scratch;
         this.loop = loop;
         this.workPerTurn = workPerTurn;
@@ -49,8 +65,13 @@ public final class WorkScheduler {
         unfinished = new Line(task -> loop.schedule(0, task));
     }
 
+    LookAhead lookAhead() {
+        return lookAhead;
+    }
+
     void wake(Worker worker) {
-        if (!resting.contains(worker) && !unfinished.workers.contains(worker)) {
+        if (!worker.isAwake) {
+            worker.isAwake = true;
             arrived.add(worker);
         }
         // A replica that falls this far behind must slow its Raft groups down, or it would run out of memory.
@@ -68,31 +89,76 @@ public final class WorkScheduler {
     }
 
     void forget(Worker worker) {
-        arrived.workers.remove(worker);
-        unfinished.workers.remove(worker);
-        resting.remove(worker);
+        if (worker.isAwake) {
+            arrived.workers.remove(worker);
+            unfinished.workers.remove(worker);
+            resting.remove(worker);
+        }
         paidUpAt.remove(worker);
     }
 
-    private long run(Worker worker) {
+    /** Runs the first in line, until their events fill the look-ahead or their work a turn. */
+    private long runRow(Deque<Worker> line) {
         long began = loop.nanoTime();
-        long work = worker.work(budget);
+        long work = 0;
+        for (int left = prepareRow(line); left > 0 && work < budget && !line.isEmpty(); left--) {
+            work += run(line.removeFirst());
+        }
+        lookAhead.clear();
         boolean tooLong = loop.nanoTime() - began > TURN_NANOS_MAX;
         budget = Math.clamp(
                 tooLong ? budget / 2 : budget + budget / 8 + 1, Math.ceilDiv(workPerTurn, BUDGET_CUT_MAX), workPerTurn);
-        arrived.workers.remove(worker);
+        return work;
+    }
+
+    /** Returns its length. */
+    private int prepareRow(Deque<Worker> line) {
+        Worker[] row = new Worker[Math.min(ROW_MAX, line.size())];
+        long loaded = 0;
+        int count = 0;
+        for (Iterator<Worker> workers = line.iterator(); count < ROW_MAX && workers.hasNext(); ) {
+            row[count++] = workers.next();
+        }
+        for (int depth = 0; depth < PREFETCH_DEPTHS; depth++) {
+            for (int i = 0; i < count; i++) {
+                loaded += row[i].prefetch(depth);
+            }
+        }
+        prefetched = loaded;
+        lookAhead.clear();
+        int length = 0;
+        try {
+            while (length < count && lookAhead.hasRoom()) {
+                row[length++].announce();
+            }
+            lookAhead.fetch();
+        } catch (RuntimeException flawInABatch) {
+            lookAhead.clear(); // It throws again when its tenant runs it, and is contained there.
+        }
+        return length;
+    }
+
+    private long run(Worker worker) {
+        long work = worker.work(budget);
         long restMillis = work / workPerTurn >= TURNS_IN_AN_OVERRUN ? chargeOverrun(worker, work) : 0;
         if (restMillis > 0) {
             resting.add(worker);
             loop.schedule(restMillis, () -> {
-                if (resting.remove(worker) && worker.hasWork()) {
-                    unfinished.add(worker);
+                if (resting.remove(worker)) {
+                    requeue(worker);
                 }
             });
-        } else if (worker.hasWork()) {
-            unfinished.add(worker);
+        } else {
+            requeue(worker);
         }
         return work;
+    }
+
+    private void requeue(Worker worker) {
+        worker.isAwake = worker.hasWork();
+        if (worker.isAwake) {
+            unfinished.add(worker);
+        }
     }
 
     /** Returns how long the tenant must rest. */
@@ -105,7 +171,7 @@ public final class WorkScheduler {
     }
 
     private final class Line {
-        final SequencedSet<Worker> workers = new LinkedHashSet<>();
+        final Deque<Worker> workers = new ArrayDeque<>();
         private final Executor turns;
         private boolean scheduled;
 
@@ -121,7 +187,7 @@ public final class WorkScheduler {
         void takeTurn() {
             long workLeft = budget;
             while (workLeft > 0 && !workers.isEmpty()) {
-                workLeft -= run(workers.removeFirst());
+                workLeft -= runRow(workers);
             }
         }
 
@@ -145,11 +211,20 @@ public final class WorkScheduler {
     }
 
     /** Work is counted in the rules' units, not in time, so a simulation repeats exactly. */
-    interface Worker {
+    abstract static class Worker {
+        /** Whether it is in a line, running or resting. */
+        private boolean isAwake;
+
+        /** See {@link io.idgraph.graph.table.Prefetch}. */
+        abstract long prefetch(int depth);
+
+        /** Tells the {@link #lookAhead} of the events that it will run next, if any. */
+        abstract void announce();
+
         /** Returns the work done, which is at least 1. */
-        long work(long budget);
+        abstract long work(long budget);
 
         /** It must be woken when work comes. */
-        boolean hasWork();
+        abstract boolean hasWork();
     }
 }

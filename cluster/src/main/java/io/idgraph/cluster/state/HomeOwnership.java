@@ -5,6 +5,7 @@ import io.idgraph.cluster.transfer.ChunkReceiver;
 import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.table.Prefetch;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
@@ -46,6 +47,11 @@ public final class HomeOwnership {
     /** The home, if it is here and in office. */
     public @Nullable HomeReplica active() {
         return phase == Phase.ACTIVE ? home : null;
+    }
+
+    /** What every batch of events goes through. See {@link Prefetch}. */
+    public long prefetch(int depth) {
+        return depth == 0 || home == null ? Prefetch.of(home) + Prefetch.of(phase) : home.prefetch(depth - 1);
     }
 
     /** The home, if it has stopped and its successor has not yet confirmed having it. */

@@ -9,6 +9,7 @@ import io.idgraph.graph.epoch.EpochRun;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.table.Prefetch;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
@@ -107,6 +108,13 @@ public final class HomeReplica {
 
     public Home rules() {
         return rules;
+    }
+
+    /** What every batch of events goes through. See {@link Prefetch}. */
+    public long prefetch(int depth) {
+        return depth == 0
+                ? unearnedPositions + Prefetch.of(shift)
+                : rules.prefetch(depth - 1) + chain.prefetch() + idGap.prefetch();
     }
 
     public Receipts receipts() {

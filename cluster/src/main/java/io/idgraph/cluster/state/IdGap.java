@@ -23,6 +23,10 @@ public final class IdGap {
         newLeaders++;
     }
 
+    long prefetch() {
+        return newLeaders + unloggedEnd;
+    }
+
     /** A replay leaves the gaps that its log has, and no others. */
     void cancel() {
         newLeaders = 0;

@@ -37,6 +37,10 @@ public final class LogChain {
         return changesDigest;
     }
 
+    long prefetch() {
+        return skipped + (hasReplayed ? 1 : 0);
+    }
+
     /** The next records take these links in place of new ones. */
     void expect(List<ChainLink> links) {
         replayed.clear();

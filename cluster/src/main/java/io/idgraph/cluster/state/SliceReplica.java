@@ -6,6 +6,7 @@ import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Prefetch;
 import io.idgraph.graph.table.Stash;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
@@ -17,12 +18,15 @@ import io.idgraph.wire.MalformedException;
 public final class SliceReplica {
     private static final String DISAGREEMENT = "the tenant's shards disagree, since one has lost data";
 
+    /** Shared, so that it is in the cache. */
+    private static final ByteReader NOTHING = new ByteReader(new byte[0]);
+
     private final Slice records;
     private final ChunkReceiver writeSets = new ChunkReceiver();
     private final Fragments.Joiner arriving = new Fragments.Joiner();
     private final WriteSetParts arrivedParts = new WriteSetParts();
     private final WriteSetParts unappliedParts = new WriteSetParts();
-    private ByteReader unapplied = new ByteReader(new byte[0]);
+    private ByteReader unapplied = NOTHING;
     private long position;
     private long lostRangeEpoch;
     private long leapFromEpoch;
@@ -34,6 +38,13 @@ public final class SliceReplica {
 
     public Slice records() {
         return records;
+    }
+
+    /** What every batch of events goes through. See {@link Prefetch}. */
+    public long prefetch(int depth) {
+        return depth == 0
+                ? position + Prefetch.of(records) + Prefetch.of(unapplied)
+                : records.prefetch(depth - 1) + Prefetch.of(unappliedParts.stash());
     }
 
     /** Of a write set that has not arrived in full. */
@@ -149,7 +160,7 @@ public final class SliceReplica {
         records.applySome(unapplied, aboutBytes);
         int applied = before - unapplied.remaining();
         if (!unapplied.hasMore()) {
-            unapplied = new ByteReader(new byte[0]);
+            unapplied = NOTHING;
         }
         return applied;
     }
@@ -208,6 +219,7 @@ public final class SliceReplica {
         lostRangeEpoch = in.varint();
         arriving.restore(in);
         writeSets.restore(in);
-        unapplied = new ByteReader(in.blob());
+        byte[] rest = in.blob();
+        unapplied = rest.length == 0 ? NOTHING : new ByteReader(rest);
     }
 }

@@ -36,9 +36,15 @@ final class LoneShard {
         Platform platform = world.addMachine("n0").start();
         try {
             var scratch = new ScratchFile(platform.disk());
-            var scheduler = new WorkScheduler(new TurnLoop(), scratch, settings.workPerTurn());
+            var scheduler = new WorkScheduler(new TurnLoop(), scratch, memory, settings.workPerTurn());
             shard = new Shards(new ShardContext(
-                            platform.loop(), platform.beat(), settings, memory, scratch, scheduler, new RecentResults()))
+                            platform.loop(),
+                            platform.beat(),
+                            settings,
+                            memory,
+                            scratch,
+                            scheduler,
+                            new RecentResults()))
                     .create(1);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -72,7 +78,8 @@ final class LoneShard {
         var entry = new ByteWriter().u8(Command.FORMAT_VERSION).u8(Command.MIXED_BATCH);
         requests++;
         new RequestId(1, 1, requests, requests).writeTo(entry).varint(parts.size());
-        parts.forEach((tenant, events) -> EventBatch.of(events).writeTo(entry.varint(tenant).bool(true)));
+        parts.forEach((tenant, events) ->
+                EventBatch.of(events).writeTo(entry.varint(tenant).bool(true)));
         return entry.toBytes();
     }
 

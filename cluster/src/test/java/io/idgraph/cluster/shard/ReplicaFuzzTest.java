@@ -305,7 +305,7 @@ class ReplicaFuzzTest {
                     SETTINGS,
                     memory,
                     scratch,
-                    new WorkScheduler(loop, scratch, 1),
+                    new WorkScheduler(loop, scratch, memory, 1),
                     new RecentResults());
         } catch (IOException e) {
             throw new AssertionError(e);

@@ -4,6 +4,7 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +15,7 @@ public final class DraftBuffers {
     final List<Draft> drafts = new ArrayList<>();
     final ProfileReader reader = new ProfileReader();
     final ByteWriter record = new ByteWriter(256);
+    final LongArrayList candidates = new LongArrayList();
     final long[] indexKeys = new long[Slice.TOUCH_KEYS];
 
     public DraftBuffers() {

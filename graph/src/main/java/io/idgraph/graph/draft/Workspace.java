@@ -9,6 +9,7 @@ import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class Workspace {
     private final Slice slice;
     private final ProfileStore store;
     private final ProfileReader reader;
+    private final LongArrayList candidates;
     private final End[] ends;
     /** The first {@link #draftCount} are in use. */
     private final List<Draft> drafts;
@@ -29,6 +31,7 @@ public final class Workspace {
 
     public Workspace(Home home, Slice slice, ProfileStore store, DraftBuffers buffers) {
         reader = buffers.reader;
+        candidates = buffers.candidates;
         ends = buffers.ends;
         drafts = buffers.drafts;
         this.home = home;
@@ -126,8 +129,8 @@ public final class Workspace {
     }
 
     private void locate(End end) {
-        for (int i = 0, count = slice.candidates(end.key); i < count && !end.exists(); i++) {
-            long handle = slice.candidate(i);
+        for (int i = 0, count = slice.candidates(end.key, candidates); i < count && !end.exists(); i++) {
+            long handle = candidates.getLong(i);
             int open = indexOfDraft(handle);
             if (open >= 0) {
                 placeIfMember(end, drafts.get(open));

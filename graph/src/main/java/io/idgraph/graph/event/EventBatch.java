@@ -92,6 +92,11 @@ public final class EventBatch {
         return Checksum.of(bytes, offset, length);
     }
 
+    /** Whether the two lie in the same place. */
+    public boolean isSameAs(EventBatch other) {
+        return bytes == other.bytes && offset == other.offset && length == other.length;
+    }
+
     public byte[] toBytes() {
         return Arrays.copyOfRange(bytes, offset, offset + length);
     }

@@ -59,6 +59,11 @@ public final class Limits {
         return weakJoins;
     }
 
+    /** See {@link io.idgraph.graph.table.Prefetch}. */
+    public int prefetch() {
+        return typeLimits.length + weakKinds.length;
+    }
+
     /** Where an address and its hash are one identifier, no result may depend on which of the two has come. */
     private static Kind kindNamed(String type, Policy policy) {
         boolean isEmail =

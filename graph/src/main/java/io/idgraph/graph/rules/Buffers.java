@@ -3,8 +3,7 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.draft.DraftBuffers;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Outcomes;
-import io.idgraph.graph.slice.Slice;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The working memory of {@link Rules#decide}, passed on from one call to the next, whatever their tenants. Made afresh
@@ -21,36 +20,38 @@ final class Buffers {
     final Changes.Writer changes = new Changes.Writer();
     final Repeats repeats = new Repeats();
 
-    // The look-ahead's.
-    final Scouted[] window = new Scouted[Slice.TOUCH_KEYS];
-    final long[] wanted = new long[Slice.TOUCH_KEYS];
-    final byte[] wantedBy = new byte[Slice.TOUCH_KEYS];
-    final long[] handles = new long[Slice.TOUCH_KEYS];
+    /** For callers that bring none. */
+    private @Nullable LookAhead lookAhead;
 
     final DraftBuffers drafts = new DraftBuffers();
 
     private boolean taken;
 
-    private Buffers() {
-        Arrays.setAll(window, _ -> new Scouted());
-    }
+    private Buffers() {}
 
     /** A call that pauses or fails never gives them back, and so has them to itself. */
     static Buffers take() {
         Buffers buffers = OF_THREAD.get();
         if (buffers.taken) {
+            LookAhead idle = buffers.lookAhead;
             buffers = new Buffers();
+            buffers.lookAhead = idle;
             OF_THREAD.set(buffers);
         }
         buffers.taken = true;
         return buffers;
     }
 
-    /** Lets go of the batch and of large profiles, which could otherwise outlive their use here for long. */
-    void giveBack(int events, boolean usedDrafts) {
-        for (int i = 0; i < Math.min(window.length, events + 1); i++) {
-            window[i].event.clear();
+    LookAhead lookAhead() {
+        if (lookAhead == null) {
+            lookAhead = new LookAhead(null);
         }
+        return lookAhead;
+    }
+
+    /** Lets go of the batch and of large profiles, which could otherwise outlive their use here for long. */
+    void giveBack(boolean usedDrafts) {
+
         if (usedDrafts) {
             drafts.release();
         }

@@ -3,165 +3,126 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.slice.Slice;
-import io.idgraph.graph.slice.Table;
-import io.idgraph.graph.state.Counters;
 import io.idgraph.graph.state.Home;
-import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Hints;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a few events ahead of the rules and pulls what they will read into the processor's cache, so that many cache
- * misses are waited for at once. It never changes a result.
- *
- * <p>It starts from each event's weakest identifier. If that is known, the event is most likely a repeat, which needs
- * nothing but the profile. If it is new, the rest of what the event needs is fetched too. While many links are being
- * held, so are the records of its pairs.
+ * Runs a window of events ahead of the rules, and has a {@link Prefetcher} pull what they will read into the processor's
+ * cache. Most batches have only a few events, so a window may span those of many tenants. It never changes a result.
  */
-final class LookAhead {
-    private static final int EVENTS_MAX = Slice.TOUCH_KEYS;
+public final class LookAhead {
+    static final int EVENTS_MAX = 128;
 
-    private final Counters counters;
-    private final Home home;
-    private final Slice slice;
-    private final Keys keys;
-    private final @Nullable BitSet settled;
-    private final Scouted[] window;
+    /** Events that the rules are about to be given. */
+    record Part(
+            Home home,
+            Slice slice,
+            EventBatch batch,
+            int firstEvent,
+            @Nullable BitSet settled) {}
 
-    // The identifiers to fetch next: each one's key, its event's place in the window, and then its profile.
-    private final long[] wanted;
-    private final byte[] wantedBy;
-    private final long[] handles;
-    private EventCursor last;
-    private int wantedCount;
+    final @Nullable Hints hints;
 
-    private int scouted;
+    private final Prefetcher prefetcher;
+    private final Scouted[] window = new Scouted[EVENTS_MAX];
+    private final List<Part> parts = new ArrayList<>();
+
+    /** Where in the window each part starts, and the last one ends. */
+    private final int[] starts = new int[EVENTS_MAX + 1];
+
+    private int expectedEvents;
+    private int nextPart;
     private int next;
-    private int unsettled;
-    private int fullEvents;
+    private int mostScouted;
 
-    LookAhead(Home home, Slice slice, EventBatch batch, int firstEvent, @Nullable BitSet settled, Buffers buffers) {
-        this.home = home;
-        counters = home.counters();
-        this.slice = slice;
-        this.keys = slice.keys();
-        this.settled = settled;
-        window = buffers.window;
-        wanted = buffers.wanted;
-        wantedBy = buffers.wantedBy;
-        handles = buffers.handles;
-        last = batch.start(window[0].event, firstEvent);
+    /** Hints are for slices that keep their profiles in tables, which an epoch's does not. */
+    public LookAhead(@Nullable Hints hints) {
+        this.hints = hints;
+        Arrays.setAll(window, _ -> new Scouted());
+        prefetcher = new Prefetcher(window, hints);
+    }
+
+    public boolean hasRoom() {
+        return expectedEvents < EVENTS_MAX;
+    }
+
+    /** Announces a batch, while it {@link #hasRoom}. It may then be run in its turn, later, or not at all. */
+    public void expect(Home home, Slice slice, EventBatch batch) {
+        parts.add(new Part(home, slice, batch, 0, null));
+        expectedEvents += Math.max(1, batch.count());
+    }
+
+    /** Must come after the last {@link #expect}, and before the rules run. If a flaw in a batch makes it throw, {@link #clear} it. */
+    public void fetch() {
+        int count = 0;
+        for (; count < parts.size() && starts[count] < EVENTS_MAX; count++) {
+            Part part = parts.get(count);
+            starts[count + 1] = scout(part, part.batch.start(window[starts[count]].event, 0), starts[count]);
+        }
+        parts.subList(count, parts.size()).clear();
+        prefetcher.fetch(starts[count]);
+    }
+
+    /** Lets go of all batches and tenants. */
+    public void clear() {
+        for (int i = 0; i < mostScouted; i++) {
+            window[i].clear();
+        }
+        prefetcher.clear();
+        parts.clear();
+        mostScouted = 0;
+        expectedEvents = 0;
+        nextPart = 0;
+    }
+
+    /** Makes {@link #nextEvent} give these events, whether or not they were expected. */
+    void begin(Home home, Slice slice, EventBatch batch, int firstEvent, @Nullable BitSet settled) {
+        while (nextPart < parts.size()) {
+            next = starts[nextPart];
+            Part part = parts.get(nextPart++);
+            if (part.batch.isSameAs(batch) && part.slice.equals(slice) && part.firstEvent == firstEvent) {
+                return;
+            }
+        }
+        beginAlone(new Part(home, slice, batch, firstEvent, settled), batch.start(window[0].event, firstEvent));
     }
 
     /** Null after the last event. */
     @Nullable
     Scouted nextEvent() {
-        if (next == scouted) {
-            scoutMore();
+        if (next == EVENTS_MAX) {
+            beginAlone(parts.get(nextPart - 1), window[EVENTS_MAX - 1].event);
         }
-        return next < scouted ? window[next++] : null;
+        return next < starts[nextPart] ? window[next++] : null;
     }
 
-    /** Notes that an event was no repeat. While most are not, everything is fetched for every event. */
-    void noteFullEvent() {
-        fullEvents++;
+    /** Leaves the event that it gave last to the rules, which have paused in the middle of it. */
+    void giveUpLastEvent() {
+        window[next - 1] = new Scouted();
     }
 
-    private void scoutMore() {
-        boolean holding = home.pairsUsed * 4 > EVENTS_MAX;
-        home.pairsUsed /= 2;
-        boolean everything = holding || fullEvents * 2 > unsettled;
+    private void beginAlone(Part part, EventCursor before) {
+        parts.clear();
+        parts.add(part);
+        nextPart = 1;
         next = 0;
-        fullEvents = 0;
-        for (scouted = 0; scouted < window.length && window[scouted].event.nextAfter(last); scouted++) {
-            Scouted one = window[scouted];
-            last = one.event;
-            one.settled = settled != null && settled.get(one.event.index());
-            if (!one.settled) {
-                want(one.hashLead(keys), scouted);
-            }
-        }
-        unsettled = wantedCount;
-        wantedCount = 0;
-        if (unsettled == 0) {
-            return;
-        }
-        slice.touch(wanted, unsettled, handles);
-        for (int i = 0; i < unsettled; i++) {
-            window[wantedBy[i]].likelyProfile = handles[i];
-        }
-        fetchTheRest(everything);
-        if (holding) {
-            fetchPairs();
-        }
+        starts[1] = scout(part, before, 0);
+        prefetcher.fetch(starts[1]);
     }
 
-    private void fetchTheRest(boolean ofEveryEvent) {
-        int newProfiles = 0;
-        for (int place = 0; place < scouted; place++) {
-            Scouted one = window[place];
-            if ((ofEveryEvent || one.likelyProfile == Slice.NO_HANDLE) && !one.settled) {
-                newProfiles += one.likelyProfile == Slice.NO_HANDLE ? 1 : 0;
-                wantOthers(one, place);
-            }
+    /** Returns the place after the part's last event. */
+    private int scout(Part part, EventCursor before, int firstPlace) {
+        int place = firstPlace;
+        for (EventCursor last = before; place < EVENTS_MAX && window[place].event.nextAfter(last); place++) {
+            last = window[place].event;
+            window[place].enter(part);
         }
-        fetchWanted();
-        touchPlacesOfNewProfiles(newProfiles);
-    }
-
-    private void wantOthers(Scouted one, int place) {
-        int count = one.event.identifierCount();
-        if (wantedCount + count - 1 > wanted.length) {
-            fetchWanted();
-        }
-        long[] eventKeys = one.keys(keys);
-        for (int i = 0; i < count; i++) {
-            if (i != one.lead) {
-                want(eventKeys[i], place);
-            }
-        }
-    }
-
-    private void want(long key, int place) {
-        wanted[wantedCount] = key;
-        wantedBy[wantedCount++] = (byte) place;
-    }
-
-    private void fetchWanted() {
-        slice.touch(wanted, wantedCount, handles);
-        for (int i = 0; i < wantedCount; i++) {
-            Scouted one = window[wantedBy[i]];
-            one.likelyProfile = handles[i] == one.likelyProfile ? handles[i] : Slice.NO_HANDLE;
-        }
-        wantedCount = 0;
-    }
-
-    private void fetchPairs() {
-        int count = 0;
-        for (int place = 0; place < scouted; place++) {
-            Scouted one = window[place];
-            int identifiers = one.settled || one.likelyProfile != Slice.NO_HANDLE ? 0 : one.event.identifierCount();
-            for (int i = 1; i < identifiers; i++) {
-                for (int j = 0; j < i; j++) {
-                    if (count == wanted.length) {
-                        slice.touch(Table.PAIRS, wanted, count);
-                        count = 0;
-                    }
-                    wanted[count++] = keys.pair(one.keys(keys)[i], one.keys(keys)[j]);
-                }
-            }
-        }
-        slice.touch(Table.PAIRS, wanted, count);
-    }
-
-    private void touchPlacesOfNewProfiles(int count) {
-        for (int i = 0; i < count; i++) {
-            wanted[i] = keys.profile(counters.comingHandle(i));
-        }
-        slice.touch(Table.PROFILES, wanted, count);
-        for (int i = 0; i < count; i++) {
-            wanted[i] = keys.id(counters.comingId(i));
-        }
-        slice.touch(Table.IDS, wanted, count);
+        mostScouted = Math.max(mostScouted, Math.min(place + 1, EVENTS_MAX));
+        return place;
     }
 }

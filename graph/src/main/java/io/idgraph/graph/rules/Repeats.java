@@ -51,14 +51,31 @@ public final class Repeats {
         if (marksRise) {
             Profile live = reader.live();
             if (live == null) {
-                byte[] record = reader.packed();
-                slice.patchProfile(handle, 0, record, 0, PackedProfile.headLength(record, 0));
+                writeMarks(slice, slice.keys().profile(handle));
             } else {
                 slice.beforeMarksChange(handle);
                 Marks.raise(live, members, link.identifierCount(), link.ts(), link.is(Flags.CONFIRMED));
             }
         }
         return true;
+    }
+
+    /** The same for the profile with this key, but only if it is packed. */
+    boolean applyIfPacked(Slice slice, long profileKey, EventCursor link, Edition edition) {
+        if (!reader.peek(slice, profileKey)
+                || reader.live() != null
+                || reader.isBigAsBytes()
+                || !isRepeat(link, edition)) {
+            return false;
+        }
+        if (marksRise) {
+            writeMarks(slice, profileKey);
+        }
+        return true;
+    }
+
+    private void writeMarks(Slice slice, long profileKey) {
+        slice.patchProfileAt(profileKey, reader.packed(), PackedProfile.headLength(reader.packed(), 0));
     }
 
     private boolean isRepeat(EventCursor link, Edition edition) {

@@ -22,8 +22,10 @@ import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.table.Hints;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.OpHash;
+import io.idgraph.graph.table.RecordTable;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 import java.util.Arrays;
@@ -41,6 +43,11 @@ import org.jspecify.annotations.Nullable;
  * reads more: its members' held pairs, and the profiles at their other ends.
  */
 public final class Rules {
+    /** One wrong guess has the look-ahead fetch everything until this many links have been repeats. */
+    private static final int REPEATS_PER_WRONG_GUESS = 8;
+
+    private static final int WRONG_GUESSES_MAX = 16 * REPEATS_PER_WRONG_GUESS;
+
     private final Home home;
     private final Slice slice;
     private final Work work = new Work();
@@ -76,9 +83,28 @@ public final class Rules {
             @Nullable BitSet settledRepeats,
             long workBudget) {
         Home.PausedEvent paused = home.takePaused();
-        return paused != null
-                ? paused.resume(workBudget)
-                : new Rules(home, slice).run(batch, firstEvent, settledRepeats, workBudget);
+        if (paused != null) {
+            return paused.resume(workBudget);
+        }
+        Rules rules = new Rules(home, slice);
+        LookAhead lookAhead = rules.buffers.lookAhead();
+        try {
+            lookAhead.begin(home, slice, batch, firstEvent, settledRepeats);
+            return rules.run(lookAhead, batch, workBudget);
+        } finally {
+            lookAhead.clear();
+        }
+    }
+
+    /** The same with a look-ahead that other tenants share, and that may {@link LookAhead#expect} the batch. */
+    public static Decided decideWith(
+            LookAhead lookAhead, Home home, Slice slice, EventBatch batch, int firstEvent, long workBudget) {
+        Home.PausedEvent paused = home.takePaused();
+        if (paused != null) {
+            return paused.resume(workBudget);
+        }
+        lookAhead.begin(home, slice, batch, firstEvent, null);
+        return new Rules(home, slice).run(lookAhead, batch, workBudget);
     }
 
     /** What an event is remembered by: its op, ID and identifiers, but not its time or spelling. */
@@ -95,9 +121,9 @@ public final class Rules {
         return keys.op(name.array(), 0, name.size());
     }
 
-    private Decided run(EventBatch batch, int firstEvent, @Nullable BitSet settledRepeats, long workBudget) {
+    private Decided run(LookAhead lookAhead, EventBatch batch, long workBudget) {
         outcomes.start(firstPosition);
-        LookAhead lookAhead = new LookAhead(home, slice, batch, firstEvent, settledRepeats, buffers);
+        Hints hints = lookAhead.hints;
         for (Scouted next = lookAhead.nextEvent(); next != null; next = lookAhead.nextEvent()) {
             home.counters().position++;
             leftOut = home.leftOutOf(next.event);
@@ -107,15 +133,18 @@ public final class Rules {
                     outcomes.add(Status.APPLIED);
                 }
                 work.addRepeat();
-            } else if (next.settled || applyRepeat(next.event, next.likelyProfile)) {
+            } else if (next.settled || applyHinted(next, hints) || applyGuessed(next, hints)) {
                 outcomes.add(Status.APPLIED);
                 work.addRepeat();
             } else {
-                applyInFull(next.event, next.keys(slice.keys()));
+                applyInFull(next.event, next.keys());
                 work.addFullEvent();
-                lookAhead.noteFullEvent();
                 if (!takeSteps(workBudget)) {
+                    lookAhead.giveUpLastEvent();
                     return pause();
+                }
+                if (hints != null && decision != null && mayBeRepeat(next.event)) {
+                    hint(next, decision.workspace().handleOfAllEnds());
                 }
             }
             if (work.units() >= workBudget) {
@@ -126,7 +155,7 @@ public final class Rules {
             throw new MalformedException("a batch does not hold as many events as it says");
         }
         Decided decided = result();
-        buffers.giveBack(batch.count() - firstEvent, decision != null);
+        buffers.giveBack(decision != null);
         return decided;
     }
 
@@ -154,9 +183,47 @@ public final class Rules {
         return new Decided(firstPosition, built.count(), work.units(), built, buffers.changes.toBytes());
     }
 
+    private boolean applyHinted(Scouted link, @Nullable Hints hints) {
+        // One that was new a moment ago may have got its hint from an earlier event of the same window.
+        if (hints == null || link.likelyProfile != Slice.NO_HANDLE || !mayBeRepeat(link.event)) {
+            return false;
+        }
+        long profileKey = slice.followHint(link.linkHash);
+        if (profileKey == RecordTable.NO_KEY
+                || !buffers.repeats.applyIfPacked(slice, profileKey, link.event, home.edition())) {
+            return false;
+        }
+        hints.countHit();
+        return true;
+    }
+
+    private boolean applyGuessed(Scouted link, @Nullable Hints hints) {
+        if (!applyRepeat(link.event, link.likelyProfile)) {
+            if (link.likelyProfile != Slice.NO_HANDLE || link.profilesMet > 1) {
+                home.wrongGuesses = Math.min(WRONG_GUESSES_MAX, home.wrongGuesses + REPEATS_PER_WRONG_GUESS);
+            }
+            return false;
+        }
+        home.wrongGuesses = Math.max(0, home.wrongGuesses - 1);
+        if (hints != null) {
+            hints.countMiss();
+            hint(link, link.likelyProfile);
+        }
+        return true;
+    }
+
+    private void hint(Scouted link, long handle) {
+        if (handle != Slice.NO_HANDLE && !Slice.isGiant(handle)) {
+            slice.hint(link.linkHash, handle);
+        }
+    }
+
+    private boolean mayBeRepeat(EventCursor event) {
+        return Repeats.mayBeOne(event) && leftOut == 0;
+    }
+
     private boolean applyRepeat(EventCursor event, long handle) {
-        return Repeats.mayBeOne(event)
-                && leftOut == 0
+        return mayBeRepeat(event)
                 && handle != Slice.NO_HANDLE
                 && buffers.repeats.apply(home.giantsOr(slice, handle), handle, event, home.edition());
     }

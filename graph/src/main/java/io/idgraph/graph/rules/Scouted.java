@@ -1,13 +1,20 @@
 package io.idgraph.graph.rules;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.slice.Slice;
-import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.state.Home;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** An event that the {@link LookAhead} has parsed, and what it has found out about it. Reused. */
 final class Scouted {
+    private static final Hasher64 LINK_HASH = Hashing.komihash5_0();
+    private static final int NO_LEAD = -1;
+
     final EventCursor event = new EventCursor();
 
     /** Whether the event is known to be a repeat whose marks are raised by other means. */
@@ -15,6 +22,17 @@ final class Scouted {
 
     /** The profile in which the event was a likely repeat a moment ago, or {@link Slice#NO_HANDLE}. */
     long likelyProfile;
+
+    /** Of all its identifiers, for {@link Slice#hint}. */
+    long linkHash;
+
+    /** Whether it had a hint a moment ago. */
+    boolean isHinted;
+
+    /** About how many profiles its identifiers were in. */
+    int profilesMet;
+
+    private LookAhead.@Nullable Part part;
 
     /** The key of each identifier. A repeat never needs them. */
     private final long[] keys = new long[Event.IDENTIFIERS_MAX];
@@ -27,26 +45,53 @@ final class Scouted {
     int lead;
 
     /** Must come first for each event. */
-    long hashLead(Keys hashes) {
+    void enter(LookAhead.Part of) {
+        part = of;
+        settled = of.settled() != null && of.settled().get(event.index());
+        likelyProfile = Slice.NO_HANDLE;
+        isHinted = false;
+        profilesMet = 0;
         hashed = false;
+        lead = NO_LEAD;
+    }
+
+    void clear() {
+        part = null;
+        event.clear();
+    }
+
+    Home home() {
+        return Objects.requireNonNull(part).home();
+    }
+
+    Slice slice() {
+        return Objects.requireNonNull(part).slice();
+    }
+
+    void hashLink() {
+        int start = event.identifierOffset(0);
+        linkHash = LINK_HASH.hashBytesToLong(
+                event.array(), start, event.identifierOffset(event.identifierCount()) - start);
+    }
+
+    long leadKey() {
         lead = event.identifierCount() - 1;
         while (lead > 0 && HashedEmails.isAddress(event.array(), event.identifierOffset(lead))) {
             lead--;
         }
-        leadKey = lead < 0 ? 0 : hash(hashes, lead);
+        leadKey = lead == NO_LEAD ? 0 : hash(lead);
         return leadKey;
     }
 
-    long[] keys(Keys hashes) {
-
+    long[] keys() {
         for (int i = 0; !hashed && i < event.identifierCount(); i++) {
-            keys[i] = i == lead ? leadKey : hash(hashes, i);
+            keys[i] = i == lead ? leadKey : hash(i);
         }
         hashed = true;
         return keys;
     }
 
-    private long hash(Keys hashes, int i) {
-        return hashes.identifier(event.array(), event.identifierOffset(i), event.identifierLength(i));
+    private long hash(int i) {
+        return slice().keys().identifier(event.array(), event.identifierOffset(i), event.identifierLength(i));
     }
 }

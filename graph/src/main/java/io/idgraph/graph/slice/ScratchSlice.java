@@ -124,8 +124,8 @@ public final class ScratchSlice extends Slice {
     }
 
     @Override
-    public void patchProfile(long handle, int at, byte[] source, int offset, int length) {
-        profiles.patch(keys().profile(handle), at, source, offset, length);
+    public void patchProfileAt(long profileKey, byte[] head, int length) {
+        profiles.patch(profileKey, 0, head, 0, length);
     }
 
     @Override

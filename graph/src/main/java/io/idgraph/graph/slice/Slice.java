@@ -8,6 +8,7 @@ import io.idgraph.graph.table.Memory;
 import io.idgraph.graph.table.OpHash;
 import io.idgraph.graph.table.PagedTable;
 import io.idgraph.graph.table.Prefetch;
+import io.idgraph.graph.table.Probes;
 import io.idgraph.graph.table.RecordTable;
 import io.idgraph.graph.table.SharedRead;
 import io.idgraph.graph.table.SlotTable;
@@ -37,14 +38,15 @@ public class Slice implements AutoCloseable {
     private final Keys keys;
     private final Memory memory;
     private final RecordTable profiles;
+    private final RecordTable ids;
     private final LongArrayList candidates = new LongArrayList(2);
-    private final ByteWriter idRecord = new ByteWriter(24);
 
     public Slice(Keys keys, Memory memory) {
         this.keys = keys;
         this.memory = memory;
         store = new Store(keys, memory);
         profiles = store.profiles();
+        ids = (RecordTable) store.records(Table.IDS);
     }
 
     /** A giant is too large to decode for each read, so here it is live, and counted so, from the moment it comes. */
@@ -65,6 +67,11 @@ public class Slice implements AutoCloseable {
 
     /** Finds the profiles that may hold an identifier with this key, and returns how many there are. */
     public int candidates(long key) {
+        return candidates(key, candidates);
+    }
+
+    /** The same, into a list of the caller's. */
+    public int candidates(long key, LongArrayList candidates) {
         store.index.getAll(key, candidates);
         if (candidates.size() > 1) {
             long[] distinct = candidates.longStream().sorted().distinct().toArray();
@@ -143,10 +150,23 @@ public class Slice implements AutoCloseable {
     }
 
     /** Overwrites marks in a profile that is not live. */
-    public void patchProfile(long handle, int at, byte[] source, int offset, int length) {
-        long key = keys.profile(handle);
-        store.beforeMarksChange(key);
-        profiles.patch(key, at, source, offset, length);
+    public void patchProfileAt(long profileKey, byte[] head, int length) {
+        store.beforeMarksChange(profileKey);
+        profiles.patch(profileKey, 0, head, 0, length);
+    }
+
+    public final boolean hasHints() {
+        return profiles.hasHints();
+    }
+
+    /** Notes that a link with this hash is a repeat within the profile. */
+    public final void hint(long linkHash, long handle) {
+        profiles.hint(linkHash, keys.profile(handle));
+    }
+
+    /** {@link RecordTable#NO_KEY}, or the key of a profile in which a link with this hash is likely to be a repeat. */
+    public final long followHint(long linkHash) {
+        return profiles.followHint(linkHash);
     }
 
     public void deleteProfile(long handle) {
@@ -154,7 +174,7 @@ public class Slice implements AutoCloseable {
     }
 
     public void putId(long counter, long ownerKey, long ownerAge) {
-        idRecord.resize(0);
+        ByteWriter idRecord = new ByteWriter(24);
         Mutations.writeKey(idRecord, ownerKey);
         idRecord.varint(ownerAge);
         if (ProfileIds.seriesOf(counter) != 0) {
@@ -260,16 +280,11 @@ public class Slice implements AutoCloseable {
 
     /** Loads the index entries of these identifier keys, and the profiles they lead to, into the processor's cache. */
     public void touch(long[] indexKeys, int count) {
-        touch(indexKeys, count, store.keysToTouch());
-    }
-
-    /** Also gives, for each key, one of its candidates or {@link #NO_HANDLE}. Which one is not defined. */
-    public void touch(long[] indexKeys, int count, long[] handles) {
-        store.index.get(indexKeys, count, handles);
         long[] profileKeys = store.keysToTouch();
+        store.index.get(indexKeys, count, profileKeys);
         int found = 0;
         for (int i = 0; i < count; i++) {
-            long handle = handles[i];
+            long handle = profileKeys[i];
             profileKeys[found] = keys.profile(handle);
             found += handle == NO_HANDLE ? 0 : 1;
         }
@@ -279,6 +294,32 @@ public class Slice implements AutoCloseable {
     /** Loads what one table has under these keys into the processor's cache. */
     public void touch(Table table, long[] tableKeys, int count) {
         store.touch(table, tableKeys, count);
+    }
+
+    /** The same for one key among those of many slices, if there is room. It is not for the lookup table. */
+    public final void addProbe(Probes probes, Table table, long key) {
+        if (probes.isFull()) {
+            return;
+        }
+        if (table == Table.INDEX) {
+            probes.add(store.index, key);
+        } else {
+            probes.add(table == Table.PROFILES ? profiles : (RecordTable) store.records(table), key);
+        }
+    }
+
+    /** Loads the objects that a repeat goes through. See {@link Prefetch}. */
+    public final long prefetch(int depth) {
+        return depth == 0 ? Prefetch.of(store) + Prefetch.of(ids) : store.prefetch() + profiles.prefetch(0);
+    }
+
+    /** The same for any other link. */
+    public final long prefetchTables() {
+        return keys.prefetch()
+                + store.index.size()
+                + profiles.prefetch(1)
+                + ids.prefetch(0)
+                + Prefetch.of(store.records(Table.IDS));
     }
 
     /** Writes the mutations that would restore what a table has under this key. */
@@ -318,11 +359,11 @@ public class Slice implements AutoCloseable {
     }
 
     public void watch(WriteWatcher watcher) {
-        store.watchers.add(watcher);
+        store.watch(watcher);
     }
 
     public void unwatch(WriteWatcher watcher) {
-        store.watchers.remove(watcher);
+        store.unwatch(watcher);
     }
 
     /** The number of index entries, profiles or IDs, or of distinct keys of pairs or ops. */

@@ -45,7 +45,7 @@ final class SliceScan implements Scan, WriteWatcher {
         this.store = store;
         ready = new Spool(memory);
         this.memory = memory;
-        store.watchers.add(this);
+        store.watch(this);
     }
 
     @Override
@@ -91,7 +91,7 @@ final class SliceScan implements Scan, WriteWatcher {
     @Override
     public void close() {
         cutShort = true;
-        store.watchers.remove(this);
+        store.unwatch(this);
         ready.clear();
         IntStream.range(0, TABLES.length).forEach(this::forgetDone);
     }

@@ -15,24 +15,26 @@ import io.idgraph.graph.table.SlotTable;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A slice's tables, by key, with the watchers that must hear of each write first. */
 final class Store {
     private static final int KEYS_PER_STEP = 1 << 14;
     private static final int ALWAYS_CACHED_KEYS = 256;
+    private static final WriteWatcher[] NO_WATCHERS = {};
 
     // A spread tenant's lookups read only the lookup table, so they can go on while the profiles are written.
     final SequenceLock profilesLock = new SequenceLock();
     final SequenceLock lookupTableLock = new SequenceLock();
 
     final SlotTable index;
-    final List<WriteWatcher> watchers = new ArrayList<>(0);
+
+    /** Replaced at each change, so that all idle slices share one array, which is then in the cache. */
+    private WriteWatcher[] watchers = NO_WATCHERS;
 
     private final Keys keys;
     private final long[] keysToTouch = new long[Prefetch.KEYS_MAX];
@@ -232,21 +234,35 @@ final class Store {
         return keysToTouch;
     }
 
+    void watch(WriteWatcher watcher) {
+        watchers = Stream.concat(Stream.of(watchers), Stream.of(watcher)).toArray(WriteWatcher[]::new);
+    }
+
+    void unwatch(WriteWatcher watcher) {
+        WriteWatcher[] others =
+                Stream.of(watchers).filter(other -> !other.equals(watcher)).toArray(WriteWatcher[]::new);
+        watchers = others.length == 0 ? NO_WATCHERS : others;
+    }
+
+    int prefetch() {
+        return watchers.length + Prefetch.of(index);
+    }
+
     void beforeWrite(Table table, long key) {
-        for (int i = watchers.size() - 1; i >= 0; i--) { // Backwards, so that a watcher may remove itself.
-            watchers.get(i).beforeWrite(table, key);
+        for (int i = watchers.length - 1; i >= 0; i--) { // Backwards, so that a watcher may remove itself.
+            watchers[i].beforeWrite(table, key);
         }
     }
 
     void beforeMarksChange(long profileKey) {
-        for (int i = watchers.size() - 1; i >= 0; i--) {
-            watchers.get(i).beforeMarksChange(profileKey);
+        for (int i = watchers.length - 1; i >= 0; i--) {
+            watchers[i].beforeMarksChange(profileKey);
         }
     }
 
     void clear() {
-        List.copyOf(watchers).forEach(WriteWatcher::sliceClosed);
-        watchers.clear();
+        Stream.of(watchers).forEach(WriteWatcher::sliceClosed);
+        watchers = NO_WATCHERS;
         index.clear();
         for (Records table : records) {
             table.clear();

@@ -40,6 +40,9 @@ public final class Blocklist {
     private final BitSet suspected = new BitSet(0);
     private final BitSet mayBeACustomers = new BitSet(0);
 
+    /** Asked for every new identifier, and a cache miss away in the list. */
+    private boolean isEmpty = true;
+
     Blocklist(Keys keys) {
         identifiers = new IdentifierList(keys, 0, 0);
         addresses = new IdentifierList(keys, 0, 0);
@@ -71,8 +74,12 @@ public final class Blocklist {
         return suspected.stream().limit(most).mapToObj(this::get).toList();
     }
 
+    boolean isEmpty() {
+        return isEmpty;
+    }
+
     public boolean isBlocked(byte[] array, int offset, int length) {
-        int number = identifiers.indexOf(array, offset, length);
+        int number = isEmpty ? IdentifierList.ABSENT : identifiers.indexOf(array, offset, length);
         return number != IdentifierList.ABSENT && blocked.get(number);
     }
 
@@ -167,7 +174,7 @@ public final class Blocklist {
 
     /** Lists an email by its address from now on, if it is listed at all. */
     public void learnAddress(byte[] array, int offset, int length) {
-        int number = identifiers.indexOf(array, offset, length);
+        int number = isEmpty ? IdentifierList.ABSENT : identifiers.indexOf(array, offset, length);
         if (number != IdentifierList.ABSENT && get(number).kind() != Kind.EMAIL) {
             addresses.add(array, offset, length);
         }
@@ -253,6 +260,7 @@ public final class Blocklist {
     private int add(Identifier identifier) {
         blockPositions.add(0);
         blockTimes.add(0);
+        isEmpty = false;
         return identifiers.add(identifier.packed(), 0, identifier.packed().length);
     }
 }

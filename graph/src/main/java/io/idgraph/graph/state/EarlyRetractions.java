@@ -13,12 +13,16 @@ public final class EarlyRetractions {
 
     private BitSet keys = new BitSet(0);
 
+    /** Asked for every new pair, and a cache miss away in the set. */
+    private boolean isEmpty = true;
+
     public void add(long pairKey) {
         keys.set((int) (pairKey % BITS));
+        isEmpty = false;
     }
 
     public boolean isEmpty() {
-        return keys.isEmpty();
+        return isEmpty;
     }
 
     public boolean mayContain(long pairKey) {
@@ -31,5 +35,6 @@ public final class EarlyRetractions {
 
     void restore(ByteReader in) {
         keys = BitSet.valueOf(in.blob());
+        isEmpty = keys.isEmpty();
     }
 }

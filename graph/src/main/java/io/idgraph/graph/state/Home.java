@@ -13,6 +13,7 @@ import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.graph.table.Prefetch;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
@@ -39,7 +40,9 @@ public final class Home implements AutoCloseable {
     }
 
     private static final int BLOCKLIST_ENTRIES_PER_CHUNK = 4096;
+    private static final Limits DEFAULT_LIMITS = new Limits(Policy.DEFAULT);
 
+    private final Keys keys;
     private final Counters counters = new Counters();
     private final EarlyRetractions earlyRetractions = new EarlyRetractions();
 
@@ -49,6 +52,9 @@ public final class Home implements AutoCloseable {
 
     /** Never stored: about how many records of pairs the last events used, as a hint for prefetching. */
     public int pairsUsed;
+
+    /** Never stored: above 0 while links that looked like repeats to the look-ahead are often none. */
+    public int wrongGuesses;
 
     private final Slice giants;
     private final Blocklist blocklist;
@@ -62,10 +68,15 @@ public final class Home implements AutoCloseable {
     private LookupCoverage lookupCoverage = LookupCoverage.NONE;
     private Horizons horizons = Horizons.NONE;
     private Policy policy = Policy.DEFAULT;
-    private Limits limits = new Limits(policy);
+    private Limits limits = DEFAULT_LIMITS;
+
+    /** Asked for every batch, and a cache miss away in the policy. */
+    private Edition edition = policy.edition();
+
     private boolean hasOwnPolicy;
 
     public Home(Keys keys, Memory memory) {
+        this.keys = keys;
         giants = Slice.forGiants(keys, memory);
         blocklist = new Blocklist(keys);
         erasures = new Erasures(giants, counters, blocklist);
@@ -73,7 +84,7 @@ public final class Home implements AutoCloseable {
     }
 
     public Keys keys() {
-        return giants.keys();
+        return keys;
     }
 
     /** The position of the newest entry in the tenant's log; 0 before the first. */
@@ -110,6 +121,25 @@ public final class Home implements AutoCloseable {
 
     public Counters counters() {
         return counters;
+    }
+
+    /** Loads what every event reads. See {@link Prefetch}. */
+    public long prefetch(int depth) {
+        return depth == 0
+                ? pairsUsed + Prefetch.of(paused) + Prefetch.of(edition)
+                : counters.position + counters.highestBar + counters.comingHandle(0);
+    }
+
+    /** The same for a new link. */
+    public long prefetchForNewLinks() {
+        return largestProfiles.prefetch()
+                + busiestHubs.prefetch()
+                + giantLine.size()
+                + limits.prefetch()
+                + policy.maxProfileSize()
+                + (earlyRetractions.isEmpty() ? 0 : 1)
+                + (blocklist.isEmpty() ? 0 : 1)
+                + (erasures.isEmpty() ? 0 : 1);
     }
 
     public EarlyRetractions earlyRetractions() {
@@ -155,7 +185,7 @@ public final class Home implements AutoCloseable {
     }
 
     public Edition edition() {
-        return policy.edition();
+        return edition;
     }
 
     public Counts counts() {
@@ -370,8 +400,11 @@ public final class Home implements AutoCloseable {
 
     private void setPolicy(Policy newPolicy) {
         hasOwnPolicy = true;
-        policy = newPolicy;
-        limits = new Limits(newPolicy);
+        // Tenants that share an object find it in the cache.
+        boolean isDefault = newPolicy.equals(Policy.DEFAULT);
+        policy = isDefault ? Policy.DEFAULT : newPolicy;
+        limits = isDefault ? DEFAULT_LIMITS : new Limits(newPolicy);
+        edition = newPolicy.edition();
     }
 
     private byte[] summary() {

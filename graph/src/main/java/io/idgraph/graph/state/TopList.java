@@ -3,8 +3,9 @@ package io.idgraph.graph.state;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The few things with the highest counts. Listed counts are exact. But something pushed off the list comes back only
@@ -26,8 +27,12 @@ public final class TopList {
     private static final int SHOWN = 20;
     private static final int LOWEST_COUNT = 2;
 
-    /** Highest count first; of equal counts, the one that got there first. */
-    private final List<Entry> entries = new ArrayList<>(0);
+    // Highest count first; of equal counts, the one that got there first. As objects, a search would miss the cache for
+    // each.
+    private long[] keys = {};
+    private long[] counts = {};
+    private Identifier[] identifiers = {};
+    private int size;
 
     private long floor = LOWEST_COUNT;
 
@@ -35,11 +40,11 @@ public final class TopList {
     private long highestUnlisted;
 
     public List<Entry> all() {
-        return List.copyOf(entries);
+        return first(size);
     }
 
     public List<Entry> highest() {
-        return List.copyOf(entries.subList(0, Math.min(SHOWN, entries.size())));
+        return first(Math.min(SHOWN, size));
     }
 
     /** Whether something that is not listed would be with this count. A listed count that rises always passes. */
@@ -47,41 +52,51 @@ public final class TopList {
         return count >= floor;
     }
 
+    long prefetch() {
+        return floor;
+    }
+
     /** A listed count may only rise; to lower one, remove it first. */
     public void put(Entry entry) {
-        int place = placeOf(entry.key);
-        if (place < 0) {
-            place = entries.size();
-            entries.add(entry);
+        int from = placeOf(entry.key);
+        if (from < 0) {
+            from = size++;
+            makeRoom();
         }
-        for (; place > 0 && entries.get(place - 1).count < entry.count; place--) {
-            entries.set(place, entries.get(place - 1));
+        int to = from;
+        while (to > 0 && counts[to - 1] < entry.count) {
+            to--;
         }
-        entries.set(place, entry);
-        if (entries.size() > KEPT) {
-            entries.removeLast();
+        shift(to, to + 1, from - to);
+        set(to, entry);
+        if (size > KEPT) {
+            dropLast();
         }
         updateFloor();
     }
 
     /** Shows another identifier for something, if it is listed. */
     public void rename(long key, Identifier identifier) {
-        entries.replaceAll(entry -> entry.key == key ? new Entry(key, entry.count, identifier) : entry);
+        int place = placeOf(key);
+        if (place >= 0) {
+            identifiers[place] = identifier;
+        }
     }
 
     /** Takes something off the list if it is there. Its count, or a higher one, spares most calls the search. */
     public void remove(long key, long count) {
         int place = count + 1 >= floor ? placeOf(key) : -1;
         if (place >= 0) {
-            highestUnlisted = Math.max(highestUnlisted, entries.size() < KEPT ? 0 : floor - 1);
-            entries.remove(place);
+            highestUnlisted = Math.max(highestUnlisted, size < KEPT ? 0 : floor - 1);
+            shift(place + 1, place, size - place - 1);
+            dropLast();
             updateFloor();
         }
     }
 
     /** Whether something that is not listed may belong among the {@link #highest}. */
     boolean mayLackAny() {
-        return highestUnlisted > (entries.size() < SHOWN ? 0 : entries.get(SHOWN - 1).count);
+        return highestUnlisted > (size < SHOWN ? 0 : counts[SHOWN - 1]);
     }
 
     long highestUnlisted() {
@@ -93,17 +108,52 @@ public final class TopList {
     }
 
     void writeTo(ByteWriter out) {
-        out.list(entries, Entry::writeTo);
+        out.list(all(), Entry::writeTo);
     }
 
     void restore(ByteReader in) {
-        entries.addAll(in.list(Entry::read));
+        for (Entry entry : in.list(Entry::read)) {
+            size++;
+            makeRoom();
+            set(size - 1, entry);
+        }
         updateFloor();
     }
 
+    private List<Entry> first(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(place -> new Entry(keys[place], counts[place], identifiers[place]))
+                .toList();
+    }
+
+    private void makeRoom() {
+        if (size > keys.length) {
+            keys = Arrays.copyOf(keys, Math.max(size, Math.min(2 * size, KEPT + 1)));
+            counts = Arrays.copyOf(counts, keys.length);
+            identifiers = Arrays.copyOf(identifiers, keys.length);
+        }
+    }
+
+    private void set(int place, Entry entry) {
+        keys[place] = entry.key;
+        counts[place] = entry.count;
+        identifiers[place] = entry.identifier;
+    }
+
+    private void shift(int from, int to, int length) {
+        System.arraycopy(keys, from, keys, to, length);
+        System.arraycopy(counts, from, counts, to, length);
+        System.arraycopy(identifiers, from, identifiers, to, length);
+    }
+
+    @SuppressWarnings("NullAway")
+    private void dropLast() {
+        identifiers[--size] = null;
+    }
+
     private int placeOf(long key) {
-        for (int place = 0; place < entries.size(); place++) {
-            if (entries.get(place).key == key) {
+        for (int place = 0; place < size; place++) {
+            if (keys[place] == key) {
                 return place;
             }
         }
@@ -111,6 +161,6 @@ public final class TopList {
     }
 
     private void updateFloor() {
-        floor = entries.size() < KEPT ? LOWEST_COUNT : entries.getLast().count + 1;
+        floor = size < KEPT ? LOWEST_COUNT : counts[size - 1] + 1;
     }
 }

@@ -10,6 +10,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 final class Cells {
     static final int LARGEST_BYTES = 2048;
 
+    /** These low bits of a cell's first word are clear once it is freed, since {@link Hints} may still lead there. */
+    static final int USE_BITS = 16;
+
+    private static final long NO_HOLE = 0;
+
     private static final int STEP_BITS = 4;
 
     /** Most holes are taken again soon, which saves a move and the cache miss of finding the moved record's slot. */
@@ -19,13 +24,21 @@ final class Cells {
         void moved(long from, long to);
     }
 
+    /** Where the last record went that outgrew this size, as a guess for the next. */
+    Cells successor = this;
+
     private final int cellBytes;
-    private final LongArrayList holes = new LongArrayList(0);
     private final Memory memory;
     private final LongArrayList blocks = new LongArrayList(2);
     private int lastBlockBytes;
     private int usedInLastBlock;
+    private long lastBlock;
     private long bytes;
+
+    /** Each has the address of the next in its first word. */
+    private long firstHole = NO_HOLE;
+
+    private int holes;
 
     Cells(Memory memory, int recordBytes) {
         this.memory = memory;
@@ -43,13 +56,26 @@ final class Cells {
         return bytes;
     }
 
+    static boolean isInUse(long firstWord) {
+        return (firstWord & ((1 << USE_BITS) - 1)) != 0;
+    }
+
+    /** Loads the cell that {@link #take} will give. */
+    int prefetchNext() {
+        long cell = holes > 0 ? firstHole : lastBlock + usedInLastBlock;
+        return cell == 0
+                ? 0
+                : Prefetch.twoLines(cell) + Prefetch.twoLines(cell + Math.min(cellBytes / 2, Prefetch.REACH_BYTES / 2));
+    }
+
     long take() {
-        if (!holes.isEmpty()) {
-            return holes.popLong();
+        if (holes > 0) {
+            return takeHole();
         }
         if (usedInLastBlock + cellBytes > lastBlockBytes) {
             lastBlockBytes = blockBytes(blocks.size());
-            blocks.add(memory.allocate(lastBlockBytes));
+            lastBlock = memory.allocate(lastBlockBytes);
+            blocks.add(lastBlock);
             bytes += lastBlockBytes;
             usedInLastBlock = 0;
         }
@@ -58,15 +84,19 @@ final class Cells {
     }
 
     void free(long cell, MoveListener listener) {
-        holes.add(cell);
-        if (holes.size() <= HOLES_MAX) {
+        if (holes < HOLES_MAX) {
+            addHole(cell);
             return;
         }
         long top = top();
-        if (!holes.rem(top)) {
-            Native.copy(top, holes.popLong(), cellBytes);
+        if (!isInUse(Native.getLong(top))) {
+            removeHole(top);
+            addHole(cell);
+        } else if (top != cell) {
+            Native.copy(top, cell, cellBytes);
             listener.moved(top, cell);
         }
+        Native.putLong(top, 0);
         usedInLastBlock -= cellBytes;
         if (usedInLastBlock == 0) {
             freeLastBlock();
@@ -74,19 +104,52 @@ final class Cells {
     }
 
     void clear() {
-        holes.clear();
+        firstHole = NO_HOLE;
+        holes = 0;
         while (!blocks.isEmpty()) {
             freeLastBlock();
         }
     }
 
+    private void addHole(long cell) {
+        Native.putLong(cell, firstHole << USE_BITS);
+        firstHole = cell;
+        holes++;
+    }
+
+    private long takeHole() {
+        long hole = firstHole;
+        firstHole = holeAfter(hole);
+        holes--;
+        return hole;
+    }
+
+    private void removeHole(long hole) {
+        if (hole == firstHole) {
+            takeHole();
+            return;
+        }
+        long before = firstHole;
+        while (holeAfter(before) != hole) {
+            before = holeAfter(before);
+        }
+        Native.putLong(before, Native.getLong(hole));
+        holes--;
+    }
+
+    private static long holeAfter(long hole) {
+        return Native.getLong(hole) >>> USE_BITS;
+    }
+
     private long top() {
-        return blocks.topLong() + usedInLastBlock - cellBytes;
+        return lastBlock + usedInLastBlock - cellBytes;
     }
 
     private void freeLastBlock() {
+        memory.hints().blockFreed(lastBlock, lastBlockBytes);
         memory.free(blocks.popLong(), lastBlockBytes);
         bytes -= lastBlockBytes;
+        lastBlock = blocks.isEmpty() ? 0 : blocks.topLong();
         lastBlockBytes = blocks.isEmpty() ? 0 : blockBytes(blocks.size() - 1);
         usedInLastBlock = lastBlockBytes - lastBlockBytes % cellBytes;
     }

@@ -60,6 +60,11 @@ public final class Keys {
         return seed;
     }
 
+    /** See {@link Prefetch}. */
+    public long prefetch() {
+        return idSalt + shortHash.getHashBitSize();
+    }
+
     /** An address has the key of its hash, if the two are one identifier. */
     public long identifier(byte[] packed, int offset, int length) {
         if (Fingerprint.isAt(packed, offset)) {

@@ -17,6 +17,8 @@ public final class Memory {
     static final int BLOCK_SIZES = 7;
     public static final int PAGE_BYTES = SMALLEST_BLOCK_BYTES << (BLOCK_SIZES - 1);
 
+    static final int PAGE_BITS = Integer.numberOfTrailingZeros(PAGE_BYTES);
+
     private static final int FIRST_CHUNK_BYTES = 64 << 10;
     private static final int LARGEST_CHUNK_BYTES = 64 << 20;
     /** Well below the half of the heap at which writes are refused. */
@@ -30,6 +32,7 @@ public final class Memory {
     final SequenceLock unshared = new SequenceLock();
 
     private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
+    private final Hints hints = new Hints(this);
     private final long spareBelowBytes;
     private long nextPage;
     private long chunkEnd;
@@ -47,6 +50,10 @@ public final class Memory {
     public Memory(long spareBelowBytes) {
         this.spareBelowBytes = spareBelowBytes;
         Arrays.setAll(freeBlocks, _ -> new LongArrayList());
+    }
+
+    public Hints hints() {
+        return hints;
     }
 
     /** What the tables hold now, including the large records that they keep on the Java heap. */

@@ -86,6 +86,10 @@ final class Native {
         MemorySegment.copy(ALL, from, ALL, to, length);
     }
 
+    static void zero(long address, int length) {
+        ALL.asSlice(address, length).fill((byte) 0);
+    }
+
     private static MethodHandle function(String name, FunctionDescriptor descriptor) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);

@@ -1,8 +1,14 @@
 package io.idgraph.graph.table;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Waits for many cache misses at once. Java has no prefetch instruction, but the processor overlaps the loads of a
  * loop that does nothing else.
+ *
+ * <p>Objects that many tenants each have one of offer a method {@code prefetch}. It returns a meaningless sum of fields
+ * from each end of the object, which may lie in two cache lines. One that takes a depth loads the objects that are that
+ * many pointers away, so that a loop need wait for only one miss in a row.
  */
 public final class Prefetch {
     public static final int KEYS_MAX = 64;
@@ -15,6 +21,11 @@ public final class Prefetch {
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
     private int sum;
+
+    /** Makes a field that is a reference count in a sum, without following it. */
+    public static int of(@Nullable Object field) {
+        return field == null ? 0 : 1;
+    }
 
     /** Two cache lines from each address: a record's start, or a group and the next, where its overflow goes. */
     void loadTwoLines(int count) {
@@ -34,7 +45,16 @@ public final class Prefetch {
         sum = loaded;
     }
 
-    private static int twoLines(long address) {
+    static int twoLines(long address) {
         return Native.getInt(address) + Native.getInt(address + Native.CACHE_LINE_BYTES);
+    }
+
+    /** What follows {@link #twoLines} in a record of up to seven. A shorter one has its last line loaded again. */
+    static int laterLines(long address, long lastByte) {
+        return Native.getByte(Math.min(address + 2 * Native.CACHE_LINE_BYTES, lastByte))
+                + Native.getByte(Math.min(address + 3 * Native.CACHE_LINE_BYTES, lastByte))
+                + Native.getByte(Math.min(address + 4 * Native.CACHE_LINE_BYTES, lastByte))
+                + Native.getByte(Math.min(address + 5 * Native.CACHE_LINE_BYTES, lastByte))
+                + Native.getByte(lastByte);
     }
 }

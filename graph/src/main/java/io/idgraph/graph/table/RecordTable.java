@@ -16,14 +16,17 @@ import org.jspecify.annotations.Nullable;
  * heap.
  */
 public final class RecordTable implements Records {
+    public static final long NO_KEY = -1;
+
     private static final int HEADER_BYTES = Long.BYTES;
     private static final int LENGTH_BITS = Long.SIZE - Keys.BITS;
+
+    /** Added to the length, so that even an empty record is one that {@link Cells#isInUse}. */
+    private static final int IN_USE = 1 << (Cells.USE_BITS - 1);
+
     private static final int ALIGNMENT_BITS = 2;
     private static final long ON_HEAP = 0;
     private static final int HEAP_OVERHEAD_BYTES = 64;
-    private static final int FEW_RECORDS = 2048;
-    private static final int RECENT_KEYS = 512;
-    private static final long NO_KEY = -1;
 
     private record Packed(byte[] content) implements LargeRecord {
         @Override
@@ -40,15 +43,22 @@ public final class RecordTable implements Records {
     /** Remembers the size that was counted, since a live record can change. */
     private record Counted(LargeRecord record, long bytes) {}
 
+    final SlotTable slots;
+
+    /** By which {@link Hints} knows it, from its first hint until it is cleared. */
+    int hintNumber = Hints.NONE;
+
     private final Memory memory;
     private final SequenceLock lock;
-    private final SlotTable slots;
     private final Long2ObjectOpenHashMap<Counted> large = new Long2ObjectOpenHashMap<>(0);
     private final Cells.MoveListener onMove = this::followMove;
     private @Nullable Cells[] cellsBySize = new Cells[0];
-    /** Keys used lately, each followed by its slot's value. An event looks up the same record several times. */
-    private long[] recent = {};
 
+    // The key used last and its slot's value. An event looks up the same record several times.
+    private long recentKey = NO_KEY;
+    private long recentValue;
+
+    private @Nullable Cells cellsOfNewest;
     private long heapBytes;
 
     public RecordTable(Memory memory) {
@@ -59,7 +69,6 @@ public final class RecordTable implements Records {
         this.memory = memory;
         this.lock = lock;
         slots = new SlotTable(memory, lock);
-        forgetAll(1);
     }
 
     /** Whether a record of this length is too large for a cell. */
@@ -135,7 +144,7 @@ public final class RecordTable implements Records {
 
     /** The object that was put under this key, or null if the record is absent or is plain bytes. */
     public @Nullable LargeRecord live(long key) {
-        Counted counted = large.isEmpty() ? null : large.get(key);
+        Counted counted = heapBytes == 0 ? null : large.get(key);
         return counted == null || counted.record instanceof Packed ? null : counted.record;
     }
 
@@ -153,10 +162,16 @@ public final class RecordTable implements Records {
         }
         long old = valueOf(key);
         Cells cells = cellsFor(recordBytes);
-        boolean fits = old > ON_HEAP && cellsAt(old << ALIGNMENT_BITS) == cells;
+        Cells before = old > ON_HEAP ? cellsAt(cellOf(old)) : null;
+        boolean fits = cells.equals(before);
+        if (before == null) {
+            cellsOfNewest = cells;
+        } else if (!fits) {
+            before.successor = cells;
+        }
         long cell = fits ? old << ALIGNMENT_BITS : cells.take();
         lock.beforeWrite();
-        Native.putLong(cell, key << LENGTH_BITS | length);
+        Native.putLong(cell, key << LENGTH_BITS | IN_USE | length);
         Native.write(cell + HEADER_BYTES, source, offset, length);
         if (!fits) {
             repoint(key, old, cell >>> ALIGNMENT_BITS);
@@ -185,6 +200,56 @@ public final class RecordTable implements Records {
         } else {
             throw new IllegalStateException("no packed record to patch");
         }
+    }
+
+    public boolean hasHints() {
+        return hintNumber != Hints.NONE;
+    }
+
+    /** Lets {@link #followHint} find the record by this hash, for a while. */
+    public void hint(long hash, long key) {
+        long value = valueOf(key);
+        if (value > ON_HEAP) {
+            hintNumber = hasHints() ? hintNumber : memory.hints().join();
+            memory.hints().put(hintNumber, hash, key, cellOf(value));
+        }
+    }
+
+    /** {@link #NO_KEY}, or the key of some record, most likely the one with this hint. Using it next takes no search. */
+    public long followHint(long hash) {
+        long cell = hasHints() ? memory.hints().find(hintNumber, hash) : Hints.NONE;
+        if (cell == Hints.NONE) {
+            return NO_KEY;
+        }
+        remember(keyIn(Native.getLong(cell)), cell >>> ALIGNMENT_BITS);
+        return recentKey;
+    }
+
+    /** See {@link Prefetch}. */
+    public long prefetch(int depth) {
+        return depth == 0
+                ? hintNumber + Prefetch.of(cellsOfNewest)
+                : slots.size() + cellsBySize.length + lock.prefetch();
+    }
+
+    /** Those of the record with this slot's value, or for an absent one those that it is likely to get. */
+    @Nullable
+    Cells likelyCells(long slotValue) {
+        return slotValue > ON_HEAP
+                ? cellsBySize[Cells.sizeClassOf(HEADER_BYTES + lengthAt(cellOf(slotValue)))]
+                : cellsOfNewest;
+    }
+
+    static long cellOf(long slotValue) {
+        return slotValue << ALIGNMENT_BITS;
+    }
+
+    static long keyIn(long header) {
+        return header >>> LENGTH_BITS;
+    }
+
+    static long lastByteOf(long cell) {
+        return cell + HEADER_BYTES + lengthAt(cell) - 1;
     }
 
     @Override
@@ -218,7 +283,6 @@ public final class RecordTable implements Records {
         int found = 0;
         for (int i = 0; i < count; i++) {
             long value = cells[i];
-            remember(keys[i], value);
             cells[found] = value << ALIGNMENT_BITS;
             found += value > ON_HEAP ? 1 : 0;
         }
@@ -228,7 +292,11 @@ public final class RecordTable implements Records {
     @Override
     public void clear() {
         slots.clear();
-        forgetAll(1);
+        recentKey = NO_KEY;
+        if (hasHints()) {
+            hintNumber = Hints.NONE;
+            memory.hints().leave();
+        }
         for (Cells cells : cellsBySize) {
             if (cells != null) {
                 cells.clear();
@@ -242,9 +310,7 @@ public final class RecordTable implements Records {
         remember(key, value);
         if (old == SlotTable.ABSENT) {
             slots.add(key, value);
-            if (slots.size() > FEW_RECORDS && recent.length < 2 * RECENT_KEYS) {
-                forgetAll(RECENT_KEYS);
-            }
+
         } else {
             slots.replace(key, old, value);
             release(key, old);
@@ -261,32 +327,21 @@ public final class RecordTable implements Records {
     }
 
     private void followMove(long from, long to) {
-        long key = Native.getLong(to) >>> LENGTH_BITS;
+        long key = keyIn(Native.getLong(to));
         slots.replace(key, from >>> ALIGNMENT_BITS, to >>> ALIGNMENT_BITS);
         remember(key, to >>> ALIGNMENT_BITS);
     }
 
     private long valueOf(long key) {
-        int at = recentIndex(key);
-        if (recent[at] != key) {
+        if (recentKey != key) {
             remember(key, slots.get(key));
         }
-        return recent[at + 1];
+        return recentValue;
     }
 
     private void remember(long key, long value) {
-        int at = recentIndex(key);
-        recent[at] = key;
-        recent[at + 1] = value;
-    }
-
-    private int recentIndex(long key) {
-        return (int) key & (recent.length - 2);
-    }
-
-    private void forgetAll(int roomForKeys) {
-        recent = new long[2 * roomForKeys];
-        Arrays.fill(recent, NO_KEY);
+        recentKey = key;
+        recentValue = value;
     }
 
     private Cells cellsAt(long cell) {
@@ -316,6 +371,6 @@ public final class RecordTable implements Records {
     }
 
     private static int lengthAt(long cell) {
-        return Native.getInt(cell) & ((1 << LENGTH_BITS) - 1);
+        return Native.getInt(cell) & (IN_USE - 1);
     }
 }

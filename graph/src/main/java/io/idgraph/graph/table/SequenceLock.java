@@ -31,6 +31,10 @@ public final class SequenceLock {
         }
     }
 
+    long prefetch() {
+        return count;
+    }
+
     /** Whether all that this thread has read so far was as it had been at the stamp. */
     boolean holds(long stamp) {
         VarHandle.acquireFence();

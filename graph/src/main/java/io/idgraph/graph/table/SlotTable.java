@@ -197,6 +197,15 @@ public final class SlotTable {
         }
     }
 
+    int prefetchSegment(long key) {
+        return size == 0 ? 0 : segmentOf(key).depth;
+    }
+
+    /** Where a search for the key begins, unless the table is empty. */
+    long homeAddress(long key) {
+        return size == 0 ? 0 : segmentOf(key).homeAddress(key);
+    }
+
     private long[] loadHomes(long[] keys, int count) {
         long[] homes = memory.prefetch.addresses;
         for (int i = 0; i < count; i++) {

@@ -222,7 +222,7 @@ class SliceTest {
                 case 6 -> target.deleteProfile(n);
                 case 7 -> {
                     if (target.contains(Table.PROFILES, keys.profile(n))) {
-                        target.patchProfile(n, 0, bytes, 0, 1);
+                        target.patchProfileAt(target.keys().profile(n), bytes, 1);
                     }
                 }
                 case 8 -> target.putId(n, key, i);

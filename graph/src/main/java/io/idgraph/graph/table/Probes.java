@@ -1,0 +1,182 @@
+package io.idgraph.graph.table;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks up many keys at once, each in a table of its own, and leaves what they lead to in the processor's cache. Each
+ * loop follows only a pointer or two, so that the misses of all the keys overlap. See {@link Prefetch}.
+ */
+public final class Probes {
+    private final SlotTable[] tables;
+    private final RecordTable[] recordTables;
+    private final long[] keys;
+    private final long[] values;
+    private final long[] addresses;
+    private final long[] cells;
+    private int count;
+    private int mostUsed;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+    private int sum;
+
+    public Probes(int capacity) {
+        tables = new SlotTable[capacity];
+        recordTables = new RecordTable[capacity];
+        keys = new long[capacity];
+        values = new long[capacity];
+        addresses = new long[capacity];
+        cells = new long[capacity];
+    }
+
+    public int count() {
+        return count;
+    }
+
+    public boolean isFull() {
+        return count == keys.length;
+    }
+
+    public void add(SlotTable table, long key) {
+        tables[count] = table;
+        keys[count++] = key;
+    }
+
+    /** For {@link #loadHinted}, a hash takes the place of the key. */
+    public void add(RecordTable table, long key) {
+        recordTables[count] = table;
+        keys[count++] = key;
+    }
+
+    /** What the last load found for the key that was added in this place, or {@link SlotTable#ABSENT}. */
+    public long value(int probe) {
+        return values[probe];
+    }
+
+    /** For keys of slot tables. */
+    public void loadValues() {
+        loadValues(take());
+    }
+
+    /** For keys of record tables. */
+    public void loadRecords() {
+        int probes = take();
+        for (int i = 0; i < probes; i++) {
+            tables[i] = recordTables[i].slots;
+        }
+        loadValues(probes);
+        int found = 0;
+        for (int i = 0; i < probes; i++) {
+            cells[found] = RecordTable.cellOf(values[i]);
+            found += isPositive(values[i]);
+        }
+        loadStarts(cells, found);
+        loadRests(found);
+    }
+
+    /** The same for records that are about to be made or to grow. It also loads the cells that they are likely to take. */
+    public void loadRecordsAndRoom() {
+        var sizes = new @Nullable Cells[count];
+        loadRecords();
+        for (int i = 0; i < sizes.length; i++) {
+            sizes[i] = recordTables[i].likelyCells(values[i]);
+        }
+        for (int i = 0; i < sizes.length; i++) {
+            Cells present = sizes[i];
+            sizes[i] = present != null && values[i] > 0 ? present.successor : present;
+        }
+        int loaded = 0;
+        for (Cells next : sizes) {
+            loaded += next == null ? 0 : next.prefetchNext();
+        }
+        sum = loaded;
+    }
+
+    /** For hashes of record tables that {@link RecordTable#hasHints}. The value of one that has a hint is 0. */
+    public void loadHinted(Hints hints) {
+        int probes = take();
+        for (int i = 0; i < probes; i++) {
+            addresses[i] = hints.lineOf(recordTables[i].hintNumber, keys[i]);
+        }
+        int loaded = 0;
+        for (int i = 0; i < probes; i++) {
+            loaded += Native.getInt(addresses[i]);
+        }
+        int found = 0;
+        for (int i = 0; i < probes; i++) {
+            addresses[i] = Hints.placeIn(addresses[i], keys[i]);
+            values[i] = Hints.cellOf(addresses[i], recordTables[i].hintNumber, keys[i]);
+            cells[found] = values[i];
+            found += isPositive(values[i]);
+        }
+        for (int i = 0; i < found; i++) {
+            loaded += hints.generationOf(cells[i]) + Prefetch.twoLines(cells[i]);
+        }
+        sum = loaded;
+        loadRests(keepCurrent(hints, probes));
+    }
+
+    /** Lets go of the tables. */
+    @SuppressWarnings("NullAway")
+    public void clear() {
+        Arrays.fill(tables, 0, mostUsed, null);
+        Arrays.fill(recordTables, 0, mostUsed, null);
+        count = 0;
+        mostUsed = 0;
+    }
+
+    private int take() {
+        int probes = count;
+        mostUsed = Math.max(mostUsed, probes);
+        count = 0;
+        return probes;
+    }
+
+    private int keepCurrent(Hints hints, int probes) {
+        int kept = 0;
+        for (int i = 0; i < probes; i++) {
+            boolean isCurrent = values[i] != Hints.NONE && hints.isCurrent(addresses[i], values[i]);
+            cells[kept] = values[i];
+            kept += isCurrent ? 1 : 0;
+            values[i] = isCurrent ? 0 : SlotTable.ABSENT;
+        }
+        return kept;
+    }
+
+    private void loadValues(int probes) {
+        int loaded = 0;
+        for (int i = 0; i < probes; i++) {
+            loaded += tables[i].prefetchSegment(keys[i]);
+        }
+        sum = loaded;
+        int homes = 0;
+        for (int i = 0; i < probes; i++) {
+            addresses[homes] = tables[i].homeAddress(keys[i]);
+            homes += tables[i].size() > 0 ? 1 : 0;
+        }
+        loadStarts(addresses, homes);
+        for (int i = 0; i < probes; i++) {
+            values[i] = tables[i].get(keys[i]);
+        }
+    }
+
+    private void loadStarts(long[] starts, int found) {
+        int loaded = 0;
+        for (int i = 0; i < found; i++) {
+            loaded += Prefetch.twoLines(starts[i]);
+        }
+        sum = loaded;
+    }
+
+    private void loadRests(int found) {
+        int loaded = 0;
+        for (int i = 0; i < found; i++) {
+            loaded += Prefetch.laterLines(cells[i], RecordTable.lastByteOf(cells[i]));
+        }
+        sum = loaded;
+    }
+
+    private static int isPositive(long value) {
+        return (int) (-value >>> (Long.SIZE - 1));
+    }
+}
