@@ -6,7 +6,6 @@ import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.state.TenantRef;
-import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Outcomes;
@@ -21,7 +20,6 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,7 +35,6 @@ public final class TenantReplica extends WorkScheduler.Worker {
     /** How far behind an {@code at_least} read may be. The promise is 10 s, less a margin for clocks' rates. */
     public static final long STALE_MILLIS_MAX = 8_000;
 
-    private static final Part[] PARTS = Part.values();
     private static final long WAIT_MILLIS_MAX = 3_000;
 
     /** Events that take no more of the tables can still add a little to the heap. */
@@ -362,55 +359,11 @@ public final class TenantReplica extends WorkScheduler.Worker {
 
     Snapshot snapshot() {
         finishEvent();
-        var progress = new ByteWriter();
-        slice.writeProgress(progress);
-        ownership.writeProgress(progress);
-        slice.writeLeap(progress);
-        ownership.writeAgainstLoss(progress);
-        var running = new ByteWriter();
-        runner.writeProgress(running);
-        List<Snapshot> parts = new ArrayList<>(List.of(
-                Part.PROGRESS.label(Snapshots.of(progress)),
-                Part.ARRIVED.label(slice.arrivedParts().snapshot()),
-                Part.UNAPPLIED.label(slice.unappliedParts().snapshot()),
-                Part.SLICE.label(Snapshots.of(slice.records().scan())),
-                Part.HOME.label(ownership.snapshotHome()),
-                Part.RUNNING.label(Snapshots.of(running))));
-        if (setAsideForGood) {
-            parts.add(Part.SET_ASIDE.label(Snapshots.of(new ByteWriter().string(Objects.requireNonNull(whySetAside)))));
-        }
-        if (stage != StandInStage.NONE) {
-            parts.add(Part.STAGE.label(Snapshots.of(new ByteWriter().constant(stage))));
-        }
-        for (Job job : jobs.all()) {
-            var command = new ByteWriter(job.command.byteSize());
-            job.command.writeTo(command);
-            parts.add(Part.COMMAND.label(Snapshots.of(command)));
-        }
-        return Snapshots.concat(parts);
+        return new TenantChunks(slice, ownership, runner, jobs).snapshot(setAsideForGood ? whySetAside : null, stage);
     }
 
     void restore(ByteReader in) {
-        switch (in.constant(PARTS)) {
-            case PROGRESS -> {
-                slice.readProgress(in);
-                ownership.readProgress(in);
-                if (in.hasMore()) { // Version 1 ends here.
-                    slice.readLeap(in);
-                }
-                if (in.hasMore()) { // Version 3 ends here.
-                    ownership.readAgainstLoss(in);
-                }
-            }
-            case SLICE -> slice.records().apply(in.raw(in.remaining()));
-            case ARRIVED -> slice.arrivedParts().add(in.raw(in.remaining()));
-            case UNAPPLIED -> slice.unappliedParts().add(in.raw(in.remaining()));
-            case HOME -> ownership.restoreHome(in.raw(in.remaining()));
-            case RUNNING -> runner.readProgress(in);
-            case COMMAND -> jobs.add(new Job.Single(Command.read(in), Long.MIN_VALUE));
-            case SET_ASIDE -> setAsideForGood(in.string());
-            case STAGE -> stage = in.constant(StandInStage.values());
-        }
+        new TenantChunks(slice, ownership, runner, jobs).restore(in, this::setAsideForGood, stored -> stage = stored);
         recount();
     }
 
@@ -514,22 +467,5 @@ public final class TenantReplica extends WorkScheduler.Worker {
         NONE,
         EVENTS,
         OTHER
-    }
-
-    /** The kinds of checkpoint chunk. The ordinal is stored. */
-    private enum Part {
-        PROGRESS,
-        SLICE,
-        HOME,
-        RUNNING,
-        COMMAND,
-        SET_ASIDE,
-        ARRIVED,
-        UNAPPLIED,
-        STAGE;
-
-        Snapshot label(Snapshot part) {
-            return Snapshots.labelled(new ByteWriter(1).constant(this), part);
-        }
     }
 }
