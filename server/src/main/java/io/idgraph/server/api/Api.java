@@ -53,7 +53,7 @@ public final class Api implements Application {
         health = backend.health();
         authenticator = new Authenticator(backend.adminKey(), backend.administration());
         Tenants tenants = new Tenants(backend.service(), backend.administration(), new ReadFloors.Room());
-        var intake = new EventIntake(backend.service(), metrics, health);
+        var intake = new EventIntake(backend.service(), metrics, health, new WriteShedder(authenticator, metrics));
         routes = Stream.of(
                         new IntakeCalls(tenants, authenticator, metrics, intake).routes(),
                         new MixedEventCalls(tenants, intake).routes(),

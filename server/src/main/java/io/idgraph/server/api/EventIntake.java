@@ -22,12 +22,18 @@ final class EventIntake {
     private final IdentityService service;
     private final Metrics metrics;
     private final NodeHealth health;
+    private final WriteShedder shedder;
     private final LongParses longParses = new LongParses();
 
-    EventIntake(IdentityService service, Metrics metrics, NodeHealth health) {
+    EventIntake(IdentityService service, Metrics metrics, NodeHealth health, WriteShedder shedder) {
+        this.shedder = shedder;
         this.health = health;
         this.service = service;
         this.metrics = metrics;
+    }
+
+    WriteShedder shedder() {
+        return shedder;
     }
 
     /** The time of receipt. */

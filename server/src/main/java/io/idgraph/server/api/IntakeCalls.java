@@ -46,11 +46,12 @@ final class IntakeCalls {
     private final IdentityService service;
     private final Authenticator authenticator;
     private final Metrics metrics;
-    private final WriteShedder shedder = new WriteShedder();
+    private final WriteShedder shedder;
     private final EventIntake intake;
 
     IntakeCalls(Tenants tenants, Authenticator authenticator, Metrics metrics, EventIntake intake) {
         this.intake = intake;
+        shedder = intake.shedder();
         this.tenants = tenants;
         this.service = tenants.service();
         this.authenticator = authenticator;
@@ -195,11 +196,11 @@ final class IntakeCalls {
 
     private CompletableFuture<Response> save(
             Call call, String source, Function<EventParser, Submission> parse, Answer answer) {
-        return shedder.runOrRefuse(call, () -> parseAndWrite(call, source, parse, answer));
+        return shedder.runOrRefuse(call, ticket -> parseAndWrite(call, ticket, source, parse, answer));
     }
 
     private CompletableFuture<Response> parseAndWrite(
-            Call call, String source, Function<EventParser, Submission> parse, Answer answer) {
+            Call call, WriteTicket ticket, String source, Function<EventParser, Submission> parse, Answer answer) {
         RequestBody body = call.request().body();
         return tenants.withSpelling(call, tenant -> {
             long now = intake.nowMillis();
@@ -207,17 +208,19 @@ final class IntakeCalls {
             var recipient = new Recipient(call.tenant(), tenant.spelling(), upgrades);
             var parser = new EventParser(body.array(), body.length(), recipient, now);
             return intake.parse(call, body.length(), () -> parse.apply(parser))
-                    .thenCompose(sent -> write(call, tenant, sent)
+                    .thenCompose(sent -> write(call, ticket, tenant, sent)
                             .thenApply(outcomes ->
                                     answer.of(intake.saved(call, tenant.entry(), sent, outcomes, source, now))));
         });
     }
 
-    private CompletableFuture<@Nullable Outcomes> write(Call call, Tenants.Tenant tenant, Submission submission) {
+    private CompletableFuture<@Nullable Outcomes> write(
+            Call call, WriteTicket ticket, Tenants.Tenant tenant, Submission submission) {
         call.request().body().replaceWith(submission.bytes());
         if (submission.batch().count() == 0) {
             return completedFuture(null);
         }
+        ticket.sending(submission.batch().count());
         IdentityService limited = tenants.serviceFor(call);
         WriteOrder.Turn turn = WriteOrder.turnOf(call);
         return call.onLoop(() -> turn.take(

@@ -1,10 +1,11 @@
 package io.idgraph.server.api;
 
 import io.idgraph.rpc.Futures;
+import io.idgraph.server.http.FairQueue;
 import io.idgraph.server.http.HttpError;
-import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -18,7 +19,6 @@ import java.util.function.Supplier;
  */
 final class LongParses {
     private static final int LONG_BODY_BYTES = 256 << 10;
-    private static final long WAIT_MILLIS_MAX = 500;
     private static final long IDLE_SECONDS = 60;
 
     private final long waitNanosMax;
@@ -29,10 +29,11 @@ final class LongParses {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("parser").daemon().factory());
-    private final Map<String, CompletableFuture<?>> lastOfTenant = new ConcurrentHashMap<>();
+    private final Queue<Runnable> arrivals = new ConcurrentLinkedQueue<>();
+    private final FairQueue queue = new FairQueue(System::nanoTime, thread);
 
     LongParses() {
-        this(WAIT_MILLIS_MAX);
+        this(FairQueue.WAIT_MILLIS_MAX);
     }
 
     LongParses(long waitMillisMax) {
@@ -49,19 +50,27 @@ final class LongParses {
     /** Completes on the parser's thread. A body that has waited too long is refused with 429. */
     <T> CompletableFuture<T> run(String tenant, Supplier<T> parse) {
         long queuedAt = System.nanoTime();
-        CompletableFuture<T> result = new CompletableFuture<>();
-        CompletableFuture<?> before = lastOfTenant.put(tenant, result);
-        Supplier<T> unlessLate = () -> {
-            if (System.nanoTime() - queuedAt > waitNanosMax) {
-                throw HttpError.overloaded("too many large requests are waiting; nothing in this one was saved");
-            }
-            return parse.get();
-        };
-        if (before == null) {
-            result.completeAsync(unlessLate, thread);
-        } else {
-            before.whenComplete((_, _) -> result.completeAsync(unlessLate, thread));
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    if (System.nanoTime() - queuedAt > waitNanosMax) {
+                        throw HttpError.overloaded(
+                                "too many large requests are waiting; nothing in this one was saved");
+                    }
+                    return parse.get();
+                },
+                task -> {
+                    arrivals.add(() -> queue.add(tenant, () -> {
+                        task.run();
+                        takeArrivals();
+                    }));
+                    thread.execute(this::takeArrivals);
+                });
+    }
+
+    /** Those that came during a parse must be in line when it ends, or its tenant would not be charged for it. */
+    private void takeArrivals() {
+        for (Runnable arrival = arrivals.poll(); arrival != null; arrival = arrivals.poll()) {
+            arrival.run();
         }
-        return result.whenComplete((_, _) -> lastOfTenant.remove(tenant, result));
     }
 }

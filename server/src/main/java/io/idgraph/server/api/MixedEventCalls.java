@@ -16,11 +16,12 @@ final class MixedEventCalls {
     private final Tenants tenants;
     private final EventIntake intake;
     private final ThreadLocal<TenantTable> tables;
-    private final WriteShedder shedder = new WriteShedder();
+    private final WriteShedder shedder;
 
     MixedEventCalls(Tenants tenants, EventIntake intake) {
         this.tenants = tenants;
         this.intake = intake;
+        shedder = intake.shedder();
         tables = ThreadLocal.withInitial(() -> new TenantTable(new KnownTenants(tenants)));
     }
 
@@ -39,14 +40,18 @@ final class MixedEventCalls {
         var parser = new EventParser(body.array(), body.length(), Policy.DEFAULT.spelling(), now);
         return shedder.runOrRefuse(
                 call,
-                () -> intake.parse(
+                ticket -> intake.parse(
                                 call,
                                 body.length(),
                                 () -> parser.mixedEvents(
                                         addresseesOf(call), source.equals("segment"), EventIntake.hasWriteKey(call)))
                         .thenCompose(mixed -> {
                             body.replaceWith(mixed.bytes());
-                            return new MixedRequest(tenants, intake, call, source, now).save(mixed, timeoutMillis);
+                            return new MixedRequest(tenants, intake, call, source, now)
+                                    .save(
+                                            mixed,
+                                            ticket.sending(mixed.pileOfEvent().size()),
+                                            timeoutMillis);
                         }));
     }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.ShardWrite;
+import io.idgraph.cluster.api.WriteProgress;
 import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Futures;
@@ -49,8 +50,9 @@ final class MixedRequest {
         turn = WriteOrder.turnOf(call);
     }
 
-    CompletableFuture<Response> save(MixedSubmission mixed, long timeoutMillis) {
+    CompletableFuture<Response> save(MixedSubmission mixed, WriteProgress progress, long timeoutMillis) {
         List<ShardWrite> writes = mixed.parts().writes();
+        writes.forEach(write -> write.reportTo(progress));
         List<LateTenant> late = mixed.unparsed().stream().map(LateTenant::new).toList();
         List<CompletableFuture<?>> underWay = new ArrayList<>();
         // These hold no events or outcomes, since they are kept until the last tenant's write has ended.

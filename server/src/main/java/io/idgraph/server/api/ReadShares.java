@@ -1,10 +1,9 @@
 package io.idgraph.server.api;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.server.http.FairQueue;
 import io.idgraph.server.http.Request;
 import io.idgraph.server.http.Response;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +23,7 @@ final class ReadShares {
 
     private static final int BODY_BYTES_PER_LOOKUP = 128;
     private static final int OTHER_READS_MAX = 8;
+    private static final long COUNTS_FOR_MILLIS = 100;
     private static final long PAUSE_MILLIS_MIN = 10;
     private static final long PAUSE_MILLIS_MAX = 300;
 
@@ -85,7 +85,7 @@ final class ReadShares {
 
     private static CompletableFuture<Turns.Turn> awaitTurn(Turns turns, int weight, Call call) {
         long limitMillis = limitMillis(call);
-        CompletableFuture<Turns.Turn> granted = turns.await(call.account(), weight);
+        CompletableFuture<Turns.Turn> granted = turns.await(call.account(), weight, FairQueue.WAIT_MILLIS_MAX);
         CompletableFuture<Turns.Turn> own = call.request().onOwnThread(granted);
         return limitMillis == Long.MAX_VALUE
                 ? own
@@ -101,7 +101,9 @@ final class ReadShares {
         return last.exceptionallyCompose(thrown -> {
             long age = call.request().ageMillis();
             long pause = Math.clamp((age - startMillis) / 2, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX);
-            if (!wasPutOff(thrown) || age - startMillis > Turns.WAIT_MILLIS_MAX || age + pause > limitMillis(call)) {
+            if (!wasPutOff(thrown)
+                    || age - startMillis > FairQueue.WAIT_MILLIS_MAX
+                    || age + pause > limitMillis(call)) {
                 return last;
             }
             return call.request()
@@ -121,9 +123,6 @@ final class ReadShares {
     }
 
     private static Turns turns(int weightMax) {
-        return new Turns(
-                weightMax,
-                () -> System.nanoTime() / 1_000_000,
-                CompletableFuture.delayedExecutor(Turns.PERIOD_MILLIS, MILLISECONDS, Runnable::run));
+        return new Turns((own, _, _) -> own < weightMax, COUNTS_FOR_MILLIS);
     }
 }

@@ -14,7 +14,10 @@ import java.util.function.LongSupplier;
  * row. The rest wait, and are served a millisecond at a time, first those of the account that has had least. So a
  * flood delays others by about one of its requests, and the thread keeps coming back to its sockets.
  */
-final class FairQueue {
+public final class FairQueue {
+    /** A request that has waited so long for its share is refused. */
+    public static final long WAIT_MILLIS_MAX = 2_000;
+
     static final long SLICE_NANOS = 1_000_000;
 
     /** After so long without a request, the thread has been free for other things. */
@@ -43,7 +46,7 @@ final class FairQueue {
         }
     }
 
-    FairQueue(LongSupplier clock, Executor afterPolling) {
+    public FairQueue(LongSupplier clock, Executor afterPolling) {
         this.clock = clock;
         this.afterPolling = afterPolling;
     }
@@ -61,7 +64,7 @@ final class FairQueue {
         usedInARow += lastEnd - start;
     }
 
-    void add(Object account, Runnable task) {
+    public void add(Object account, Runnable task) {
         Line line = lines.get(account);
         if (line == null) {
             line = new Line(account, usedByLast);

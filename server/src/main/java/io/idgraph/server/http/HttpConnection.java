@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * request that need not wait for anything is answered within the read that brought it.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements ResponseWriter.Progress {
-    private static final long QUEUED_NANOS_MAX = 2_000_000_000;
+    private static final long QUEUED_NANOS_MAX = FairQueue.WAIT_MILLIS_MAX * 1_000_000;
 
     /** In this time a new client shows whether it pipelines, which a refusal must know. */
     private static final long FIRST_REFUSAL_DELAY_NANOS = 20_000_000;
@@ -122,6 +122,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     LoopBridge bridge() {
         return worker.bridge();
+    }
+
+    HttpLimits limits() {
+        return limits;
+    }
+
+    double loopBusyShare() {
+        return threads.loopBusyShare();
     }
 
     long loopStillMillis() {

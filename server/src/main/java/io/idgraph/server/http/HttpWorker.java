@@ -20,12 +20,11 @@ import java.util.concurrent.atomic.AtomicLong;
 final class HttpWorker {
     private static final int SWEEPS_PER_STALL = 10;
     private static final long NANOS_PER_REFUSAL = 300_000;
-    private static final long NANOS_PER_REFUSED_BYTE = 2;
 
-    /** One that was refused only after parsing has also left the collector much to do. */
-    private static final long LARGE_BODY_BYTES = 1 << 20;
+    /** About 20 times what it takes to pass over one. */
+    private static final long NANOS_PER_REFUSED_BYTE = 20;
 
-    private static final long NANOS_PER_REFUSED_BYTE_OF_LARGE = 30;
+    private static final long REFUSED_BYTES_MAX = 8 << 20;
     private static final long REFUSAL_CREDIT_NANOS = 20_000_000;
     private static final long REFUSAL_DELAY_NANOS_MAX = 1_000_000_000;
 
@@ -85,8 +84,8 @@ final class HttpWorker {
     long refusalDelayNanos(long bodyBytes) {
         long now = System.nanoTime();
         long delay = Math.clamp(refusalsDueAt - now, -REFUSAL_CREDIT_NANOS, REFUSAL_DELAY_NANOS_MAX);
-        long perByte = bodyBytes < LARGE_BODY_BYTES ? NANOS_PER_REFUSED_BYTE : NANOS_PER_REFUSED_BYTE_OF_LARGE;
-        refusalsDueAt = now + delay + NANOS_PER_REFUSAL + perByte * Math.min(bodyBytes, 8 * LARGE_BODY_BYTES);
+        refusalsDueAt =
+                now + delay + NANOS_PER_REFUSAL + NANOS_PER_REFUSED_BYTE * Math.min(bodyBytes, REFUSED_BYTES_MAX);
         return delay;
     }
 

@@ -177,6 +177,14 @@ public final class Request {
         return connection.loopStillMillis();
     }
 
+    public double loopBusyShare() {
+        return connection.loopBusyShare();
+    }
+
+    public HttpLimits limits() {
+        return connection.limits();
+    }
+
     /** What the request is counted as in metrics. */
     public String label() {
         return label;

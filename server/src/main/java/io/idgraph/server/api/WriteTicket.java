@@ -1,0 +1,66 @@
+package io.idgraph.server.api;
+
+import io.idgraph.cluster.api.WriteProgress;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** One request's room in the {@link WriteWindow}, which it gives back part by part. Any thread may call it. */
+final class WriteTicket implements WriteProgress {
+    /** A refusal is quick, so its room would be used again at once for more of the same. It is kept, and this many times over if the whole request was refused. */
+    private static final int WEIGHT_OF_REFUSED = 4;
+
+    private final Turns turns;
+    private final Turns.Turn turn;
+    private final WriteWindow window;
+    private long bytesLeft;
+    private int eventsLeft = 1;
+    private boolean hasSent;
+
+    WriteTicket(Turns turns, Turns.Turn turn, WriteWindow window, long bytes) {
+        this.turns = turns;
+        this.turn = turn;
+        this.window = window;
+        bytesLeft = bytes;
+    }
+
+    /** Says how many events go to the cluster. Until then the request says nothing of the cluster's speed. */
+    synchronized WriteProgress sending(int events) {
+        eventsLeft = Math.max(1, events);
+        hasSent = true;
+        return this;
+    }
+
+    @Override
+    public void ended(int events, @Nullable Failure failure) {
+        long bytes = settle(events, failure);
+        if (failure != Failure.OVERLOADED) {
+            turns.reweigh(turn, -bytes);
+        }
+    }
+
+    /** Ends the events that {@link #ended} has not heard of. */
+    void close(@Nullable Throwable thrown) {
+        Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+        if (cause instanceof ServiceException error && error.failure() == Failure.OVERLOADED) {
+            turns.noteRefusal(turn, error.getMessage());
+            turns.reweigh(turn, (WEIGHT_OF_REFUSED - 1) * settle(Integer.MAX_VALUE, Failure.OVERLOADED));
+        } else {
+            ended(Integer.MAX_VALUE, cause == null ? null : Failure.UNAVAILABLE);
+        }
+    }
+
+    /** Returns these events' share of the bytes. */
+    private synchronized long settle(int events, @Nullable Failure failure) {
+        long bytes = events >= eventsLeft ? bytesLeft : bytesLeft * events / eventsLeft;
+        eventsLeft -= Math.min(events, eventsLeft);
+        bytesLeft -= bytes;
+        if (failure == Failure.OVERLOADED) {
+            window.noteRefused(bytes, turns.nowMillis());
+        } else if (failure == null && hasSent) {
+            window.noteSaved(bytes, turn.beganAt(), turns.nowMillis());
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,160 @@
+package io.idgraph.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.rpc.Failure;
+import io.idgraph.server.http.HttpError;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A collector's requests, each with a part for every shard, against a queueing model of a cluster on simulated time. */
+class WriteWindowTest {
+    private static final int SHARDS = 6;
+    private static final long BODY_BYTES = 300_000;
+    private static final long TIME_LIMIT_MILLIS = 7_000;
+
+    private final Map<Long, List<Runnable>> timers = new HashMap<>();
+    private long now;
+    private final WriteWindow window = new WriteWindow();
+    private final Turns turns =
+            new Turns(window, WriteWindow.STALLED_MILLIS, () -> now, task -> after(Turns.CHECK_MILLIS, task));
+    private final long[] delayMillis = {50, 50, 50, 80, 80, 80};
+    private int refusingShards;
+    private double bodiesPerSecond = 50;
+    private double busyUntil;
+    private double busyShare;
+    private int parsed;
+    private int savedParts;
+    private int refused;
+    private long longestAtDoor;
+    private long longestInCluster;
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 50, 150})
+    void aFloodIsSavedAtTheClustersRateWithShortQueuesAndLeavesNoWaitBehind(int rate) {
+        bodiesPerSecond = rate;
+        offer(5 * rate, 10);
+
+        offer(5 * rate, 10);
+        assertThat(savedParts / SHARDS).isGreaterThanOrEqualTo(rate * 10 * 95 / 100);
+        assertThat(parsed).isLessThanOrEqualTo(rate * 10 * 105 / 100);
+        assertThat(longestInCluster).isLessThan(350);
+
+        offer(rate / 2, 2);
+        offer(rate / 2, 2);
+        assertThat(refused).isZero();
+        assertThat(longestAtDoor).isZero();
+    }
+
+    @Test
+    void aColdClusterQueuesHalfOfItsWarmRate() {
+        for (int rate : new int[] {5, 10, 15, 20, 25, 30, 35, 40, 45, 50, 50, 50}) {
+            bodiesPerSecond = rate;
+            offer(25, 1);
+            assertThat(refused).isZero();
+        }
+        assertThat(longestAtDoor).isZero();
+    }
+
+    @Test
+    void deadShardsDelayNoOthers() {
+        Arrays.fill(delayMillis, 0, 3, TIME_LIMIT_MILLIS);
+        offer(35, 20);
+        assertThat(refused).isZero();
+        assertThat(longestAtDoor).isZero();
+    }
+
+    @Test
+    void slowShardsDelayNoOthers() {
+        Arrays.fill(delayMillis, 0, 3, 2_000);
+        offer(35, 20);
+        assertThat(refused).isZero();
+        assertThat(longestAtDoor).isZero();
+    }
+
+    @Test
+    void aFullShardDelaysNoOthers() {
+        refusingShards = 1;
+        offer(35, 20);
+        assertThat(refused).isZero();
+        assertThat(longestAtDoor).isZero();
+    }
+
+    @Test
+    void littleIsParsedForAClusterThatRefusesAll() {
+        refusingShards = SHARDS;
+        offer(200, 2);
+        offer(200, 10);
+        assertThat(parsed).isBetween(10, 60);
+    }
+
+    @Test
+    void aQuietAccountDoesNotWaitForAFlood() {
+        offer(250, 10);
+        assertThat(turns.isFree("collector")).isFalse();
+        assertThat(turns.isFree("quiet")).isTrue();
+    }
+
+    /** Begins the counts afresh. */
+    private void offer(int perSecond, int seconds) {
+        parsed = 0;
+        savedParts = 0;
+        refused = 0;
+        longestAtDoor = 0;
+        longestInCluster = 0;
+        for (int i = 0; i < perSecond * seconds; i++) {
+            after(1 + 1_000L * i / perSecond, this::arrive);
+        }
+        for (long end = now + 1_000L * seconds; now < end; ) {
+            timers.getOrDefault(++now, List.of()).forEach(Runnable::run);
+            busyShare += ((busyUntil > now ? 1 : 0) - busyShare) / 500;
+        }
+    }
+
+    private void arrive() {
+        long arrivedAt = now;
+        try {
+            turns.requireRoomToWait("collector", 64 << 20, window.bytes());
+        } catch (HttpError full) {
+            refused++;
+            return;
+        }
+        var _ = turns.await("collector", BODY_BYTES, TIME_LIMIT_MILLIS / 2).whenComplete((turn, late) -> {
+            longestAtDoor = Math.max(longestAtDoor, now - arrivedAt);
+            if (late == null) {
+                send(new WriteTicket(turns, turn, window, BODY_BYTES));
+            } else {
+                refused++;
+            }
+        });
+    }
+
+    private void send(WriteTicket ticket) {
+        parsed++;
+        window.noteRequest(BODY_BYTES, busyShare);
+        ticket.sending(SHARDS);
+        for (int shard = 0; shard < refusingShards; shard++) {
+            after(2, () -> ticket.ended(1, Failure.OVERLOADED));
+        }
+        for (int shard = refusingShards; shard < SHARDS; shard++) {
+            busyUntil = Math.max(busyUntil, (double) now) + 1_000 / bodiesPerSecond / SHARDS;
+            long millis = (long) busyUntil - now + delayMillis[shard];
+            longestInCluster = Math.max(longestInCluster, millis);
+            boolean isSaved = millis < TIME_LIMIT_MILLIS;
+            after(Math.min(millis, TIME_LIMIT_MILLIS), () -> {
+                savedParts += isSaved ? 1 : 0;
+                ticket.ended(1, isSaved ? null : Failure.UNAVAILABLE);
+            });
+        }
+    }
+
+    private void after(long millis, Runnable task) {
+        timers.computeIfAbsent(now + millis, _ -> new ArrayList<>()).add(task);
+    }
+}
