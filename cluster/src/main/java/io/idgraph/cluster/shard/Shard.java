@@ -52,15 +52,13 @@ public final class Shard implements StateMachine {
     private final Int2ObjectMap<TenantReplica> tenants = new Int2ObjectLinkedOpenHashMap<>();
     private final SortedMap<Integer, TenantReplica> setAside = new TreeMap<>();
     private final OpenSnapshots openSnapshots = new OpenSnapshots();
+    private final ShardLosses losses = new ShardLosses(tenants.values());
     private final Digests digests = new Digests();
     private final Containment containment;
     private final MixedBatchRunner mixedBatches;
     private final Fragments.Joiner fragments = new Fragments.Joiner();
     private @Nullable Group group;
     private @Nullable Proposer proposer;
-    private @Nullable Leap leap;
-    private boolean leaptBeforeReopening;
-    private long closure = OPEN;
     private long rewrites;
     private long workAtSnapshot;
 
@@ -110,12 +108,12 @@ public final class Shard implements StateMachine {
 
     /** From a loss until its census has ended, it takes only the census's commands, and answers nothing else. */
     public boolean isClosed() {
-        return closure != OPEN;
+        return closure() != OPEN;
     }
 
     /** Tells the loss for which it is closed from any other. */
     public long closure() {
-        return closure;
+        return losses.closure();
     }
 
     /** Its tenants go on in this era at least. Does nothing if the shard has gone back again since. */
@@ -286,7 +284,7 @@ public final class Shard implements StateMachine {
             if (in.skipIf(Command.MIXED_BATCH)) {
                 results.add(mixedBatches.accept(in, freshAt));
             } else if (in.skipIf(Command.OPEN_SHARD)) {
-                applyOpening(in.i64(), in.i64());
+                losses.open(in.i64(), in.i64());
                 results.add(CompletableFuture.completedFuture(null));
             } else if (in.skipIf(Command.REWRITE)) {
                 results.add(CompletableFuture.completedFuture(++rewrites));
@@ -336,15 +334,10 @@ public final class Shard implements StateMachine {
             parts.add(Snapshots.labelled(tenant.ref().writeTo(Section.TENANT.label()), ofTenant.apply(tenant)));
         }
         parts.add(Snapshots.of(Section.MIXED_RECEIPTS.label().add(mixedBatches::writeTo)));
-        if (leap != null) {
-            parts.add(Snapshots.of(Section.LEAP.label().add(leap::writeTo)));
-        }
+        losses.saveTo(parts);
         // Before the log, which would else drop what is held for the archive as it is loaded.
         parts.add(Snapshots.of(histories.archived().all().writeTo(Section.ARCHIVED.label())));
         parts.add(Snapshots.of(Section.REWRITES.label().varint(rewrites)));
-        if (isClosed()) {
-            parts.add(Snapshots.of(Section.CLOSURE.label().i64(closure)));
-        }
         parts.add(Snapshots.labelled(Section.LOG.label(), histories.log().snapshot()));
         parts.add(
                 Snapshots.labelled(Section.CHANGES.label(), histories.changes().snapshot()));
@@ -354,25 +347,19 @@ public final class Shard implements StateMachine {
 
     @Override
     public void beforeUncertainEntries(int seconds) {
-        Leap next = new Leap(seconds).after(leap);
-        tenants.values().forEach(tenant -> tenant.ownership().expectUncertainCommandsAfter(next));
-        leapPast(seconds);
-        leaptBeforeReopening = true;
+        losses.beforeUncertainEntries(seconds);
     }
 
     @Override
     public void resumeAfterLoss(int seconds) {
-        if (!leaptBeforeReopening) {
-            leapPast(seconds);
-        }
-        closure = Objects.requireNonNull(leap).seconds();
+        losses.close(seconds);
         stopAnswering();
         histories.archived().doubtCount();
     }
 
     @Override
     public void resumeAfterDoubt(int seconds, long random) {
-        leapPast(seconds);
+        losses.leapPast(seconds);
         histories.archived().doubtCount();
     }
 
@@ -380,21 +367,6 @@ public final class Shard implements StateMachine {
     public void resumeUnderNewLeader() {
         long freshAt = logFreshAt();
         tenants.values().forEach(tenant -> tenant.leaderChanged(freshAt));
-    }
-
-    private void applyOpening(long closureJudged, long era) {
-        if (isClosed() && closureJudged == closure) {
-            if (era > closure) {
-                leapPast(Math.toIntExact(era));
-            }
-            closure = OPEN;
-        }
-    }
-
-    private void leapPast(int seconds) {
-        Leap next = new Leap(seconds).after(leap);
-        leap = next;
-        tenants.values().forEach(tenant -> tenant.resumeAfterLoss(next));
     }
 
     @Override
@@ -408,17 +380,9 @@ public final class Shard implements StateMachine {
             case CHANGES -> histories.changes().restore(in);
             case MIXED_RECEIPTS -> mixedBatches.restore(in);
             case REWRITES -> rewrites = in.varint();
-            case CLOSURE -> closure = in.i64();
-            case LEAP -> restoreLeap(Leap.read(in));
+            case CLOSURE -> losses.restoreClosure(in.i64());
+            case LEAP -> losses.restoreLeap(Leap.read(in));
             case FRAGMENT -> restoreFragment(in.bool(), in.raw(in.remaining()));
-        }
-    }
-
-    /** Before version 4 the tenants did not store it themselves. */
-    private void restoreLeap(Leap stored) {
-        leap = stored;
-        if (stored.isLegacy()) {
-            tenants.values().forEach(tenant -> tenant.ownership().owe(stored));
         }
     }
 
@@ -462,7 +426,7 @@ public final class Shard implements StateMachine {
     /** That of the last loss, if there was one. */
     @Nullable
     Leap leap() {
-        return leap;
+        return losses.leap();
     }
 
     Containment containment() {

@@ -1,0 +1,82 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.transfer.Snapshots;
+import io.idgraph.replication.StateMachine.Snapshot;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** How far a shard has leapt since it last went back, and whether it is closed for that. */
+final class ShardLosses {
+    private final Collection<TenantReplica> tenants;
+    private @Nullable Leap leap;
+    private boolean leaptBeforeReopening;
+    private long closure = Shard.OPEN;
+
+    /** @param tenants a live view */
+    ShardLosses(Collection<TenantReplica> tenants) {
+        this.tenants = tenants;
+    }
+
+    @Nullable
+    Leap leap() {
+        return leap;
+    }
+
+    long closure() {
+        return closure;
+    }
+
+    void beforeUncertainEntries(int seconds) {
+        Leap next = new Leap(seconds).after(leap);
+        tenants.forEach(tenant -> tenant.ownership().expectUncertainCommandsAfter(next));
+        leapPast(seconds);
+        leaptBeforeReopening = true;
+    }
+
+    void close(int seconds) {
+        if (!leaptBeforeReopening) {
+            leapPast(seconds);
+        }
+        closure = Objects.requireNonNull(leap).seconds();
+    }
+
+    void open(long closureJudged, long era) {
+        if (closure != Shard.OPEN && closureJudged == closure) {
+            if (era > closure) {
+                leapPast(Math.toIntExact(era));
+            }
+            closure = Shard.OPEN;
+        }
+    }
+
+    void leapPast(int seconds) {
+        Leap next = new Leap(seconds).after(leap);
+        leap = next;
+        tenants.forEach(tenant -> tenant.resumeAfterLoss(next));
+    }
+
+    /** They must follow the tenants' parts. */
+    void saveTo(List<Snapshot> parts) {
+        if (leap != null) {
+            parts.add(Snapshots.of(Section.LEAP.label().add(leap::writeTo)));
+        }
+        if (closure != Shard.OPEN) {
+            parts.add(Snapshots.of(Section.CLOSURE.label().i64(closure)));
+        }
+    }
+
+    void restoreClosure(long stored) {
+        closure = stored;
+    }
+
+    /** Before version 4 the tenants did not store it themselves. */
+    void restoreLeap(Leap stored) {
+        leap = stored;
+        if (stored.isLegacy()) {
+            tenants.forEach(tenant -> tenant.ownership().owe(stored));
+        }
+    }
+}
