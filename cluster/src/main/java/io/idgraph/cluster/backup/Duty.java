@@ -18,7 +18,7 @@ final class Duty {
     private static final long SURVEY_MILLIS = 5_000;
 
     /** A round looks at every tenant, so rounds are fewer in a large cluster. */
-    private static final int TENANTS_PER_MILLI_OF_REST = 10;
+    private static final int TENANTS_PER_MILLI_OF_REST = 4;
 
     private final BackupContext context;
     private final Destination destination;

@@ -19,6 +19,7 @@ public record ArchiveHold(ArchiveMarks marks, long bytesMax) {
     boolean keepsFirstOf(BlockRow row, IntPredicate isSpared, ScratchFile scratch) {
         return marks.cluster() != ArchiveMarks.NO_ARCHIVE
                 && row.bytes() < bytesMax
+                && !hasAllOf(row.first())
                 && row.first().hasRecordPast(tenant -> isSpared.test(tenant) ? Long.MAX_VALUE : throughOf(tenant))
                 && scratch.freeDiskBytes() >= FREE_DISK_BYTES_MIN;
     }

@@ -1,5 +1,7 @@
 package io.idgraph.cluster.history;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Collection;
@@ -39,7 +41,7 @@ public final class ArchiveMarks {
         }
     }
 
-    private final SortedMap<Integer, Span> spans = new TreeMap<>();
+    private final Int2ObjectMap<Span> spans = new Int2ObjectLinkedOpenHashMap<>();
     private long cluster = NO_ARCHIVE;
     private long objects;
     private boolean isCounted;

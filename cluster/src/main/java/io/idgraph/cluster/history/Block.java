@@ -1,5 +1,7 @@
 package io.idgraph.cluster.history;
 
+import java.util.function.Consumer;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Consecutive records of a history. They gather in memory, then move to the scratch file together. */
 final class Block {
-    private static final int BYTES_WANTED = 4 * ScratchFile.SLOT_BYTES;
+    private static final int BYTES_WANTED = ScratchFile.BUFFER_BYTES;
 
     private final ScratchFile scratch;
     private final Int2LongOpenHashMap lastPositions;
@@ -28,6 +30,7 @@ final class Block {
     private long weight;
     private int bytes;
     private int records;
+    private boolean isFull;
 
     /** See {@link ArchiveHold#hasAllOf}. */
     int archivedSinceReset = -1;
@@ -38,7 +41,7 @@ final class Block {
     /** A block is likely to be like the one before it. */
     Block(ScratchFile scratch, @Nullable Block previous) {
         this.scratch = scratch;
-        inMemory = previous == null ? new ByteWriter() : new ByteWriter(BYTES_WANTED);
+        inMemory = previous == null ? new ByteWriter() : scratch.borrowBuffer();
         int tenants = previous == null ? 2 : previous.weights().size();
         lastPositions = new Int2LongOpenHashMap(tenants);
         weights = new Int2LongOpenHashMap(tenants);
@@ -93,23 +96,34 @@ final class Block {
         return weights;
     }
 
-    boolean isInMemory() {
-        return inMemory != null;
+    boolean takesRecords() {
+        return !isFull;
     }
 
     long weight() {
         return weight;
     }
 
-    /** The records that it has now, even if it is released meanwhile. It is complete at once if they are in memory. */
-    CompletableFuture<ByteReader> read() {
+    /**
+     * Shows its records, even if it is released meanwhile, and at once if they are in memory. The visitor must copy
+     * what it keeps.
+     */
+    CompletableFuture<Void> visit(Consumer<ByteReader> visitor, Consumer<Throwable> onDamage) {
         if (inMemory != null) {
-            return CompletableFuture.completedFuture(inMemory.reader());
+            visitor.accept(inMemory.reader());
+            return CompletableFuture.completedFuture(null);
         }
         retain();
-        return scratch.read(Objects.requireNonNull(onDisk))
-                .whenComplete((_, _) -> release())
-                .thenApply(ByteReader::new);
+        return scratch.read(Objects.requireNonNull(onDisk)).handle((buffer, damage) -> {
+            release();
+            if (damage != null) {
+                onDamage.accept(Objects.requireNonNullElse(damage.getCause(), damage));
+                throw ServiceException.tryOtherNode();
+            }
+            visitor.accept(buffer.reader());
+            scratch.giveBack(buffer);
+            return null;
+        });
     }
 
     void retain() {
@@ -127,10 +141,12 @@ final class Block {
     void moveToDisk() {
         index();
         unindexed.trim();
+        isFull = true;
         ByteWriter buffer = Objects.requireNonNull(inMemory);
         scratch.write(buffer.array(), buffer.size(), extent -> {
             onDisk = extent;
             inMemory = null;
+            scratch.giveBack(buffer);
             if (users == 0) {
                 scratch.free(extent);
             }

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.history;
 
+import java.util.function.BooleanSupplier;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -116,12 +117,9 @@ public final class History {
         if (next == null) {
             return CompletableFuture.completedFuture(null);
         }
-        return read(next).thenCompose(records -> {
-            steps.execute(() -> page.addFrom(records));
-            return page.isFull() || !keeps(tenant, page.reached())
+        return visit(next, records -> steps.execute(() -> page.addFrom(records))).thenCompose(_ -> page.isFull() || !keeps(tenant, page.reached())
                     ? CompletableFuture.completedFuture(null)
-                    : fill(tenant, page, steps);
-        });
+                    : fill(tenant, page, steps));
     }
 
     /** By tenant, the last position that is no longer served. */
@@ -129,13 +127,21 @@ public final class History {
         return droppedThrough;
     }
 
-    /** The records of the oldest block that is not archived and has one past its tenant's position, or null. */
-    public @Nullable CompletableFuture<ByteReader> readUnarchived(IntToLongFunction positionOfTenant) {
-        return allBlocks()
-                .filter(block -> !hold.hasAllOf(block) && block.hasRecordPast(positionOfTenant))
-                .findFirst()
-                .map(this::read)
-                .orElse(null);
+    /**
+     * Shows the blocks that are not archived and have a record past its tenant's position, oldest first, for as long as
+     * more are wanted. The visitor must copy what it keeps.
+     */
+    public CompletableFuture<Void> visitUnarchived(
+            IntToLongFunction positionOfTenant, BooleanSupplier wantsMore, Consumer<ByteReader> visitor) {
+        CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+        for (Block block : allBlocks().filter(block -> !hold.hasAllOf(block)).toList()) {
+            block.retain();
+            done = done.thenCompose(_ -> wantsMore.getAsBoolean() && block.hasRecordPast(positionOfTenant)
+                            ? visit(block, visitor)
+                            : CompletableFuture.completedFuture(null))
+                    .whenComplete((_, _) -> block.release());
+        }
+        return done;
     }
 
     /**
@@ -157,7 +163,7 @@ public final class History {
         if (isClosed) {
             return CompletableFuture.completedFuture(null);
         }
-        return read(block).thenAccept(records -> {
+        return visit(block, records -> {
             List<HistoryRecord> kept = new ArrayList<>();
             while (records.hasMore()) {
                 var record = HistoryRecord.read(records);
@@ -178,7 +184,7 @@ public final class History {
                 .list(
                         droppedThrough.int2LongEntrySet(),
                         (entry, out) -> out.varint(entry.getIntKey()).varint(entry.getLongValue()));
-        return new HistorySnapshot(dropped.toBytes(), allBlocks().toList(), this::read);
+        return new HistorySnapshot(dropped.toBytes(), allBlocks().toList(), this::visit);
     }
 
     public void restore(ByteReader chunk) {
@@ -199,43 +205,39 @@ public final class History {
         return Stream.of(sifted, spared, newest).flatMap(BlockRow::blocks);
     }
 
-    private CompletableFuture<ByteReader> read(Block block) {
-        return block.read().exceptionally(damage -> {
+    private CompletableFuture<Void> visit(Block block, Consumer<ByteReader> visitor) {
+        return block.visit(visitor, damage -> {
             if (!isClosed) {
-                onDamage.accept(Objects.requireNonNullElse(damage.getCause(), damage));
+                onDamage.accept(damage);
             }
-            throw ServiceException.tryOtherNode();
         });
     }
 
     private void dropOldBlocks() {
         while (!awaitsBlockToSift && maySift() && (sparedBlocksToSift > 0 || mayDropFirst())) {
             BlockRow row = sparedBlocksToSift > 0 ? spared : newest;
-            if (sharesLeftForFirst(row).isEmpty()) {
-                siftFirst(row, new ByteWriter(0).reader());
-                continue;
-            }
-            CompletableFuture<ByteReader> reading = read(row.first());
-            if (reading.state() == Future.State.SUCCESS) {
-                siftFirst(row, reading.resultNow());
+            if (mayKeepAnyOfFirst(row)) {
+                siftOnceRead(row);
             } else {
-                siftOnceRead(row, reading);
+                siftFirst(row, new ByteWriter(0).reader());
             }
         }
     }
 
     /** After damage nothing more is dropped, since the block may have records that must stay. */
-    private void siftOnceRead(BlockRow row, CompletableFuture<ByteReader> reading) {
+    private void siftOnceRead(BlockRow row) {
         Block block = row.first();
         awaitsBlockToSift = true;
-        Futures.onSuccess(reading, records -> {
+        CompletableFuture<Void> visited = visit(block, records -> {
             awaitsBlockToSift = false;
             // A compaction may have replaced the block meanwhile.
             if (maySift() && row.first().equals(block)) {
                 siftFirst(row, records);
-                dropOldBlocks();
             }
         });
+        if (!visited.isDone()) {
+            Futures.onSuccess(visited, _ -> dropOldBlocks());
+        }
     }
 
     private boolean mayDropFirst() {
@@ -255,35 +257,35 @@ public final class History {
         return newest.weightOf(tenant) + (row.equals(spared) ? spared.weightOf(tenant) : 0);
     }
 
-    /** For the tenants that may keep some of the row's first block: their share, less all that they have from it on. */
-    private Int2LongOpenHashMap sharesLeftForFirst(BlockRow row) {
-        long share = share();
-        Int2LongMap weights = row.first().weights();
-        var sharesLeft = new Int2LongOpenHashMap(weights.size());
-        Int2LongMaps.fastForEach(weights, own -> {
-            long left = keepsAllOf.test(own.getIntKey()) ? Integer.MAX_VALUE : share - weightFrom(row, own.getIntKey());
-            if (left + own.getLongValue() > 0) {
-                sharesLeft.put(own.getIntKey(), left);
-            }
-        });
-        return sharesLeft;
+    /** The tenant's share, less all that it has from the row's first block on. */
+    private long shareLeft(BlockRow row, int tenant) {
+        return keepsAllOf.test(tenant) ? Integer.MAX_VALUE : share() - weightFrom(row, tenant);
+    }
+
+    private boolean mayKeepAnyOfFirst(BlockRow row) {
+        return row.first().weights().int2LongEntrySet().stream()
+                .anyMatch(own -> shareLeft(row, own.getIntKey()) + own.getLongValue() > 0);
     }
 
     /** Frees the row's first block, after passing on as many of its records as lie within their tenants' shares. */
     private void siftFirst(BlockRow row, ByteReader records) {
         boolean wasSpared = row.equals(spared);
-        Int2LongOpenHashMap sharesLeft = sharesLeftForFirst(row);
-        Block block = row.removeFirst();
-        Int2LongMaps.fastForEach(block.lastPositions(), last -> {
-            if (!sharesLeft.containsKey(last.getIntKey())) {
-                dropThrough(last.getIntKey(), last.getLongValue());
+        Block block = row.first();
+        var sharesLeft = new Int2LongOpenHashMap(block.weights().size());
+        Int2LongMaps.fastForEach(block.weights(), own -> {
+            long left = shareLeft(row, own.getIntKey());
+            if (left + own.getLongValue() > 0) {
+                sharesLeft.put(own.getIntKey(), left);
+            } else {
+                dropThrough(own.getIntKey(), block.lastPositions().get(own.getIntKey()));
             }
         });
+        row.removeFirst();
         while (records.hasMore()) {
             var record = HistoryRecord.read(records);
             if (sharesLeft.containsKey(record.tenant())) {
-                long shareLeft = sharesLeft.addTo(record.tenant(), record.weight()) + record.weight();
-                passOn(record, shareLeft, wasSpared ? sifted : spared);
+                long left = sharesLeft.addTo(record.tenant(), record.weight()) + record.weight();
+                passOn(record, left, wasSpared ? sifted : spared);
             }
         }
         block.release();

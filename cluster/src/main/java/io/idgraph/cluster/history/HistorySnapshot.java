@@ -1,5 +1,8 @@
 package io.idgraph.cluster.history;
 
+import io.idgraph.rpc.Futures;
+import java.util.function.Consumer;
+import java.util.function.BiFunction;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -13,50 +16,50 @@ import org.jspecify.annotations.Nullable;
 
 /** A history's blocks as they were at one instant. Each chunk is a list of what was dropped, then records. */
 final class HistorySnapshot implements Snapshot {
-    /** @param taken its records, if it was in memory, where more may be added */
-    private record Held(Block block, @Nullable CompletableFuture<ByteReader> taken) {}
+    /** @param chunk made at once if the block may get more records */
+    private record Held(Block block, @Nullable CompletableFuture<byte[]> chunk) {}
 
     private final Deque<Held> unread = new ArrayDeque<>();
-    private final Function<Block, CompletableFuture<ByteReader>> reader;
-    private byte @Nullable [] dropped;
-    private @Nullable CompletableFuture<ByteReader> reading;
+    private final BiFunction<Block, Consumer<ByteReader>, CompletableFuture<Void>> visits;
+    private @Nullable CompletableFuture<byte[]> nextChunk;
 
-    HistorySnapshot(byte[] dropped, List<Block> blocks, Function<Block, CompletableFuture<ByteReader>> reader) {
-        this.dropped = dropped;
-        this.reader = reader;
+    HistorySnapshot(byte[] dropped, List<Block> blocks, BiFunction<Block, Consumer<ByteReader>, CompletableFuture<Void>> visits) {
+        this.visits = visits;
+        nextChunk = CompletableFuture.completedFuture(dropped);
         for (Block block : blocks) {
             block.retain();
-            unread.add(new Held(block, block.isInMemory() ? block.read() : null));
+            unread.add(new Held(block, block.takesRecords() ? chunkOf(block) : null));
         }
     }
 
     @Override
     public byte @Nullable [] next() {
-        if (dropped != null) {
-            byte[] first = dropped;
-            dropped = null;
-            reading = readAhead();
-            return first;
-        }
-        if (reading == null) {
+        if (nextChunk == null) {
             return null;
         }
-        if (reading.state() != Future.State.SUCCESS) {
-            return NOT_YET; // For ever if the block is damaged, so it is never saved.
+        if (!nextChunk.isDone()) {
+            return NOT_YET;
         }
-        ByteReader records = reading.resultNow();
-        reading = readAhead();
-        return new ByteWriter(1).varint(0).followedBy(records);
+        byte[] chunk = nextChunk.resultNow();
+        nextChunk = readAhead();
+        return chunk;
     }
 
-    private @Nullable CompletableFuture<ByteReader> readAhead() {
+    private @Nullable CompletableFuture<byte[]> readAhead() {
         Held next = unread.poll();
         if (next == null) {
             return null;
         }
-        CompletableFuture<ByteReader> records = next.taken() != null ? next.taken() : reader.apply(next.block());
+        CompletableFuture<byte[]> chunk = next.chunk() != null ? next.chunk() : chunkOf(next.block());
         next.block().release();
-        return records;
+        return chunk;
+    }
+
+    /** It never completes if the block is damaged, so that is never saved. */
+    private CompletableFuture<byte[]> chunkOf(Block block) {
+        var chunk = new CompletableFuture<byte[]>();
+        Futures.detach(visits.apply(block, records -> chunk.complete(new ByteWriter(1).varint(0).followedBy(records))));
+        return chunk;
     }
 
     @Override

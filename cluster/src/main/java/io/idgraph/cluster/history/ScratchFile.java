@@ -1,5 +1,8 @@
 package io.idgraph.cluster.history;
 
+import java.util.Deque;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
 import io.idgraph.rpc.Failure;
@@ -23,17 +26,20 @@ import java.util.stream.IntStream;
  */
 public final class ScratchFile {
     static final int SLOT_BYTES = 64 << 10;
+    static final int BUFFER_BYTES = 4 * SLOT_BYTES;
     private static final String NAME = "scratch-history";
 
     private static final int BEHIND_BYTES = 8 << 20;
     private static final int UNWRITTEN_BYTES_MAX = 4 * BEHIND_BYTES;
 
+    private static final int SPARE_BUFFERS_MAX = 8;
     private static final byte[] ZEROS = new byte[SLOT_BYTES];
 
     private final Disk disk;
     private final DiskFile file;
 
     private final IntArrayList freeSlots = new IntArrayList();
+    private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
     private final IntSet badSlots = new IntOpenHashSet();
     /** The free slots that hold only zeros. */
     private final BitSet blankSlots = new BitSet();
@@ -49,6 +55,18 @@ public final class ScratchFile {
         disk.delete(NAME);
         this.disk = disk;
         this.file = disk.open(NAME);
+    }
+
+    /** An empty one. New ones would live long enough for the collector to copy each. */
+    ByteWriter borrowBuffer() {
+        return spareBuffers.isEmpty() ? new ByteWriter(BUFFER_BYTES) : spareBuffers.pop();
+    }
+
+    void giveBack(ByteWriter buffer) {
+        if (buffer.array().length == BUFFER_BYTES && spareBuffers.size() < SPARE_BUFFERS_MAX) {
+            buffer.resize(0);
+            spareBuffers.push(buffer);
+        }
     }
 
     long freeDiskBytes() {
@@ -141,19 +159,21 @@ public final class ScratchFile {
      * Reads go one at a time, which bounds their threads and memory. After a failure the extent's slots are never used
      * again.
      */
-    CompletableFuture<byte[]> read(Extent extent) {
-        CompletableFuture<byte[]> read = lastRead.thenCompose(_ -> disk.offLoop(() -> readAndCheck(extent)));
+    CompletableFuture<ByteWriter> read(Extent extent) {
+        CompletableFuture<ByteWriter> read = lastRead.thenApply(_ -> borrowBuffer())
+                .thenCompose(buffer -> disk.offLoop(() -> readAndCheck(extent, buffer)));
         lastRead = read.handle((_, failure) -> failure != null && badSlots.addAll(IntList.of(extent.slots())));
         return lastRead.thenCompose(_ -> read);
     }
 
-    private byte[] readAndCheck(Extent extent) throws IOException {
-        byte[] bytes = new byte[extent.length()];
-        transfer(extent, bytes, file::read);
-        if (Checksum.of(bytes, 0, bytes.length) != extent.checksum()) {
+    private ByteWriter readAndCheck(Extent extent, ByteWriter buffer) throws IOException {
+        buffer.reserve(extent.length());
+        buffer.resize(extent.length());
+        transfer(extent, buffer.array(), file::read);
+        if (Checksum.of(buffer.array(), 0, buffer.size()) != extent.checksum()) {
             throw new IOException(NAME + " is damaged");
         }
-        return bytes;
+        return buffer;
     }
 
     /** Last first, so that the next write gets them in their order. */

@@ -1,5 +1,11 @@
 package io.idgraph.cluster.logarchive;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import java.util.List;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ArchiveMarks;
@@ -33,12 +39,7 @@ final class Shipment {
     private final Arrivals arrivals;
     private final History log;
     private final ArchiveMarks marks;
-    /** By tenant, for those that have got further. */
-    private final SortedMap<Integer, ArchiveMarks.Span> spans = new TreeMap<>();
-    /** By tenant. Empty for one whose records must wait. */
-    private final Map<Integer, Optional<TenantEntry>> entries = new HashMap<>();
-
-    private final SortedMap<Integer, LogObject.Owner> owners = new TreeMap<>();
+    private final Int2ObjectMap<Sender> senders = new Int2ObjectLinkedOpenHashMap<>();
     private final ByteWriter records = new ByteWriter();
 
     Shipment(LeaderContext context, Shard shard, Archives.Destination destination, Arrivals arrivals) {
@@ -52,25 +53,41 @@ final class Shipment {
 
     /** Gives whether the object was full, so that more may be waiting. */
     CompletableFuture<Boolean> send() {
-        return gather().thenCompose(_ -> upload())
-                .thenCompose(objects -> spans.isEmpty()
-                        ? CompletableFuture.completedFuture(null)
-                        : shard.propose(new ArchiveMarks.Update(destination.cluster(), objects, false, spans.values())))
-                .thenApply(_ -> records.size() >= BYTES_WANTED);
+        Int2LongMap droppedBefore = new Int2LongOpenHashMap(log.droppedThrough());
+        return log.visitUnarchived(tenant -> senderOf(tenant).reached(), () -> !isFull(), this::addAll)
+                .thenRun(() -> {
+                    if (!isFull()) {
+                        Int2LongMaps.fastForEach(droppedBefore, own -> senderOf(own.getIntKey()).skipTo(own.getLongValue()));
+                    }
+                })
+                .thenCompose(_ -> upload())
+                .thenCompose(this::commit)
+                .thenApply(_ -> isFull());
     }
 
-    private CompletableFuture<Void> gather() {
-        CompletableFuture<ByteReader> block = records.size() < BYTES_WANTED ? log.readUnarchived(this::reached) : null;
-        if (block == null) {
-            log.droppedThrough().forEach(this::noteDropped);
-            return CompletableFuture.completedFuture(null);
+    private boolean isFull() {
+        return records.size() >= BYTES_WANTED;
+    }
+
+    private void addAll(ByteReader block) {
+        while (block.hasMore()) {
+            var record = HistoryRecord.read(block);
+            senderOf(record.tenant()).add(record);
         }
-        return block.thenCompose(read -> {
-            while (read.hasMore()) {
-                add(HistoryRecord.read(read));
-            }
-            return gather();
-        });
+    }
+
+    private Sender senderOf(int tenant) {
+        return senders.computeIfAbsent(tenant, _ -> new Sender(tenant));
+    }
+
+    private CompletableFuture<Void> commit(long objects) {
+        List<ArchiveMarks.Span> spans = senders.values().stream()
+                .map(sender -> sender.span)
+                .filter(span -> span.through() > marks.spanOf(span.tenant()).through())
+                .toList();
+        return spans.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : shard.propose(new ArchiveMarks.Update(destination.cluster(), objects, false, spans));
     }
 
     /** Gives how many objects the shard has then written. */
@@ -79,6 +96,8 @@ final class Shipment {
             throw ServiceException.tryOtherNode();
         }
         long sequence = marks.objectsUnder(destination.cluster());
+        SortedMap<Integer, LogObject.Owner> owners = new TreeMap<>();
+        senders.values().forEach(sender -> sender.owner().ifPresent(owner -> owners.put(owner.tenant(), owner)));
         if (owners.isEmpty()) {
             return CompletableFuture.completedFuture(sequence);
         }
@@ -94,36 +113,6 @@ final class Shipment {
                 .thenApply(_ -> sequence + 1);
     }
 
-    private void add(HistoryRecord record) {
-        int tenant = record.tenant();
-        if (record.lastPosition() <= reached(tenant)) {
-            return;
-        }
-        TenantEntry entry = entryOf(tenant).orElse(null);
-        if (entry == null || record.link().isNone()) {
-            spans.put(tenant, new ArchiveMarks.Span(tenant, record.lastPosition(), record.lastPosition()));
-            return;
-        }
-        HistoryRecord unsent = LogEntry.part(record, spanOf(tenant).through(), Long.MAX_VALUE);
-        HomeReplica home = homeOf(tenant);
-        ArchiveMarks.Span before = spanOf(tenant);
-        Arrivals.Verdict verdict = unsent.follows() == before.through()
-                ? Arrivals.Verdict.UNBROKEN
-                : afterMove(tenant, home, unsent.follows());
-        if (verdict == Arrivals.Verdict.WAIT) {
-            entries.put(tenant, Optional.empty());
-            return;
-        }
-        boolean isUnbroken = verdict == Arrivals.Verdict.UNBROKEN;
-        spans.put(
-                tenant,
-                new ArchiveMarks.Span(tenant, isUnbroken ? before.from() : unsent.follows(), record.lastPosition()));
-        owners.put(
-                tenant,
-                new LogObject.Owner(tenant, entry.lineage().id(), record.lastPosition(), repairedBefore(home, record)));
-        unsent.writeTo(records);
-    }
-
     /** Of homes that passed the tenant on without an entry, the first has the records. */
     private Arrivals.Verdict afterMove(int tenant, @Nullable HomeReplica home, long position) {
         return Stream.ofNullable(home)
@@ -133,35 +122,6 @@ final class Shipment {
                 .filter(former -> former.shard() != shard.id())
                 .map(former -> arrivals.after(tenant, former, destination.cluster()))
                 .orElse(Arrivals.Verdict.BROKEN);
-    }
-
-    /** Known only at the home's newest record, since a later one may be the repair. */
-    private static long repairedBefore(@Nullable HomeReplica home, HistoryRecord record) {
-        return home != null && home.rules().position() == record.lastPosition()
-                ? Math.min(home.rules().repairs().earliestSplit(), record.lastPosition() + 1)
-                : 0;
-    }
-
-    private void noteDropped(int tenant, long position) {
-        if (position > reached(tenant)) {
-            spans.put(tenant, new ArchiveMarks.Span(tenant, position, position));
-        }
-    }
-
-    private ArchiveMarks.Span spanOf(int tenant) {
-        return Objects.requireNonNullElseGet(spans.get(tenant), () -> marks.spanOf(tenant));
-    }
-
-    /** The records of a tenant that has been replaced count as done, and are left out. */
-    private long reached(int tenant) {
-        return entryOf(tenant).isPresent() || isDropped(tenant) ? spanOf(tenant).through() : Long.MAX_VALUE;
-    }
-
-    private Optional<TenantEntry> entryOf(int tenant) {
-        return entries.computeIfAbsent(
-                tenant,
-                _ -> Optional.ofNullable(context.directory().cachedTenant(tenant))
-                        .filter(this::mayShip));
     }
 
     /**
@@ -184,5 +144,69 @@ final class Shipment {
     private @Nullable HomeReplica homeOf(int tenant) {
         TenantReplica here = shard.tenantInAnyState(tenant);
         return here == null ? null : here.ownership().active();
+    }
+
+    /** One tenant's part. */
+    private final class Sender {
+        private final int tenant;
+        /** Null if its records are not to be archived. */
+        private final @Nullable TenantEntry entry;
+
+        private ArchiveMarks.Span span;
+        private boolean mustWait;
+        private long lastAdded;
+
+        Sender(int tenant) {
+            this.tenant = tenant;
+            TenantEntry listed = context.directory().cachedTenant(tenant);
+            entry = listed != null && mayShip(listed) ? listed : null;
+            span = marks.spanOf(tenant);
+            // The records of a tenant that has been freed count as done.
+            mustWait = entry == null && !isDropped(tenant);
+        }
+
+        long reached() {
+            return mustWait ? Long.MAX_VALUE : span.through();
+        }
+
+        void skipTo(long position) {
+            if (position > reached()) {
+                span = new ArchiveMarks.Span(tenant, position, position);
+            }
+        }
+
+        void add(HistoryRecord record) {
+            if (entry == null || record.link().isNone()) {
+                skipTo(record.lastPosition());
+            }
+            if (record.lastPosition() <= reached()) {
+                return;
+            }
+            HistoryRecord unsent = LogEntry.part(record, span.through(), Long.MAX_VALUE);
+            Arrivals.Verdict verdict = unsent.follows() == span.through()
+                    ? Arrivals.Verdict.UNBROKEN
+                    : afterMove(tenant, homeOf(tenant), unsent.follows());
+            mustWait = verdict == Arrivals.Verdict.WAIT;
+            if (!mustWait) {
+                lastAdded = record.lastPosition();
+                long from = verdict == Arrivals.Verdict.UNBROKEN ? span.from() : unsent.follows();
+                span = new ArchiveMarks.Span(tenant, from, lastAdded);
+                unsent.writeTo(records);
+            }
+        }
+
+        Optional<LogObject.Owner> owner() {
+            return entry == null || lastAdded == 0
+                    ? Optional.empty()
+                    : Optional.of(new LogObject.Owner(tenant, entry.lineage().id(), lastAdded, repairedBefore()));
+        }
+
+        /** Known only at the home's newest record, since a later one may be the repair. */
+        private long repairedBefore() {
+            HomeReplica home = homeOf(tenant);
+            return home != null && home.rules().position() == lastAdded
+                    ? Math.min(home.rules().repairs().earliestSplit(), lastAdded + 1)
+                    : 0;
+        }
     }
 }

@@ -443,7 +443,7 @@ public final class Shard implements StateMachine {
     }
 
     private boolean awaitsRecovery(int tenantId) {
-        TenantReplica tenant = setAside.get(tenantId);
+        TenantReplica tenant = setAside.isEmpty() ? null : setAside.get(tenantId);
         return tenant != null && !tenant.isDropped();
     }
 
