@@ -145,7 +145,7 @@ public final class Node {
         var purger = new Purger(homes, shards, sequencers);
         purger.start(calls);
         control.reportProblems(purger::problems);
-        new ShardPurges(shards, calls).serve();
+        new ShardPurges(shards, calls, homes).serve();
         new FileRewriter(platform, replicas, shards, scratch).start(calls);
         new Freeing(homes, shards, purger::rewriteAllNodes).start();
         var comparisons = new Comparisons(loop, calls, shards);

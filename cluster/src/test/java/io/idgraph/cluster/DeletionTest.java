@@ -4,9 +4,11 @@ import static io.idgraph.cluster.RestoreFixture.one;
 import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
@@ -130,6 +132,37 @@ class DeletionTest extends PurgeFixture {
         assertThat(cluster.administration("n0").cachedTenants())
                 .map(TenantEntry::id)
                 .containsExactly(neighbour.id());
+        within(Duration.ofMinutes(1), () -> ada.onNodes().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatIsSetAsideGoesTooAndSoDoesTheCopyThatItsRecoveryKept(boolean isRecovered) {
+        TenantEntry shop = tenantWithAda(4);
+        setAside(shop);
+        if (isRecovered) {
+            assertThat(cluster.recover(shop, RecoveryRequest.WITH_LOSS).keptAs())
+                    .isNotNull();
+        }
+
+        delete("shop");
+
+        assertThat(cluster.administration("n0").cachedTenants()).isEmpty();
+        within(Duration.ofMinutes(1), () -> ada.onNodes().isEmpty());
+    }
+
+    @Test
+    void shardsThatGoBackDoNotBringItBack() {
+        tenantWithAda(4);
+        cluster.world.runFor(1_000);
+        cluster.starve("n0", group -> group != ShardEntry.CONTROL_GROUP);
+        cluster.world.runFor(4_000);
+        delete("shop");
+
+        goBackToStarvedNode();
+        awaitCensus();
+
+        assertThat(cluster.administration("n0").cachedTenants()).isEmpty();
         within(Duration.ofMinutes(1), () -> ada.onNodes().isEmpty());
     }
 

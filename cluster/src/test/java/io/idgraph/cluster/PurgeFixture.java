@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /** One person whose values lie in every kind of record, among many others. */
 abstract class PurgeFixture extends GrownClusterFixture {
@@ -47,6 +48,16 @@ abstract class PurgeFixture extends GrownClusterFixture {
         for (int batch = 0; batch < 8; batch++, events += 200) {
             cluster.write("n0", tenant, RestoreFixture.history(events, events + 200));
         }
+    }
+
+    /** The home of a spread tenant loses entries that its slices have. */
+    void setAside(TenantEntry tenant) {
+        int home = fixture.describe(tenant).home();
+        cluster.world.runFor(1_000);
+        cluster.starve("n0", shard -> shard == home);
+        IntStream.range(0, 40).forEach(i -> write(tenant, "cookie:lost" + i));
+        goBackToStarvedNode();
+        cluster.awaitSetAside(true);
     }
 
     void archiveFor(Duration keep) {

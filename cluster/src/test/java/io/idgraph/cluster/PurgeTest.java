@@ -4,6 +4,7 @@ import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
@@ -189,6 +190,22 @@ class PurgeTest extends PurgeFixture {
 
         within(Duration.ofMinutes(2), () -> fixture.describe(shop).archivePurgedTo() == erasure);
         assertThat(ada.inArchive()).isEmpty();
+    }
+
+    @Test
+    void soDoesACopyThatARecoveryHasKept() {
+        TenantEntry old = tenantWithAda(4);
+        setAside(old);
+        String kept = cluster.recover(old, RecoveryRequest.WITH_LOSS).keptAs();
+        TenantEntry shop = fixture.find("shop");
+        long erasure = erase(shop, 0);
+        cluster.world.runFor(60_000);
+        assertThat(fixture.describe(shop).purgedTo()).isZero();
+        assertThat(view().problems().toString()).contains("purge_waiting", "tenant delete " + kept);
+
+        cluster.call("n0", service -> service.deleteTenant(kept));
+
+        awaitPurge(shop, erasure);
     }
 
     /** In the middle of a batch. Gives its position. */

@@ -1,13 +1,11 @@
 package io.idgraph.cluster.history;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Collection;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** How much of a shard's log is in the archive. It is replicated, so that a new leader goes on where the last one stopped. */
 public final class ArchiveMarks {

@@ -1,9 +1,7 @@
 package io.idgraph.cluster.history;
 
-import java.util.function.BooleanSupplier;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Futures;
-import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -11,15 +9,13 @@ import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The newest records of all the tenants whose home is one shard: either their logs, or their changes. However busy its
@@ -117,9 +113,10 @@ public final class History {
         if (next == null) {
             return CompletableFuture.completedFuture(null);
         }
-        return visit(next, records -> steps.execute(() -> page.addFrom(records))).thenCompose(_ -> page.isFull() || !keeps(tenant, page.reached())
-                    ? CompletableFuture.completedFuture(null)
-                    : fill(tenant, page, steps));
+        return visit(next, records -> steps.execute(() -> page.addFrom(records)))
+                .thenCompose(_ -> page.isFull() || !keeps(tenant, page.reached())
+                        ? CompletableFuture.completedFuture(null)
+                        : fill(tenant, page, steps));
     }
 
     /** By tenant, the last position that is no longer served. */

@@ -1,17 +1,15 @@
 package io.idgraph.cluster.history;
 
-import io.idgraph.rpc.Futures;
-import java.util.function.Consumer;
-import java.util.function.BiFunction;
 import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A history's blocks as they were at one instant. Each chunk is a list of what was dropped, then records. */
@@ -23,7 +21,10 @@ final class HistorySnapshot implements Snapshot {
     private final BiFunction<Block, Consumer<ByteReader>, CompletableFuture<Void>> visits;
     private @Nullable CompletableFuture<byte[]> nextChunk;
 
-    HistorySnapshot(byte[] dropped, List<Block> blocks, BiFunction<Block, Consumer<ByteReader>, CompletableFuture<Void>> visits) {
+    HistorySnapshot(
+            byte[] dropped,
+            List<Block> blocks,
+            BiFunction<Block, Consumer<ByteReader>, CompletableFuture<Void>> visits) {
         this.visits = visits;
         nextChunk = CompletableFuture.completedFuture(dropped);
         for (Block block : blocks) {
@@ -58,7 +59,8 @@ final class HistorySnapshot implements Snapshot {
     /** It never completes if the block is damaged, so that is never saved. */
     private CompletableFuture<byte[]> chunkOf(Block block) {
         var chunk = new CompletableFuture<byte[]>();
-        Futures.detach(visits.apply(block, records -> chunk.complete(new ByteWriter(1).varint(0).followedBy(records))));
+        Futures.detach(visits.apply(
+                block, records -> chunk.complete(new ByteWriter(1).varint(0).followedBy(records))));
         return chunk;
     }
 

@@ -75,9 +75,11 @@ public final class Spool {
             }
             return isFreed
                     ? ServiceException.failed(Failure.CONFLICT, "the archived log has been closed")
-                    : scratch.read(Objects.requireNonNull(onDisk)).thenApply(ByteWriter::toBytes).exceptionally(_ -> {
-                        throw new ServiceException(Failure.CONFLICT, "this node cannot read its scratch file");
-                    });
+                    : scratch.read(Objects.requireNonNull(onDisk))
+                            .thenApply(ByteWriter::toBytes)
+                            .exceptionally(_ -> {
+                                throw new ServiceException(Failure.CONFLICT, "this node cannot read its scratch file");
+                            });
         }
 
         void free() {

@@ -1,11 +1,5 @@
 package io.idgraph.cluster.logarchive;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMaps;
-import java.util.List;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ArchiveMarks;
@@ -19,9 +13,12 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -57,7 +54,8 @@ final class Shipment {
         return log.visitUnarchived(tenant -> senderOf(tenant).reached(), () -> !isFull(), this::addAll)
                 .thenRun(() -> {
                     if (!isFull()) {
-                        Int2LongMaps.fastForEach(droppedBefore, own -> senderOf(own.getIntKey()).skipTo(own.getLongValue()));
+                        Int2LongMaps.fastForEach(
+                                droppedBefore, own -> senderOf(own.getIntKey()).skipTo(own.getLongValue()));
                     }
                 })
                 .thenCompose(_ -> upload())

@@ -60,6 +60,9 @@ public final class Purger {
     private final Map<Integer, Due> due = new HashMap<>();
     private final SortedMap<Integer, Purges.Reach> ready = new TreeMap<>();
     private final Map<Integer, Purges.Reach> rewritten = new TreeMap<>();
+    /** By tenant, when it last had a kept copy. Only a later wave counts for it. */
+    private final Map<Integer, Long> copySeenAt = new TreeMap<>();
+
     private IntSet watched = IntSet.of();
     private long ticks;
     private boolean needsWave;
@@ -88,7 +91,7 @@ public final class Purger {
                 .filter(wave -> wave.ageMillis() > OVERDUE_MILLIS)
                 .limit(1)
                 .map(wave -> "a purge has waited over an hour for the replicas of shards " + wave.awaitedShards());
-        Stream<String> kept = rewritten.keySet().stream()
+        Stream<String> kept = copySeenAt.keySet().stream()
                 .flatMap(tenant -> keptCopyOf(tenant).stream())
                 .map(copy -> "erased values are still in the kept copy %s. Run: idgraph tenant delete %s --confirm %s"
                         .formatted(copy, copy, copy));
@@ -100,7 +103,9 @@ public final class Purger {
     private void tick() {
         for (Wave wave : waves) {
             if (wave.isDone()) {
-                wave.orders().forEach(order -> rewritten.put(order.tenant(), order.reach()));
+                wave.orders().stream()
+                        .filter(order -> copySeenAt.getOrDefault(order.tenant(), Long.MIN_VALUE) < wave.begunAt())
+                        .forEach(order -> rewritten.put(order.tenant(), order.reach()));
             }
         }
         waves.removeIf(Wave::isDone);
@@ -138,7 +143,8 @@ public final class Purger {
                 }
             }
         }
-        Stream.of(due, ready, rewritten).forEach(stage -> stage.keySet().retainAll(led));
+        Stream.of(due, ready, rewritten, copySeenAt)
+                .forEach(stage -> stage.keySet().retainAll(led));
         watched = led;
     }
 
@@ -165,9 +171,10 @@ public final class Purger {
                 .ifPresent(reach -> due.putIfAbsent(
                         id, new Due(reach, home.view().epoch(), context.loop().millis())));
         prepare(shard, tenant, home);
+        watchKeptCopy(id);
 
         Purges.Reach done = rewritten.get(id);
-        Purges next = done != null && keptCopyOf(id).isEmpty() ? purges.purged(done, now) : purges;
+        Purges next = done != null ? purges.purged(done, now) : purges;
         if (next.equals(purges) && !context.directory().backups().setting().hasArchive()) {
             next = purges.archivePrunedBefore(Long.MAX_VALUE);
         }
@@ -197,6 +204,17 @@ public final class Purger {
     }
 
     /** Such a copy may be all that is left of some events, so only an operator may end it. */
+    private void watchKeptCopy(int tenant) {
+        Long seenAt = copySeenAt.get(tenant);
+        if (!ready.containsKey(tenant) || rewritten.containsKey(tenant)) {
+            copySeenAt.remove(tenant);
+        } else if (keptCopyOf(tenant).isPresent()) {
+            copySeenAt.put(tenant, context.loop().millis());
+        } else if (seenAt != null) {
+            needsWave |= waves.stream().allMatch(wave -> wave.begunAt() <= seenAt);
+        }
+    }
+
     private Optional<String> keptCopyOf(int tenant) {
         return context.directory().deletions().keptCopiesOf(tenant).stream()
                 .map(TenantEntry::name)

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.purge;
 
+import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A shard leader's part in a {@link Wave}. */
-public record ShardPurges(Shards shards, Calls calls) {
+public record ShardPurges(Shards shards, Calls calls, LeaderContext context) {
     private static final long ASK_MILLIS = 1_000;
 
     public void serve() {
@@ -23,13 +24,25 @@ public record ShardPurges(Shards shards, Calls calls) {
     }
 
     /** A shard without any of the tenants takes part too, since its nodes' logs may have entries of replicas that have left. */
-    private static CompletableFuture<ByteWriter> purge(Shard shard, List<Wave.Order> orders) {
-        return shard.group()
-                .readBarrier()
+    private CompletableFuture<ByteWriter> purge(Shard shard, List<Wave.Order> orders) {
+        return context.directory()
+                .refresh(context.deadline())
+                .thenCompose(_ -> shard.group().readBarrier())
+                .thenRun(() -> requireAllFreed(shard))
                 .thenCompose(_ -> Futures.all(
                         orders.stream().map(order -> purge(shard, order)).toList()))
                 .thenCompose(_ -> shard.orderRewrite())
                 .thenApply(rewrites -> new ByteWriter().varint(rewrites));
+    }
+
+    /** A tenant's earlier records, from before a recovery, have its values too. */
+    private void requireAllFreed(Shard shard) {
+        if (shard.tenants().stream()
+                .anyMatch(tenant -> !tenant.isDropped()
+                        && context.directory()
+                                .isReplaced(tenant.ref().id(), tenant.ref().seed()))) {
+            throw new ServiceException(Failure.CONFLICT, "shard " + shard.id() + " has yet to free a tenant");
+        }
     }
 
     private static CompletableFuture<?> purge(Shard shard, Wave.Order order) {

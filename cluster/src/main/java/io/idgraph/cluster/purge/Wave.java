@@ -48,6 +48,10 @@ final class Wave {
         return orders;
     }
 
+    long begunAt() {
+        return begunAt;
+    }
+
     long ageMillis() {
         return context.loop().millis() - begunAt;
     }

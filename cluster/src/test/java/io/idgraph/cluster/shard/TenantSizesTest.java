@@ -20,7 +20,7 @@ class TenantSizesTest {
     TenantSizesTest() throws IOException {
         Platform platform = new World(1).addMachine("n0").start();
         var scratch = new ScratchFile(platform.disk());
-        var scheduler = new WorkScheduler(platform.loop(), scratch, 1);
+        var scheduler = new WorkScheduler(platform.loop(), scratch, new Memory(), 1);
         node = new ShardContext(
                 platform.loop(),
                 platform.beat(),

@@ -23,6 +23,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ public final class Catalog {
     private final NavigableMap<Integer, TenantRecord> tenants = new TreeMap<>();
     private final Map<String, TenantRecord> tenantsByName = new ConcurrentHashMap<>();
     private final Map<String, TenantRecord> standInsByName = new TreeMap<>();
+    private final NavigableSet<String> lostNames = new TreeSet<>();
     private final ApiKeys keys = new ApiKeys();
     private final Cells cells = new Cells();
     private final LossRecords losses = new LossRecords();
@@ -483,6 +485,13 @@ public final class Catalog {
     void endWithName(TenantEntry tenant) {
         end(tenant.id());
         tenantsByName.remove(tenant.name());
+        lostNames.remove(tenant.name());
+    }
+
+    Stream<TenantEntry> listedAsLost() {
+        return lostNames.stream()
+                .flatMap(name -> Stream.ofNullable(tenant(name)))
+                .map(TenantRecord::entry);
     }
 
     /** Other threads find it by its name until another has that. */
@@ -492,6 +501,11 @@ public final class Catalog {
     }
 
     void put(TenantRecord tenant) {
+        if (tenant.entry()
+                .name()
+                .startsWith(LossChanges.LOST_PREFIX + tenant.entry().id())) {
+            lostNames.add(tenant.entry().name());
+        }
         TenantRecord before = tenants.put(tenant.entry().id(), tenant);
         if (before != null && before.entry().isStandIn()) {
             standInsByName.remove(before.entry().name());

@@ -11,9 +11,8 @@ import java.util.stream.Stream;
 public record DeletionChanges(Catalog catalog) {
     /** One that a census has found sound serves, and is a tenant like any other. */
     public List<TenantEntry> keptCopiesOf(TenantLineage lineage) {
-        return entries()
-                .filter(entry -> entry.name().startsWith(LossChanges.LOST_PREFIX + entry.id())
-                        && entry.lineage().ancestors().indexOf(lineage.id()) == 0)
+        return catalog.listedAsLost()
+                .filter(entry -> entry.lineage().ancestors().indexOf(lineage.id()) == 0)
                 .filter(entry -> {
                     Verdict verdict = catalog.losses().verdictOn(entry.id());
                     return verdict == null || !verdict.isSound();
