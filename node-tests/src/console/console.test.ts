@@ -105,6 +105,22 @@ test("an operator blocks, unblocks, retries and releases", async (context) => {
   assert.equal((await tab.drawn()).length, 5);
 });
 
+test("an operator answers an access request, erases, and lifts the suppression", async (context) => {
+  const { tab } = await withLinks(context, "admin", [
+    ["login:ada", "device:tablet"],
+    ["login:bob", "device:tablet"],
+  ]);
+  await tab.lookUp("login:ada");
+  const download = tab.page.waitForEvent("download");
+  await tab.page.getByRole("button", { name: "Download" }).click();
+  assert.match((await download).suggestedFilename(), /^p\w+\.json$/);
+  assert.match(await tab.act("Erase and suppress login:ada"), /^Erased 2 identifiers.*login:bob/s);
+  await tab.open("Blocked");
+  await tab.enter("Identifier to unsuppress", "login:ada");
+  await tab.page.getByRole("dialog").getByRole("button", { name: "Unsuppress" }).click();
+  await tab.sees("Not suppressed");
+});
+
 test("an action whose answer was lost is sent again and counts once", async (context) => {
   const { tab } = await withLinks(context, "admin", ADA);
   await tab.page.route(EVENTS_URL, (route) => route.fetch().then(() => route.abort()), { times: 1 });

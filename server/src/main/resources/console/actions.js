@@ -12,12 +12,12 @@ import { announce, button, errorNotice, hint, row } from "./widgets.js";
  * @import { Child } from "./dom.js"
  * @import { View } from "./view.js"
  * @typedef {{verb: string, question: string, effect: string}} Wording
- * @typedef {{afterwards?: () => void, ts?: number}} Options `afterwards` brings the page up to date
+ * @typedef {{afterwards?: () => void, ts?: number, suppress?: boolean}} Options `afterwards` brings the page up to date
  */
 
 const REREAD_MS = 1000;
 
-/** @type {Record<Op | "rejoin", Wording>} */
+/** @type {Record<Op | "rejoin" | "suppress", Wording>} */
 const ACTIONS = {
   unlink: {
     verb: "Retract",
@@ -45,6 +45,23 @@ const ACTIONS = {
     effect:
       "It is never again blocked automatically. Automatic repair tries its held pairs, or else you can rejoin them.",
   },
+  erase: {
+    verb: "Erase",
+    question: "Erase this person?",
+    effect:
+      "The whole profile goes, with its links and held pairs. This cannot be undone. A later visit starts a new one.",
+  },
+  suppress: {
+    verb: "Erase and suppress",
+    question: "Erase this person, and keep them out?",
+    effect:
+      "The whole profile goes, and this cannot be undone. Later links to this identifier, and to the profile's logins and emails, are dropped.",
+  },
+  unsuppress: {
+    verb: "Unsuppress",
+    question: "Let this identifier be linked again?",
+    effect: "If an erasure keeps it out, later links count again. Nothing that was erased comes back.",
+  },
   rejoin: {
     verb: "Rejoin all",
     question: "Rejoin the pairs that a block held?",
@@ -60,7 +77,9 @@ const ACTIONS = {
  * @param {Options} [options]
  */
 export function actionButton(view, op, identifiers, options) {
-  return adminButton(view, ACTIONS[op], identifiers, () => confirmAction(view, op, identifiers, options));
+  return adminButton(view, ACTIONS[options?.suppress ? "suppress" : op], identifiers, () =>
+    confirmAction(view, op, identifiers, options),
+  );
 }
 
 /** @param {View} view @param {string} identifier */
@@ -87,9 +106,9 @@ function adminButton(view, { verb }, identifiers, onClick) {
  * @param {string[]} identifiers
  * @param {Options} options
  */
-export function confirmAction(view, op, identifiers, { afterwards = reload, ts } = {}) {
-  ask(view, ACTIONS[op], identifiers, afterwards, async (id) => {
-    const event = { op, id, identifiers, ts };
+export function confirmAction(view, op, identifiers, { afterwards = reload, ts, suppress } = {}) {
+  ask(view, ACTIONS[suppress ? "suppress" : op], identifiers, afterwards, async (id) => {
+    const event = { op, id, identifiers, ts, suppress };
     const [result] = await view.tenant.send([event]);
     const read = () => outcomeOf(view, event, result);
     const [first = ""] = identifiers;

@@ -7,9 +7,10 @@
  * @typedef {Profile & {links: Link[], truncated: boolean}} LinkedProfile
  * @typedef {{identifier: string, partners: number, blocked: boolean}} Hub
  * @typedef {{received_at: number, source: string, id: string | null, reason: string, identifier?: string}} Refusal
- * @typedef {"unlink" | "release" | "retry" | "block" | "unblock"} Op
- * @typedef {{op: Op, id: string, identifiers: string[], ts?: number}} Event
- * @typedef {{status: string, position?: number, held?: HeldPair[], message?: string}} Result
+ * @typedef {"unlink" | "release" | "retry" | "block" | "unblock" | "erase" | "unsuppress"} Op
+ * @typedef {{op: Op, id: string, identifiers: string[], ts?: number, suppress?: boolean}} Event
+ * @typedef {{status: string, position?: number, held?: HeldPair[], message?: string, removed?: number,
+ *   held_partners?: string[]}} Result
  * @typedef {{id: string, url: string, state: string, zone: string, bytes: number}} ClusterNode
  * @typedef {{leader: string | null, replicas: string[]}} Group
  * @typedef {Group & {id: number, bytes: number}} Shard
@@ -143,6 +144,11 @@ export class TenantApi {
   /** @param {string} identifier @returns {Promise<LinkedProfile>} */
   links(identifier) {
     return this.#get("links", { identifier });
+  }
+
+  /** @param {string} identifier @returns {Promise<LinkedProfile>} */
+  subject(identifier) {
+    return this.#get("subject", { identifier });
   }
 
   /**

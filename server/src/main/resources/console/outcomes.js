@@ -19,6 +19,12 @@ export async function outcomeOf(view, { op, identifiers: [first = "", second = "
   }
   const saved =
     result.status === "duplicate" ? "An earlier attempt was saved." : `Saved at position ${result.position}.`;
+  if (op === "erase") {
+    return erasure(view, result, saved);
+  }
+  if (op === "unsuppress") {
+    return notice("good", "Not suppressed", saved);
+  }
   try {
     if (op === "block" || op === "unblock") {
       return await blockOutcome(view, op, first, saved);
@@ -27,6 +33,26 @@ export async function outcomeOf(view, { op, identifiers: [first = "", second = "
   } catch {
     return notice("warning", "Saved, but its outcome could not be read", "Look the identifiers up to see it.", saved);
   }
+}
+
+/** @param {View} view @param {Result} result @param {string} saved */
+function erasure(view, { removed, held_partners: partners = [] }, saved) {
+  if (removed === 0) {
+    return notice("warning", "Nothing was removed", "No profile had this identifier any more.", saved);
+  }
+  const left =
+    partners.length > 0
+      ? [
+          "Only held pairs tied these to the profile. They stay, since they may be somebody else's:",
+          ...partners.map((partner) => view.link(partner)),
+        ]
+      : [];
+  return notice(
+    left.length > 0 ? "warning" : "good",
+    removed ? `Erased ${count(removed, "identifier")}` : "Erased",
+    ...left,
+    saved,
+  );
 }
 
 /** @param {View} view @param {"block" | "unblock"} op @param {string} identifier @param {string} saved */

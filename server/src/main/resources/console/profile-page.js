@@ -7,7 +7,7 @@ import { passesFilter, search } from "./search.js";
 import { pagedTable, pagesOf } from "./tables.js";
 import { count, number, shorten, time, visible } from "./text.js";
 import { identifierLabel } from "./view.js";
-import { badge, card, facts, hint, input, notice, row } from "./widgets.js";
+import { badge, button, card, errorNotice, facts, hint, input, notice, row } from "./widgets.js";
 
 /**
  * @import { Link, LinkedProfile } from "./api.js"
@@ -53,7 +53,40 @@ async function knownProfile(view, typed, { identifier, others, redirectedFrom })
     graph(view, identifier, profile),
     links(view, identifier, profile),
     card("Held pairs of this identifier", heldList(view, identifier, isBlocked)),
+    privacy(view, identifier, profile),
   ];
+}
+
+/** @param {View} view @param {string} identifier @param {LinkedProfile} profile */
+function privacy(view, identifier, profile) {
+  const outcome = html("div");
+  const logins = new Set(profile.links.flatMap((link) => link.pair).filter((end) => end.startsWith("login:")));
+
+  async function download() {
+    try {
+      const kept = await view.tenant.subject(identifier);
+      const href = URL.createObjectURL(new Blob([JSON.stringify(kept, null, 2)], { type: "application/json" }));
+      html("a", { href, download: `${kept.profile_id}.json` }).click();
+      URL.revokeObjectURL(href);
+      setChildren(outcome, kept.truncated && hint("The profile is too large for the file to list all of it."));
+    } catch (error) {
+      setChildren(outcome, errorNotice(error));
+    }
+  }
+
+  return card(
+    "Privacy requests",
+    hint(
+      `An erasure removes ${count(profile.size, "identifier")}.`,
+      logins.size > 1 && ` They include ${count(logins.size, "login")}, so this may be several people.`,
+    ),
+    row(
+      button("Download this person's data", download, { class: "small" }),
+      actionButton(view, "erase", [identifier]),
+      actionButton(view, "erase", [identifier], { suppress: true }),
+    ),
+    outcome,
+  );
 }
 
 /** @param {View} view @param {string} identifier @param {boolean} blocked */

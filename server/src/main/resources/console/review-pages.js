@@ -18,6 +18,8 @@ export async function heldPage(view) {
 export async function blockedPage(view) {
   const entered = input({ placeholder: "device:kiosk-7" });
   const problem = html("div");
+  const suppressed = input({ placeholder: "email:ada@example.com" });
+  const unsuppress = () => confirmAction(view, "unsuppress", [trimmed(suppressed.value)]);
 
   async function block() {
     if (problem.ariaBusy) {
@@ -51,6 +53,12 @@ export async function blockedPage(view) {
     view.session.mayChange && form("Block", block, field("Identifier to block", entered)),
     problem,
     card("Blocked identifiers", hint("These link to nothing. An operator or automatic repair blocked them."), list),
+    view.session.mayChange &&
+      card(
+        "Suppressed identifiers",
+        hint("An erasure can keep identifiers out. They cannot be listed, since only their hashes are kept."),
+        form("Unsuppress", unsuppress, field("Identifier to unsuppress", suppressed)),
+      ),
   ];
 }
 

@@ -7,6 +7,7 @@ import io.idgraph.cli.data.FeedCommands;
 import io.idgraph.cli.data.ImportCommand;
 import io.idgraph.cli.data.KafkaCommand;
 import io.idgraph.cli.demo.DemoCommand;
+import io.idgraph.cli.graph.EraseCommand;
 import io.idgraph.cli.graph.EventCommands;
 import io.idgraph.cli.graph.KeysCommand;
 import io.idgraph.cli.graph.LookupCommands;
@@ -65,11 +66,14 @@ import picocli.CommandLine.ScopeType;
             EventCommands.Retry.class,
             EventCommands.Block.class,
             EventCommands.Unblock.class,
+            EraseCommand.class,
+            EventCommands.Unsuppress.class,
             LookupCommands.Resolve.class,
             ResolveAcrossCommand.class,
             SendAcrossCommand.class,
             LookupCommands.ProfileById.class,
             LookupCommands.Explain.class,
+            LookupCommands.Subject.class,
             RoutesCommand.class,
             ReviewCommands.Held.class,
             ReviewCommands.Blocked.class,

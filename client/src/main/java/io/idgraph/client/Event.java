@@ -14,13 +14,20 @@ public record Event(
         @Nullable String id,
         @Nullable Long ts,
         List<String> identifiers,
-        @Nullable Boolean confirmed) {
+        @Nullable Boolean confirmed,
+        @Nullable String scope,
+        @Nullable Boolean suppress) {
     public Event {
         identifiers = List.copyOf(identifiers);
     }
 
     public Event(String op, @Nullable String id, @Nullable Long ts, List<String> identifiers) {
         this(op, id, ts, identifiers, null);
+    }
+
+    public Event(
+            String op, @Nullable String id, @Nullable Long ts, List<String> identifiers, @Nullable Boolean confirmed) {
+        this(op, id, ts, identifiers, confirmed, null, null);
     }
 
     /** Says that the identifiers were seen together. Give the event's own time, not the time of sending. */
@@ -51,9 +58,29 @@ public record Event(
         return new Event("unblock", id, null, List.of(identifiers));
     }
 
+    /** Removes the identifiers' whole profiles for good. No link that was sent before brings them back. */
+    public static Event erase(String id, String... identifiers) {
+        return new Event("erase", id, null, List.of(identifiers));
+    }
+
+    /** Undoes {@link #suppressing} for these identifiers. */
+    public static Event unsuppress(String id, String... identifiers) {
+        return new Event("unsuppress", id, null, List.of(identifiers));
+    }
+
+    /** This erasure, sparing the other members of the profiles. */
+    public Event onlyNamed() {
+        return new Event(op, id, ts, identifiers, confirmed, "identifier", suppress);
+    }
+
+    /** This erasure, keeping its identifiers and the erased logins and emails out of all later links too. */
+    public Event suppressing() {
+        return new Event(op, id, ts, identifiers, confirmed, scope, true);
+    }
+
     /** This event with another time. */
     public Event at(long millis) {
-        return new Event(op, id, millis, identifiers, confirmed);
+        return new Event(op, id, millis, identifiers, confirmed, scope, suppress);
     }
 
     /** This link, vouching that its emails are the person's own, so that a second one is not held as unconfirmed. */

@@ -27,8 +27,16 @@ public final class EventJson {
     public static final Result MALFORMED = Result.refused("malformed_json", "an event is one JSON object");
 
     /** The last two begin the escapes of lower-case letters. */
-    private static final List<String> SIGNS_OF_DECISIONS =
-            List.of("\"unlink\"", "\"release\"", "\"retry\"", "\"block\"", "\"unblock\"", "\\u006", "\\u007");
+    private static final List<String> SIGNS_OF_DECISIONS = List.of(
+            "\"unlink\"",
+            "\"release\"",
+            "\"retry\"",
+            "\"block\"",
+            "\"unblock\"",
+            "\"erase\"",
+            "\"unsuppress\"",
+            "\\u006",
+            "\\u007");
 
     private EventJson() {}
 

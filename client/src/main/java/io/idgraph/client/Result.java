@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param message that cause in words
  * @param ignored the identifiers that were left out of a link
  * @param stillConnected for an unlink, whether other links keep its ends in one profile
+ * @param removed for an erasure, how many identifiers went. A duplicate does not say
+ * @param heldPartners for an erasure, the first 1,000 of those that only held pairs tied to them. They stay
  */
 public record Result(
         Status status,
@@ -22,7 +24,19 @@ public record Result(
         @Nullable String message,
         List<HeldPair> held,
         List<Ignored> ignored,
-        boolean stillConnected) {
+        boolean stillConnected,
+        long removed,
+        List<String> heldPartners) {
+    public Result(
+            Status status,
+            long position,
+            @Nullable String reason,
+            @Nullable String message,
+            List<HeldPair> held,
+            List<Ignored> ignored,
+            boolean stillConnected) {
+        this(status, position, reason, message, held, ignored, stillConnected, 0, List.of());
+    }
 
     /** All but {@link #REFUSED} mean that the event is saved. A write key sees {@link #SAVED} for all but a hold and {@link #EXPIRED}. */
     public enum Status {
@@ -32,6 +46,8 @@ public record Result(
         DUPLICATE,
         /** It was older than the horizons of all its identifiers, which are under {@code ignored}. */
         EXPIRED,
+        /** It counted for nothing, since it names somebody who has been erased. */
+        ERASED,
         SAVED,
         REFUSED,
         /** One that a newer cluster gave. {@link #isSaved} still tells whether the event was saved. */

@@ -157,6 +157,18 @@ public final class Tenant {
                 .path();
     }
 
+    /** Answers an access request. Empty if nothing is kept on the identifier. {@link Event#erase} answers one for erasure. */
+    public Optional<Subject> subject(String identifier) {
+        try {
+            return Optional.of(call(Request.get("subject").with("identifier", identifier), Subject.class));
+        } catch (IdgraphException e) {
+            if (e.code().equals("unknown_identifier")) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
     /** The next changes after a position. If there are none, waits for some as {@link Request#waiting} says. */
     public List<Change> changes(long after, Duration wait) {
         return call(Request.get("changes").with("after", after).waiting(wait), ChangePage.class)

@@ -14,6 +14,7 @@ import io.idgraph.simulator.traffic.Client;
 import io.idgraph.simulator.traffic.Tenant;
 import io.idgraph.testkit.history.LogEntry;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Model;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -95,7 +96,30 @@ final class Archiving {
         }
         recovery.awaitStillness(List.of(copy));
         recovery.finish(copy, wanted);
+        requireNobodyBack(source, copy, wanted);
         return copy;
+    }
+
+    /** Judges the copy as it opened, before any client wrote to it. */
+    private static void requireNobodyBack(Tenant source, Tenant copy, long restoredTo) {
+        var latest = new Model();
+        var opened = new Model();
+        source.history().plainLog().forEach(logged -> latest.apply(logged.position(), logged.entry()));
+        copy.history().plainLog().stream()
+                .takeWhile(logged -> logged.position() <= restoredTo
+                        || !(logged.entry() instanceof Event event)
+                        || event.isFromSystem())
+                .forEach(logged -> opened.apply(logged.position(), logged.entry()));
+        for (Event event : source.eventsSaved()) {
+            for (String identifier : event.identifiers()) {
+                if ((latest.isErased(identifier) && opened.resolve(identifier) != null)
+                        || (latest.isBelowFloor(identifier, event.ts())
+                                && !opened.isBelowFloor(identifier, event.ts()))) {
+                    throw new AssertionError(
+                            "a promise was broken: a restore has forgotten the erasure of " + identifier);
+                }
+            }
+        }
     }
 
     private static CompletableFuture<BackupSetting> set(Node node) {
@@ -120,7 +144,8 @@ final class Archiving {
                         node -> node.backups().status(TimeLimit.NONE).thenApply(status -> {
                             BackupStatus.Tenant saved = status.tenants().stream()
                                     .filter(tenant -> tenant.name().equals(name)
-                                            && Objects.requireNonNullElse(tenant.archivedTo(), 0L) >= end)
+                                            && Objects.requireNonNullElse(tenant.archivedTo(), 0L) >= end
+                                            && tenant.removalsArchivedTo() >= end)
                                     .findFirst()
                                     .orElse(null);
                             Operator.require(saved != null, "not archived through " + end + ": " + status);

@@ -5,15 +5,18 @@ import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.Observer;
 import io.idgraph.simulator.run.SimulatedNode;
+import io.idgraph.simulator.traffic.Forgotten;
 import io.idgraph.simulator.traffic.Households;
 import io.idgraph.simulator.traffic.Register;
 import io.idgraph.simulator.traffic.Register.Memory;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +28,7 @@ final class Estate {
     private static final long TRAFFIC_GAP_MILLIS = 200;
     private static final int EVENTS_PER_ROUND = 8;
 
-    private record Holding(Register register, Households households, int partitions) {
+    private record Holding(Register register, Households households, Forgotten forgotten, int partitions) {
         String name() {
             return register.name();
         }
@@ -50,7 +53,11 @@ final class Estate {
         leavers = new Leavers(world, observer, cluster, operator);
         for (int partitions : PARTITIONS) {
             var register = new Register(world, observer, "tenant-" + tenants.size());
-            tenants.add(new Holding(register, new Households(world, observer, register), partitions));
+            tenants.add(new Holding(
+                    register,
+                    new Households(world, observer, register),
+                    new Forgotten(observer, register),
+                    partitions));
         }
     }
 
@@ -88,6 +95,9 @@ final class Estate {
     }
 
     void expectLoss(Map<String, Memory> left) {
+        if (!hasArchive) {
+            tenants.forEach(tenant -> tenant.forgotten().excuseAll());
+        }
         tenants.forEach(tenant -> tenant.register().expectLoss(left.getOrDefault(tenant.name(), Memory.NONE)));
     }
 
@@ -178,10 +188,35 @@ final class Estate {
         addEvents();
         tenants.forEach(tenant ->
                 patience.answered("an export", () -> tenant.households().compareWithModel(anyNode())));
+        tenants.forEach(tenant ->
+                patience.answered("a redelivery", () -> tenant.forgotten().audit(anyNode())));
+        eraseSomebody();
         keys.rotate();
         leavers.rotate();
         patience.eventually(cluster::ailment);
         world.runFor(world.random().nextInt(3_000));
+    }
+
+    private void eraseSomebody() {
+        Map<String, Long> positions = new HashMap<>();
+        tenants.forEach(tenant -> patience.answered(
+                "an erasure",
+                () -> tenant.forgotten()
+                        .eraseOneAndAddOne(anyNode(), position -> positions.put(tenant.name(), position))));
+        if (hasArchive) {
+            operator.insist(
+                    "backup status",
+                    node -> node.backups().status(TimeLimit.NONE).thenApply(status -> {
+                        Operator.require(
+                                status.tenants().stream()
+                                                .filter(tenant -> tenant.removalsArchivedTo()
+                                                        >= positions.getOrDefault(tenant.name(), Long.MAX_VALUE))
+                                                .count()
+                                        == positions.size(),
+                                "erasures are not archived: " + status);
+                        return status;
+                    }));
+        }
     }
 
     private void sendTraffic() {

@@ -27,12 +27,6 @@ public final class Main {
             description = "Run operators' drills, with growth and restores, instead of storms of faults.")
     private boolean drills;
 
-    @Option(
-            names = "--expiry",
-            scope = CommandLine.ScopeType.INHERIT,
-            description = "Let identifiers expire during the storms.")
-    private boolean expiry;
-
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -88,9 +82,6 @@ public final class Main {
     }
 
     private Simulation.Kind kind() {
-        if (drills) {
-            return Simulation::drill;
-        }
-        return expiry ? Simulation::expiring : Simulation::run;
+        return drills ? Simulation::drill : Simulation::run;
     }
 }

@@ -94,7 +94,7 @@ record Recovery(World world, Observer observer, Cluster cluster, Patience patien
         patience.eventually(() -> {
             readToEnd(tenant, tenant.history());
             var model = new Model();
-            tenant.history().log().forEach(logged -> model.apply(logged.position(), logged.entry()));
+            tenant.history().plainLog().forEach(logged -> model.apply(logged.position(), logged.entry()));
             Map<String, Long> swept = tenant.expiries().horizonsUnderLastPolicy();
             List<String> overdue = model.lastSeenBefore(swept);
             return swept.keySet().containsAll(days.keySet()) && overdue.isEmpty()
@@ -148,9 +148,10 @@ record Recovery(World world, Observer observer, Cluster cluster, Patience patien
 
     /** A wrong mark on a follower shows in no other answer until it leads, and then only after a retraction. */
     private void compareReplicas(Tenant tenant) {
-        List<String> newest = tenant.history().log().reversed().stream()
-                .flatMap(
-                        logged -> logged.entry() instanceof Event event ? event.identifiers().stream() : Stream.empty())
+        List<String> newest = tenant.history().plainLog().reversed().stream()
+                .flatMap(logged -> logged.entry() instanceof Event event && !event.isFromSystem()
+                        ? event.identifiers().stream()
+                        : Stream.empty())
                 .distinct()
                 .limit(IDENTIFIERS_COMPARED)
                 .toList();

@@ -41,12 +41,7 @@ public final class Simulation {
     }
 
     public static Report run(long seed, @Nullable Consumer<String> trace) {
-        return run(seed, trace, (world, observer) -> new Simulation(world, observer).play(seed, false));
-    }
-
-    /** The same faults, while clients keep changing when identifiers expire. */
-    public static Report expiring(long seed, @Nullable Consumer<String> trace) {
-        return run(seed, trace, (world, observer) -> new Simulation(world, observer).play(seed, true));
+        return run(seed, trace, (world, observer) -> new Simulation(world, observer).play(seed));
     }
 
     /** Runs a {@link Drill} instead. */
@@ -68,7 +63,9 @@ public final class Simulation {
         return new Report(seed, failure, world.traceHash(), observer.counts());
     }
 
-    private void play(long seed, boolean expires) {
+    /** Of any six seeds in a row, two have expiry and three have erasures. */
+    private void play(long seed) {
+        boolean expires = Math.floorMod(seed, 3) == 2;
         Scenario scenario = Scenario.draw(world, seed);
         observer.trace(scenario::toString);
         var cluster = new Cluster(world, observer, scenario.settings(), scenario.nodes());
@@ -90,6 +87,9 @@ public final class Simulation {
             archive.start();
         }
         clients.forEach(client -> client.collectFrom(clients));
+        if (Math.floorMod(seed, 6) < 3) {
+            clients.forEach(Client::erase);
+        }
         clients.forEach(Client::start);
         world.runFor(world.chance(0.8) ? CALM_START_MILLIS : 0);
         nemesis.start(scenario.firstFault(), scenario.faults(), scenario.faultGapMillis());

@@ -38,21 +38,16 @@ class SimulationTest {
                         "called: DRAFT_EPOCH",
                         "called: PASS_ON_WRITE_SETS",
                         "collectors' calls for several tenants",
+                        "changes seen: SHRUNK",
+                        "changes seen: ENDED",
+                        "in a log: EXPIRE",
+                        "in a log: ERASE",
+                        "in a log: UNSUPPRESS",
+                        "in a log: CONCEAL",
                         "copies restored")
                 .containsAll(Stream.of("BLOCK", "PART", "RETRY")
                         .map(op -> "in a log: automatic " + op)
                         .toList());
-    }
-
-    @Test
-    void theFirstSeedsWithExpiryKeepEveryPromise() {
-        List<Report> reports = LongStream.rangeClosed(1, Fault.values().length)
-                .parallel()
-                .mapToObj(seed -> Simulation.expiring(seed, null))
-                .toList();
-
-        assertThat(happenedIn(reports, "./idgraph simulate --expiry replay "))
-                .contains("changes seen: SHRUNK", "changes seen: ENDED");
     }
 
     @Test

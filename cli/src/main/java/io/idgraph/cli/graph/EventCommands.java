@@ -97,6 +97,9 @@ public final class EventCommands {
         }
     }
 
+    @Command(name = "unsuppress", description = "Let identifiers be linked again that erase --suppress keeps out.")
+    public static final class Unsuppress extends Send {}
+
     /** Sends one event, whose op is the command's name. */
     abstract static class Send extends TenantScoped {
         @Parameters(arity = "1..*", paramLabel = "IDENTIFIER", description = "Such as email:ada@example.com")

@@ -71,4 +71,15 @@ public final class LookupCommands {
             return Request.get("explain").with("from", from).with("to", to);
         }
     }
+
+    @Command(name = "subject", description = "Show all that is kept on a person, for an access request.")
+    public static final class Subject extends OneCall {
+        @Parameters(paramLabel = "IDENTIFIER", description = "Any of the person's identifiers.")
+        private String identifier = "";
+
+        @Override
+        Request request() {
+            return Request.get("subject").with("identifier", identifier);
+        }
+    }
 }

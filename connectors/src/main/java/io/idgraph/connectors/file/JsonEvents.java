@@ -48,7 +48,7 @@ final class JsonEvents {
     private static final int PLACES_MAX = 10_000;
     private static final Pattern MAY_BE_READ = Pattern.compile("(?i).*(id|email|phone|identifiers/)");
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:(u\\p{XDigit}{4}|[\"\\\\/bfnrt])|.)", Pattern.DOTALL);
-    private static final Set<String> REACH_BOTH_SPELLINGS = Set.of("unlink", "block", "unblock");
+    private static final Set<String> REACH_BOTH_SPELLINGS = Set.of("unlink", "block", "unblock", "erase", "unsuppress");
 
     /** A string or number, by its path without places in arrays, and where it stands in the line. */
     private record Value(String place, String text, int start, int end) {}

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.server.http.BodySink;
@@ -163,7 +164,8 @@ final class EventResults {
         Status status = all.status(event);
         boolean showStatus = status == Status.HELD || status == Status.EXPIRED || !discreet;
         boolean showHeld = status == Status.HELD && !discreet;
-        if (remark == null && !showHeld && !isUnlink) {
+        Erasure erasure = all.erasure(event);
+        if (remark == null && !showHeld && !isUnlink && erasure == null) {
             out.raw(showStatus ? OPENINGS[status.ordinal()] : SAVED_OPENING);
             JsonParts.number(out, all.position(event)).u8('}');
             return;
@@ -173,6 +175,9 @@ final class EventResults {
             json.writeNumberField("position", all.position(event));
             if (showHeld) {
                 JsonParts.held(json, all.held(event));
+            }
+            if (erasure != null) {
+                JsonParts.erasure(json, erasure);
             }
             if (isUnlink && status == Status.APPLIED) {
                 json.writeBooleanField("still_connected", all.stillConnected(event));

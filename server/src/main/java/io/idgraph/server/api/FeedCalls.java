@@ -169,6 +169,10 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
                 if (event.is(Flags.CONFIRMED)) {
                     json.writeBooleanField("confirmed", true);
                 }
+                if (event.op() == Op.ERASE) {
+                    json.writeStringField("scope", event.is(Flags.ONLY_NAMED) ? "identifier" : "profile");
+                    json.writeBooleanField("suppress", event.is(Flags.SUPPRESS));
+                }
                 if (event.is(Flags.UNSURE)) {
                     json.writeBooleanField("unsure", true);
                 }

@@ -2,10 +2,11 @@ package io.idgraph.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.NumberOutput;
-import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.answer.Link;
 import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.result.HeldPair;
+import io.idgraph.graph.result.Hold;
 import io.idgraph.server.intake.Remark;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
@@ -104,13 +105,14 @@ final class JsonParts {
         objects(json, "held", pairs, pair -> heldPair(json, pair));
     }
 
-    static void holds(JsonGenerator json, HeldPage page, boolean details) throws IOException {
-        objects(json, "held", page.held(), hold -> {
+    static void holds(JsonGenerator json, List<Hold> held, @Nullable Long lastBlock, boolean details)
+            throws IOException {
+        objects(json, "held", held, hold -> {
             heldPair(json, hold.pair());
             if (details) {
                 json.writeObjectField("ts", hold.ts());
                 json.writeBooleanField("was_linked", hold.wasLinked());
-                Long lastBlock = page.lastBlock();
+
                 if (lastBlock != null) {
                     json.writeBooleanField("by_last_block", hold.isDueToBlock(lastBlock));
                 }
@@ -128,6 +130,14 @@ final class JsonParts {
             texts(json, "pair", List.of(link.a(), link.b()));
             json.writeObjectField("ts", link.ts());
         });
+    }
+
+    static void erasure(JsonGenerator json, Erasure erasure) throws IOException {
+        json.writeNumberField("removed", erasure.removed());
+        texts(json, "held_partners", erasure.heldPartners());
+        if (erasure.truncated()) {
+            json.writeBooleanField("truncated", true);
+        }
     }
 
     static void remark(JsonGenerator json, Remark remark) throws IOException {

@@ -22,7 +22,9 @@ final class NativeFormat implements EventFormat {
     private static final FieldNames ANY_TENANT = new FieldNames("tenant");
 
     /** The others are the system's own. */
-    private static final Op[] OPS = {Op.LINK, Op.UNLINK, Op.RELEASE, Op.RETRY, Op.BLOCK, Op.UNBLOCK};
+    private static final Op[] OPS = {
+        Op.LINK, Op.UNLINK, Op.RELEASE, Op.RETRY, Op.BLOCK, Op.UNBLOCK, Op.ERASE, Op.UNSUPPRESS
+    };
 
     private static final byte[][] OP_NAMES =
             Arrays.stream(OPS).map(op -> op.text().getBytes(US_ASCII)).toArray(byte[][]::new);
@@ -35,6 +37,7 @@ final class NativeFormat implements EventFormat {
     private boolean isOtherTenants;
     private boolean hasIdentifiers;
     private boolean hasEnvelope;
+    private final ErasureOptions erasure = new ErasureOptions();
 
     NativeFormat(boolean linksOnly) {
         this.linksOnly = linksOnly;
@@ -49,6 +52,7 @@ final class NativeFormat implements EventFormat {
         isOtherTenants = false;
         hasIdentifiers = false;
         hasEnvelope = false;
+        erasure.clear();
         for (boolean more = json.enterObject(); more; more = json.nextField()) {
             if (json.textIs(IDENTIFIERS)) {
                 hasIdentifiers = true;
@@ -81,7 +85,8 @@ final class NativeFormat implements EventFormat {
             isMisspelt |= readOp(json) != Op.LINK;
         } else if (ANY_TENANT.match(json)) {
             isOtherTenants |= events.isOtherTenant(json);
-        } else {
+        
+        } else if (!erasure.read(json)) {
             hasEnvelope |= FieldNames.ENVELOPES.match(json);
             json.skipValue();
         }
@@ -97,6 +102,8 @@ final class NativeFormat implements EventFormat {
             events.refuse(RefusalReason.UNKNOWN_OP);
         } else if (linksOnly && op != Op.LINK) {
             events.refuse(RefusalReason.FORBIDDEN_OP);
+        } else if (op == Op.ERASE) {
+            erasure.finish(ts, events);
         } else if (isUnsure && op == Op.LINK) {
             events.acceptUnsureLink(ts);
         } else {

@@ -8,7 +8,7 @@ public enum RefusalReason {
     NOT_AN_OBJECT("an event is a JSON object"),
     BATCH_AS_EVENT("this is a whole batch; send each element of its \"batch\" as an event, or post it to /v1/batch"),
     UNKNOWN_TENANT("the event's tenant is missing, does not exist, or is not this key's"),
-    UNKNOWN_OP("op is one of link, unlink, release, retry, block and unblock"),
+    UNKNOWN_OP("op is one of link, unlink, release, retry, block, unblock, erase and unsuppress"),
     FORBIDDEN_OP("a write key may only send links"),
     MISSING_ID("every op but link needs an id"),
     INVALID_ID("an id is valid Unicode text of at most 512 bytes"),
@@ -27,7 +27,8 @@ public enum RefusalReason {
     REQUEST_TOO_LARGE("an SDK's whole request, or one tenant's part of a request, was too large"),
     OTHER_TENANT("the event's \"tenant\" names another tenant than the one that it was sent to"),
     IN_ENVELOPE(
-            "the event seems to lie in an envelope's \"payload\", \"after\", \"data\", \"message\" or the like, as Kafka Connect, Debezium and CloudEvents put it; send it alone");
+            "the event seems to lie in an envelope's \"payload\", \"after\", \"data\", \"message\" or the like, as Kafka Connect, Debezium and CloudEvents put it; send it alone"),
+    INVALID_OPTION("an erasure's scope is profile or identifier, and suppress is true or false");
 
     private final String code = name().toLowerCase(Locale.ROOT);
     private final String explanation;

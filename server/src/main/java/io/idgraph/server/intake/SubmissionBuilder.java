@@ -268,6 +268,10 @@ final class SubmissionBuilder {
         accept(Op.LINK, ts, true, Flags.UNSURE);
     }
 
+    void acceptErasure(long ts, int flags) {
+        accept(Op.ERASE, ts, false, flags);
+    }
+
     private void accept(Op op, long ts, boolean losesToAnyUnlink, int moreFlags) {
         if (op != Op.LINK) {
             restoreUnfitForLinks();
@@ -381,7 +385,7 @@ final class SubmissionBuilder {
         if (ts > nowMillis + (isUnsure || op == Op.RETRY ? Event.UNSURE_AHEAD_MILLIS_MAX : Event.AHEAD_MILLIS_MAX)) {
             return RefusalReason.FUTURE_TS;
         }
-        if (op == Op.UNLINK && Timestamps.looksLikeSeconds(ts)) {
+        if ((op == Op.UNLINK || op == Op.ERASE) && Timestamps.looksLikeSeconds(ts)) {
             return RefusalReason.TS_IN_SECONDS;
         }
         if (isOverfull()) {

@@ -60,6 +60,10 @@ public final class Client {
         this.unanswered = number == 0 ? ballastLinks(tenant.plan().ballast()) : List.of();
     }
 
+    public void erase() {
+        events.erase();
+    }
+
     public void start() {
         world.schedule(random.nextInt(pauseMillisMax), this::takeTurn);
     }

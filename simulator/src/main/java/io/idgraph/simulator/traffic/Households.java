@@ -113,7 +113,7 @@ public final class Households {
                                 .map(Translation::profile)
                                 .filter(profile -> !Objects.requireNonNull(profile.members())
                                         .getFirst()
-                                        .startsWith("login:person-"))
+                                        .contains(":person-"))
                                 .forEach(profiles::add);
                     }
                 })

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -50,11 +51,13 @@ public final class Tenant {
     private final TenantPlan plan;
     private final Expiries expiries = new Expiries();
     private final History history = new History();
+    private final Set<String> ofSource = new TreeSet<>();
     private final SequencedSet<String> profileIds = new LinkedHashSet<>();
     private @Nullable TenantInfo lastInfo;
     private long position;
     private long acknowledged;
     private int id;
+    private long seed;
     private int calls;
 
     public Tenant(World world, Observer observer, TenantPlan plan) {
@@ -107,9 +110,11 @@ public final class Tenant {
                 .filter(logged -> logged.position() <= last)
                 .toList();
         copy.position = last;
+        eventsSaved().forEach(event -> copy.ofSource.addAll(event.identifiers()));
         copy.acknowledged = kept.size();
         copy.history.addLog(kept);
-        copy.history.add(Write.unknown(new Span(0, 0, 0), eventsSent(kept)));
+        copy.history.add(
+                Write.unknown(new Span(0, 0, 0), eventsSent(history.plainLog().subList(0, kept.size()))));
         copy.history.add(new ChangePage(
                 0,
                 history.changePages().stream()
@@ -122,15 +127,14 @@ public final class Tenant {
     }
 
     public List<Event> eventsSaved() {
-        return eventsSent(history.log());
+        return eventsSent(history.plainLog());
     }
 
     private static List<Event> eventsSent(List<LogEntry> log) {
         return log.stream()
-                .flatMap(logged ->
-                        logged.entry() instanceof Event event && !event.isAutomatic() && event.op() != Op.EXPIRE
-                                ? Stream.of(event)
-                                : Stream.empty())
+                .flatMap(logged -> logged.entry() instanceof Event event && !event.isFromSystem()
+                        ? Stream.of(event)
+                        : Stream.empty())
                 .toList();
     }
 
@@ -239,7 +243,10 @@ public final class Tenant {
         long after = copy.logEnd();
         return ask(via, "log", (service, entry) -> service.log(entry, after, limit), (_, page) -> {
             page.forEach(expiries::see);
-            List<LogEntry> entries = page.stream().map(Translation::logEntry).toList();
+            List<LogEntry> entries = page.stream()
+                    .map(Translation::logEntry)
+                    .map(this::withRestated)
+                    .toList();
             if (copy.logEnd() == after) {
                 copy.addLog(entries);
             }
@@ -276,6 +283,14 @@ public final class Tenant {
                 .thenCompose(answered -> answered && !ended.isDone()
                         ? pull(via, export, start, profiles, starts)
                         : CompletableFuture.completedFuture(answered));
+    }
+
+    private LogEntry withRestated(LogEntry logged) {
+        return logged.entry() instanceof Event event
+                        && event.isFromSystem()
+                        && (event.op() == Op.ERASE || event.op() == Op.UNSUPPRESS)
+                ? new LogEntry(logged.position(), Translation.restated(event, ofSource, seed, plan.spelling()))
+                : logged;
     }
 
     private void recordInfo(Span span, TenantInfo info) {
@@ -355,6 +370,7 @@ public final class Tenant {
         return via.call(what, node -> {
                     TenantEntry entry = node.administration().cachedTenant(plan.name());
                     id = entry == null ? id : entry.id();
+                    seed = entry == null ? seed : entry.seed();
                     return request.apply(node.service());
                 })
                 .handle((answer, thrown) -> {

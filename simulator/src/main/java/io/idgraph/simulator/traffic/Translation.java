@@ -9,9 +9,12 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.table.Fingerprint;
+import io.idgraph.graph.table.Keys;
 import io.idgraph.testkit.history.ProfileView;
 import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.history.Result;
@@ -26,9 +29,12 @@ import io.idgraph.testkit.model.Policy;
 import io.idgraph.testkit.model.Status;
 import io.idgraph.testkit.model.WeakJoins;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +52,9 @@ final class Translation {
                         event.id(),
                         event.ts() == Event.NO_TS ? receivedMillis : event.ts(),
                         identifiers(event.identifiers(), spelling),
-                        event.confirmed() ? Flags.CONFIRMED : Flags.NONE))
+                        (event.confirmed() ? Flags.CONFIRMED : 0)
+                                | (event.onlyNamed() ? Flags.ONLY_NAMED : 0)
+                                | (event.suppress() ? Flags.SUPPRESS : 0)))
                 .toList());
     }
 
@@ -78,9 +86,16 @@ final class Translation {
         for (int i = 0; i < outcomes.count(); i++) {
             Map<Pair, HoldReason> held = reasons(outcomes.held(i));
             Status status = Status.valueOf(outcomes.status(i).name());
+            Erasure erasure = Objects.requireNonNullElse(outcomes.erasure(i), new Erasure(0, List.of(), false));
             results.add(new Result(
                     outcomes.position(i),
-                    new Outcome(status, held, outcomes.stillConnected(i), Set.copyOf(texts(outcomes.leftOut(i))))));
+                    new Outcome(
+                            status,
+                            held,
+                            outcomes.stillConnected(i),
+                            Set.copyOf(texts(outcomes.leftOut(i))),
+                            erasure.removed(),
+                            Set.copyOf(texts(erasure.heldPartners())))));
         }
         return results;
     }
@@ -121,7 +136,9 @@ final class Translation {
                         event.id(),
                         event.ts(),
                         texts(event.identifiers()),
-                        event.is(Flags.CONFIRMED));
+                        event.is(Flags.CONFIRMED),
+                        event.is(Flags.ONLY_NAMED),
+                        event.is(Flags.SUPPRESS));
             case LogEntry.OfPolicy(var _, var policy, var _) ->
                 new Policy(
                                 policy.maxProfileSize(),
@@ -132,6 +149,18 @@ final class Translation {
                         .withWeakJoins(WeakJoins.valueOf(policy.weakJoins().name()));
         };
         return new io.idgraph.testkit.history.LogEntry(logged.position(), entry);
+    }
+
+    /** A restore erases by fingerprints, which only the tenant's seed can match with identifiers. */
+    static Event restated(Event entry, Collection<String> known, long seed, Spelling spelling) {
+        Map<String, String> byFingerprint = new HashMap<>();
+        known.forEach(text -> byFingerprint.put(
+                Fingerprint.of(new Keys(seed), identifier(text, spelling)).toString(), text));
+        return entry.with(
+                entry.id(),
+                entry.identifiers().stream()
+                        .map(each -> byFingerprint.getOrDefault(each, each))
+                        .toList());
     }
 
     private static List<String> texts(List<Identifier> identifiers) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -24,7 +25,7 @@ public final class Checker {
     private final List<LogEntry> log;
 
     private Checker(History history) {
-        this.log = history.log();
+        this.log = history.plainLog();
     }
 
     /** A history with fewer acknowledged events or answered reads than given here proves too little, and fails. */
@@ -36,7 +37,7 @@ public final class Checker {
     public static Violations audit(History history) {
         var violations = new Violations();
         var audit = new LogAudit(history.writes(), new Timeline(violations), violations);
-        history.log().forEach(audit::account);
+        history.plainLog().forEach(audit::account);
         audit.finish();
         return violations;
     }
@@ -52,11 +53,17 @@ public final class Checker {
         var replay = new Replay(violations, names);
         var repair = new RepairCheck(replay.model(), history, violations);
         var unnamedYet = new ArrayList<Read>();
+        Iterator<LogEntry> shown = history.log().iterator();
         walk(
                 reads,
                 entry -> {
                     int heldBefore = replay.model().heldCount();
-                    Runnable apply = () -> replay.apply(entry, audit.account(entry));
+                    Runnable apply = () -> Concealed.around(
+                            entry,
+                            shown.next(),
+                            replay.model(),
+                            violations,
+                            () -> replay.apply(entry, audit.account(entry)));
                     if (history.isSettled()) {
                         repair.around(entry, apply);
                     } else {
@@ -93,6 +100,7 @@ public final class Checker {
     /** The system could agree with the model, and both break this promise. */
     private void verifyRedelivery(LogEntry logged, Model model, int heldBefore) {
         if (logged.entry() instanceof Event event
+                && event.op() != Op.DETACH
                 && !delivered.add(event.op() == Op.LINK || event.op() == Op.EXPIRE ? event : event.withoutTs())
                 && (!model.lastChanges().isEmpty() || model.heldCount() != heldBefore)) {
             violations.add(Promise.ONCE, logged + " was a redelivery, and changed holds or " + model.lastChanges());

@@ -57,4 +57,9 @@ public final class History {
     public synchronized List<LogEntry> log() {
         return List.copyOf(log);
     }
+
+    /** The log with the erased values that it conceals. */
+    public List<LogEntry> plainLog() {
+        return Concealed.revealed(log(), writes());
+    }
 }

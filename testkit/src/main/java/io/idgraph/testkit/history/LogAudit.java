@@ -50,10 +50,7 @@ final class LogAudit {
         }
         if (claim != null) {
             violations.add(Promise.SAVED, claim.event() + " was acknowledged where the log has " + logged);
-        } else if (logged.entry() instanceof Event event
-                && !event.isAutomatic()
-                && event.op() != Op.EXPIRE
-                && !takeSendInDoubt(event)) {
+        } else if (logged.entry() instanceof Event event && !event.isFromSystem() && !takeSendInDoubt(event)) {
             if (wasSent(event, admitted)) {
                 violations.add(Promise.ONCE, logged + " is in the log more often than it was sent");
             } else if (wasSent(event, turnedAway)) {

@@ -125,7 +125,9 @@ public final class Answers {
                         .textValue(),
                 json.path("ts").asLong(Event.NO_TS),
                 strings(json, "identifiers"),
-                json.path("confirmed").asBoolean());
+                json.path("confirmed").asBoolean(),
+                json.path("scope").asText().equals("identifier"),
+                json.path("suppress").asBoolean());
     }
 
     private static Policy policy(JsonNode json) {
@@ -143,7 +145,13 @@ public final class Answers {
         Status status = constant(Status.class, text(json, "status"));
         return new Result(
                 status == Status.REFUSED ? 0 : number(json, "position"),
-                new Outcome(status, held(json), json.path("still_connected").asBoolean(), expired(json)));
+                new Outcome(
+                        status,
+                        held(json),
+                        json.path("still_connected").asBoolean(),
+                        expired(json),
+                        json.path("removed").asLong(),
+                        Set.copyOf(list(json.path("held_partners"), JsonNode::asText))));
     }
 
     private static Set<String> expired(JsonNode result) {

@@ -77,6 +77,19 @@ public record Event(
         return (op == Op.BLOCK || op == Op.PART || op == Op.RETRY) && id != null && id.startsWith("auto-");
     }
 
+    /** Whether no client sent it. */
+    public boolean isFromSystem() {
+        return isAutomatic()
+                || op == Op.EXPIRE
+                || op == Op.CONCEAL
+                || op == Op.DETACH
+                || (id != null && id.startsWith("auto-restore-"));
+    }
+
+    public Event with(@Nullable String otherId, List<String> others) {
+        return new Event(op, otherId, ts, others, confirmed, onlyNamed, suppress);
+    }
+
     public Event withoutTs() {
         return ts == NO_TS ? this : new Event(op, id, NO_TS, identifiers, confirmed, onlyNamed, suppress);
     }

@@ -49,6 +49,7 @@ public final class TinyWorld {
     private final long millisPerTick;
     private final List<Event> sent = new ArrayList<>();
     private long clock;
+    private boolean erases;
 
     /** A world of {@code width} identifiers at a time; two dozen is a good number. */
     public TinyWorld(long seed, int client, int width) {
@@ -61,6 +62,11 @@ public final class TinyWorld {
         this.random = new SplittableRandom(seed * 1_000_003 + client);
         this.client = client;
         this.width = width;
+    }
+
+    /** From now on a few events are erasures, or end suppressions. */
+    public void erase() {
+        erases = true;
     }
 
     /** Keeps clients of different speeds on the same identifiers: pass any position the tenant has reached. */
@@ -122,6 +128,18 @@ public final class TinyWorld {
     private Event invent() {
         String id = "c" + client + "-" + clock;
         long ts = earliestTs() + millisPerTick * random.nextInt(TS_DISORDER);
+        if (erases && random.nextInt(16) == 0) {
+            // The log may conceal such an event's ID, so its time tells it from others.
+            long own = ts + 1 + (clock * 101 + client) % (millisPerTick - 1);
+            return random.nextInt(3) == 0
+                    ? new Event(Op.UNSUPPRESS, id, own, identifiers(4, 10))
+                    : Event.erase(
+                            id,
+                            own - TS_DISORDER * millisPerTick,
+                            identifiers(1, 2),
+                            random.nextBoolean(),
+                            random.nextInt(4) == 0);
+        }
         int dice = random.nextInt(100);
         if (dice < 52) {
             return new Event(Op.LINK, id, ts, identifiers(1, 3), dice < 8);
