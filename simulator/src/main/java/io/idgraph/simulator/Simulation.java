@@ -128,6 +128,7 @@ public final class Simulation {
             }
         }
         if (!verdict.passed()) {
+            tenant.history().plainLog().forEach(logged -> observer.trace(logged::toString));
             throw new AssertionError("a promise was broken: " + tenant.plan().name() + ", " + verdict.violations());
         }
     }

@@ -56,6 +56,8 @@ final class Eraser {
                 .mapToObj(workspace::end)
                 .toList();
         named = ends.stream().filter(End::exists).toList();
+        // A fingerprint is not what its member's pairs are stored under.
+        named.forEach(end -> end.pointAtMember(end.draft(), end.member, home.edition()));
         ends.stream()
                 .filter(end -> !end.exists())
                 .forEach(end -> home.erasures().erase(end.identifier(), ts, suppresses));

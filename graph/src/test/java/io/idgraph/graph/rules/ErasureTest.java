@@ -94,15 +94,15 @@ class ErasureTest {
 
     @Test
     void aFingerprintErasesItsIdentifierAndItsBlock() {
-        tenant.apply(link(NOW, "login:ada", ADA), event(Op.BLOCK, "b", NOW, "crm:stranger"));
-        List<Identifier> named = Stream.of(ADA, "crm:stranger")
+        tenant.apply(link(NOW, "login:ada", ADA, "crm:card"), event(Op.BLOCK, "b", NOW, "crm:stranger", "crm:card"));
+        List<Identifier> named = Stream.of(ADA, "crm:stranger", "crm:card")
                 .map(text -> Fingerprint.of(tenant.keys, identifier(text)).asIdentifier())
                 .toList();
 
         tenant.apply(new Event(Op.ERASE, "x", NOW, named, Flags.ONLY_NAMED));
 
         assertThat(tenant.home.counts()).isEqualTo(new Counts(1, 1, 0));
-        assertThat(tenant.remainsOf(List.of(ADA, "crm:stranger"))).isEmpty();
+        assertThat(tenant.remainsOf(List.of(ADA, "crm:stranger", "crm:card"))).isEmpty();
         assertThat(tenant.status(link(NOW, ADA))).isEqualTo(Status.ERASED);
     }
 

@@ -44,6 +44,7 @@ public final class Client {
     private boolean stopped;
     private int callsOpen;
     private int loans;
+    private int variants;
 
     public Client(World world, Cluster cluster, Tenant tenant, int number, int pauseMillisMax, boolean expires) {
         this.expires = expires;
@@ -193,7 +194,20 @@ public final class Client {
     private Event withBallast(Event event) {
         List<String> identifiers = new ArrayList<>(event.identifiers());
         identifiers.add(anyBallast());
-        return new Event(event.op(), event.id(), event.ts(), identifiers);
+        boolean mayLoseId = event.op() == Op.ERASE || event.op() == Op.UNSUPPRESS;
+        return new Event(
+                event.op(),
+                newId(),
+                event.ts() + (mayLoseId ? 1009L * variants : 0),
+                identifiers,
+                false,
+                event.onlyNamed(),
+                event.suppress());
+    }
+
+    /** The checker matches concealed entries by their IDs and times. */
+    private String newId() {
+        return "c" + number + "-variant" + variants++;
     }
 
     /** Strangers sign in at the kiosk, which becomes a hub. Others borrow a browser, which introduces two and is then parted. */
@@ -203,7 +217,7 @@ public final class Client {
         String stranger = world.chance(isAtKiosk ? 0.25 : 0.5) ? "email:" + name + "@example.com" : "login:" + name;
         String browser = isAtKiosk ? KIOSK : "cookie:lent" + number + "-" + loans / LOANS_PER_BROWSER;
         List<String> pair = List.of(stranger, world.chance(0.8) ? browser : events.identifier());
-        return new Event(Op.LINK, link.id(), link.ts(), pair, link.confirmed());
+        return new Event(Op.LINK, newId(), link.ts(), pair, link.confirmed());
     }
 
     private String identifier() {
@@ -222,7 +236,8 @@ public final class Client {
     private static List<Event> ballastLinks(int size) {
         List<Event> links = new ArrayList<>();
         for (int i = 0; i + BALLAST_PER_LINK < size; i += BALLAST_PER_LINK) {
-            links.add(Event.link(0, ballast(i), ballast(i + 1), ballast(i + 2), ballast(i + 3)));
+            links.add(new Event(
+                    Op.LINK, "ballast" + i, 0, List.of(ballast(i), ballast(i + 1), ballast(i + 2), ballast(i + 3))));
         }
         return links;
     }
