@@ -8,6 +8,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The newest register of each cluster that has written to an archive: what can be restored, and with which keys. */
 public final class Registers {
@@ -111,6 +113,22 @@ public final class Registers {
         return byCluster.entrySet().stream()
                 .filter(entry -> counts.test(entry.getKey()))
                 .flatMap(entry -> entry.getValue().deleted().stream())
+                .toList();
+    }
+
+    /** The same for a tenant's removals, oldest first. Those of whatever was restored under its name count too. */
+    public List<ArchivedBars> barsFor(Archive archive, long cluster, String name, TenantLineage lineage) {
+        LongPredicate counts = countsFor(cluster).or(other -> other == cluster);
+        Stream<ArchivedBars> own =
+                byCluster.keySet().stream().map(other -> new ArchivedBars(archive, other, lineage.id()));
+        Stream<ArchivedBars> namesakes = sources.getOrDefault(name, List.of()).stream()
+                .filter(source -> source.lineage().root() == lineage.root())
+                .map(source -> new ArchivedBars(
+                        archive, source.cluster(), source.lineage().id()));
+        return Stream.concat(own, namesakes)
+                .filter(folder -> counts.test(folder.cluster()))
+                .distinct()
+                .sorted(Comparator.comparingLong(ArchivedBars::cluster))
                 .toList();
     }
 

@@ -4,7 +4,6 @@ import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.ArchivedKeys;
 import io.idgraph.cluster.archive.Archives;
-import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** What a census asks of the cluster's archive, if it has one. The futures fail while that is out of reach. */
@@ -102,8 +102,8 @@ final class CensusArchive {
                         backups.ownClusters(),
                         1,
                         cluster -> readLogs(archive, cluster, census, reports, found)
-                                .thenCompose(_ -> readSnapshots(archive, cluster, tenants, found))
-                                .thenCompose(_ -> readRemovals(archive, cluster, found)))
+                                .thenCompose(_ -> readSnapshots(archive, cluster, tenants, found)))
+                .thenCompose(_ -> readRemovals(archive, census, tenants, found))
                 .thenApply(_ -> {
                     readFor = census.number();
                     lastPositions = found;
@@ -137,12 +137,21 @@ final class CensusArchive {
     }
 
     /** A tenant that lacks one is set aside like any that lacks archived entries, and its recovery applies it. */
-    private static CompletableFuture<Void> readRemovals(Archive archive, long cluster, Map<Long, Long> found) {
-        return archive.list(Layout.removals(cluster))
-                .thenCompose(children -> Sweep.over(
-                        Layout.numbersAmong(children),
-                        lineage -> new ArchivedBars(archive, cluster, lineage)
-                                .lastPosition()
-                                .thenAccept(position -> found.merge(lineage, position, Math::max))));
+    private CompletableFuture<Void> readRemovals(
+            Archive archive, OpenCensus census, List<TenantEntry> tenants, Map<Long, Long> found) {
+        long own = backups.ownClusters().stream().findFirst().orElse(0L);
+        // Only a cluster that has gone back whole can lack those of other folders.
+        CompletableFuture<Function<TenantEntry, List<ArchivedBars>>> folders = census.coversAll()
+                ? Registers.read(archive)
+                        .thenApply(all -> tenant -> all.barsFor(archive, own, tenant.name(), tenant.lineage()))
+                : CompletableFuture.completedFuture(tenant ->
+                        List.of(new ArchivedBars(archive, own, tenant.lineage().id())));
+        return folders.thenCompose(of -> Sweep.over(
+                tenants,
+                tenant -> Sweep.over(
+                        of.apply(tenant),
+                        folder -> folder.lastPosition()
+                                .thenAccept(
+                                        position -> found.merge(tenant.lineage().id(), position, Math::max)))));
     }
 }

@@ -3,6 +3,7 @@ package io.idgraph.cluster.recovery;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.replay.LaterBars;
@@ -43,20 +44,14 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                 });
     }
 
-    /** Later clusters may have gone on from other restores, which is not this tenant's history. */
     private CompletableFuture<List<ArchivedBars>> folders() {
         if (!archives.setting().hasArchive()) {
             return CompletableFuture.completedFuture(List.of());
         }
         Archive archive = archives.open(archives.setting().url());
         long own =
-                context.directory().backups().ownClusters().stream().findFirst().orElse(Long.MAX_VALUE);
-        return archive.clusters()
-                .thenApply(all -> all.stream()
-                        .filter(cluster -> cluster <= own)
-                        .map(cluster -> new ArchivedBars(
-                                archive, cluster, tenant.lineage().id()))
-                        .toList());
+                context.directory().backups().ownClusters().stream().findFirst().orElse(0L);
+        return Registers.read(archive).thenApply(all -> all.barsFor(archive, own, tenant.name(), tenant.lineage()));
     }
 
     private CompletableFuture<Void> fromHome(

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  * @param hasLog false for a lone snapshot
  * @param eraOnRecord the highest that its snapshots show
  * @param furthest the position of its newest snapshot
- * @param bars those of its forebears, and last of the latest tenant
+ * @param bars the folders of the removals that count for it
  */
 record Origin(
         SnapshotManifest snapshot,
@@ -39,7 +39,8 @@ record Origin(
      *
      * @param sources of one name, the latest first
      */
-    static CompletableFuture<Origin> find(Archive archive, List<Registers.Source> sources, long to) {
+    static CompletableFuture<Origin> find(
+            Archive archive, Registers registers, List<Registers.Source> sources, long to) {
         Registers.Source latest = sources.getFirst();
         List<Registers.Source> line = sources.stream()
                 .filter(source -> latest.lineage().descendsFrom(source.lineage().id()))
@@ -62,10 +63,7 @@ record Origin(
                     .filter(candidate -> candidate.snapshot().position() <= to)
                     .findFirst()
                     .orElseThrow(() -> noSnapshot(positions));
-            List<ArchivedBars> bars = line.reversed().stream()
-                    .map(source -> new ArchivedBars(
-                            archive, source.cluster(), source.lineage().id()))
-                    .toList();
+            List<ArchivedBars> bars = registers.barsFor(archive, latest.cluster(), latest.name(), latest.lineage());
             return SnapshotManifest.fetch(archive, best.snapshot())
                     .thenApply(manifest -> new Origin(
                             manifest,

@@ -173,7 +173,7 @@ final class RestoreJob {
             results.add(new RestoreProgress.Result(name, RestoreProgress.Status.RESTORED_BEFORE, 0, 0, null));
             return CompletableFuture.completedFuture(null);
         }
-        return patience.with(() -> Origin.find(archive, sources, Math.min(request.from(), request.to())))
+        return patience.with(() -> Origin.find(archive, registers, sources, Math.min(request.from(), request.to())))
                 .thenAccept(origin -> tenants.put(name, new TenantRestore(context, request, name, origin)));
     }
 

@@ -85,7 +85,7 @@ final class NativeFormat implements EventFormat {
             isMisspelt |= readOp(json) != Op.LINK;
         } else if (ANY_TENANT.match(json)) {
             isOtherTenants |= events.isOtherTenant(json);
-        
+
         } else if (!erasure.read(json)) {
             hasEnvelope |= FieldNames.ENVELOPES.match(json);
             json.skipValue();
