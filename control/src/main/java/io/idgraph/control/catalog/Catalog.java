@@ -8,12 +8,8 @@ import io.idgraph.control.catalog.NodeEntry.Standing;
 import io.idgraph.replication.Counters;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
     public static final int TENANTS_MAX = 50_000;
     private static final int FORMAT = 4;
-    private static final int CHANGES_KEPT = 16_384;
 
     private static final int HAS_EARLIER_GENERATIONS = 2;
     private static final int HAS_FORMER_TENANTS = 4;
@@ -63,7 +58,7 @@ public final class Catalog {
     private final Map<String, Long> retiredAt = new TreeMap<>();
     private final NavigableSet<String> unconfirmedLeavers = new TreeSet<>();
     private final SkippedVersions skipped = new SkippedVersions();
-    private final Deque<Step> recent = new ArrayDeque<>();
+    private final RecentChanges recent = new RecentChanges();
     private BackupSetting backup = BackupSetting.NONE;
     private int storedFormat = FORMAT;
     private volatile long version;
@@ -75,8 +70,6 @@ public final class Catalog {
     // Remembered until the next change, since a thousand nodes may ask in between.
     private @Nullable List<ShardEntry> openShards;
     private byte @Nullable [] encoded;
-
-    private record Step(long versionBefore, Change change) {}
 
     public static Catalog read(ByteReader in) {
         var catalog = new Catalog();
@@ -185,14 +178,7 @@ public final class Catalog {
 
     /** The changes after a version, or null if they are no longer all kept, or it is from another history. */
     public @Nullable List<Change> changesAfter(long known) {
-        List<Change> missing = new ArrayList<>();
-        long reached = version;
-        for (Iterator<Step> steps = recent.descendingIterator(); reached > known && steps.hasNext(); ) {
-            Step step = steps.next();
-            missing.add(step.change());
-            reached = step.versionBefore();
-        }
-        return reached == known || known > version ? missing.reversed() : null;
+        return recent.between(known, version);
     }
 
     public @Nullable NodeEntry node(String id) {
@@ -403,14 +389,11 @@ public final class Catalog {
             case Change.KeyRevoked(var hash) -> keys.revoke(hash);
         }
 
-        recent.addLast(new Step(version, change));
+        recent.add(version, change);
         skipped.add(version, change.versionAfter(version));
         version = change.versionAfter(version);
         openShards = null;
         encoded = null;
-        if (recent.size() > CHANGES_KEPT) {
-            recent.removeFirst();
-        }
     }
 
     /** For a restore. It leaps past every version and ID that lost changes may have used, and any earlier copy may follow it. */
