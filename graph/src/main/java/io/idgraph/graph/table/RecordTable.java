@@ -117,6 +117,14 @@ public final class RecordTable implements Records {
 
     /** {@link #read} for any thread. The stamp is checked before each use of an address or a length. */
     public SharedRead.Result readShared(long key, SharedRead read) {
+        try {
+            return copyShared(key, read);
+        } finally {
+            Reference.reachabilityFence(memory);
+        }
+    }
+
+    private SharedRead.Result copyShared(long key, SharedRead read) {
         // An address takes three stores, so a torn one can point anywhere.
         if (!slots.getAllShared(key, read.slotValues, read)) {
             return SharedRead.Result.CHANGED;
@@ -136,7 +144,6 @@ public final class RecordTable implements Records {
         }
         read.copy.reserve(length);
         Native.read(cell + HEADER_BYTES, read.copy.array(), 0, length);
-        Reference.reachabilityFence(memory);
         read.start = 0;
         read.length = length;
         return read.holds(lock) ? SharedRead.Result.FOUND : SharedRead.Result.CHANGED;

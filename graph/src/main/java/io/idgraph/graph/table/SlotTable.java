@@ -65,10 +65,13 @@ public final class SlotTable {
         Segment segment = segments.length == 0
                 ? null
                 : segments[(int) (key >>> (Keys.BITS - Integer.numberOfTrailingZeros(segments.length)))];
-        if (segment != null) {
-            segment.addValuesTo(out, key);
+        try {
+            if (segment != null) {
+                segment.addValuesTo(out, key);
+            }
+        } finally {
+            Reference.reachabilityFence(memory);
         }
-        Reference.reachabilityFence(memory);
         return read.holds(lock);
     }
 
