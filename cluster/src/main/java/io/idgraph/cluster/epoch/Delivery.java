@@ -28,6 +28,9 @@ public record Delivery(LeaderContext context) {
     CompletableFuture<List<Integer>> send(int home, TenantRef tenant, Outbox outbox) {
         SortedMap<Integer, byte[]> direct = new TreeMap<>(outbox.writeSets());
         direct.remove(home);
+        if (!context.helpers().isWorthHandingOn(0, direct.size())) {
+            return sendFromHere(tenant, new Outbox(outbox.epoch(), direct, outbox.overflows()));
+        }
         // Two senders of one write set would get in each other's way if it took several chunks.
         List<Integer> small = direct.keySet().stream()
                 .filter(shard -> !outbox.overflows().containsKey(shard))
@@ -72,9 +75,10 @@ public record Delivery(LeaderContext context) {
     }
 
     private static CompletableFuture<List<Integer>> joined(List<CompletableFuture<List<Integer>>> lists) {
-        return Futures.all(lists)
-                .thenApply(_ -> lists.stream()
-                        .flatMap(list -> list.resultNow().stream())
-                        .toList());
+        return Futures.all(lists).thenApply(_ -> {
+            List<Integer> all = new ArrayList<>();
+            lists.forEach(list -> all.addAll(list.resultNow()));
+            return all;
+        });
     }
 }

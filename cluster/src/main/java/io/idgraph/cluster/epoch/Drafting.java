@@ -27,7 +27,7 @@ public record Drafting(LeaderContext context) {
             View view = View.read(in, null);
             List<EventBatch> batches = in.list(from -> EventBatch.of(from));
             batches.forEach(EventBatch::check);
-            return draftHere(tenant, view, batches)
+            return draftHere(tenant, view, batches, true)
                     .thenApply(draft -> new ByteWriter().optional(draft.orElse(null), EpochDraft::writeFindings));
         });
     }
@@ -38,13 +38,13 @@ public record Drafting(LeaderContext context) {
      */
     CompletableFuture<Optional<EpochDraft>> draft(
             int home, TenantRef tenant, View view, List<EventBatch> batches, boolean overlaps, long turn) {
-        int bytes = batches.stream().mapToInt(EventBatch::byteSize).sum();
-        int events = batches.stream().mapToInt(EventBatch::count).sum();
+        int bytes = EventBatch.byteSize(batches);
+        int events = EventBatch.count(batches);
         List<Integer> slices = view.placement().shards();
         List<String> helpers =
                 context.helpers().choose(home, slices, overlaps ? bytes : 0, Math.min(events, slices.size()));
         if (helpers.isEmpty()) {
-            return Futures.attempt(() -> draftHere(tenant, view, batches));
+            return Futures.attempt(() -> draftHere(tenant, view, batches, !overlaps));
         }
         ByteWriter request = tenant.writeTo(new ByteWriter());
         view.writeTo(request, View.NO_PLACEMENT_KNOWN);
@@ -54,8 +54,7 @@ public record Drafting(LeaderContext context) {
                         helpers.get(Math.floorMod(turn, Math.min(HELPERS_MAX, helpers.size()))),
                         Method.DRAFT_EPOCH,
                         request.list(batches, EventBatch::writeTo),
-                        reply -> readDraft(reply, batches),
-                        () -> draftHere(tenant, view, batches));
+                        reply -> readDraft(reply, batches), () -> draftHere(tenant, view, batches, false));
     }
 
     /** A search for unlisted pairs can take many rounds, so each has its own deadline. */
@@ -71,9 +70,11 @@ public record Drafting(LeaderContext context) {
         return Optional.ofNullable(reply.optional(in -> EpochDraft.readFindings(in, batches)));
     }
 
-    private CompletableFuture<Optional<EpochDraft>> draftHere(TenantRef tenant, View view, List<EventBatch> batches) {
+    private CompletableFuture<Optional<EpochDraft>> draftHere(TenantRef tenant, View view, List<EventBatch> batches, boolean hasTime) {
         return InquiryRunner.run(
                 new EpochPlanner(new Keys(tenant.seed()), view.placement(), batches),
-                context.questions().forPlanner(tenant.id(), view, context.deadline()));
+                hasTime
+                        ? context.questions().forPlannerWithTime(tenant.id(), view, context.deadline(), context.loop())
+                        : context.questions().forPlanner(tenant.id(), view, context.deadline()));
     }
 }

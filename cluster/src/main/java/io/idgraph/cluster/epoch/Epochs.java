@@ -43,7 +43,7 @@ public final class Epochs {
     private static final int EVENTS_PER_SLICE = 1_500;
 
     private static final int DRAFTS_MAX = 3;
-    private static final int BEATS_PER_EPOCH = 7;
+    
     /** One is committed while another runs. */
     private static final int PROPOSED_MAX = 2;
 
@@ -52,7 +52,8 @@ public final class Epochs {
     private final TenantReplica tenant;
     private final WriteQueue queue;
     private final EpochSender sender;
-    private final Executor turns;
+    private final EpochPace pace;
+private final Executor turns;
     private final Consumer<@Nullable Throwable> onProgress;
     /** In the order in which they will be proposed. */
     private final Deque<Draft> drafts = new ArrayDeque<>();
@@ -61,8 +62,6 @@ public final class Epochs {
 
     private @Nullable Throwable failure;
     private boolean awaitsDelivery;
-    private boolean awaitsTurn;
-    private long lastBegunAt = Long.MIN_VALUE / 2;
     private long begun;
     private int eventsMax;
 
@@ -82,6 +81,7 @@ public final class Epochs {
         this.queue = queue;
         this.sender = sender;
         this.onProgress = onProgress;
+pace = new EpochPace(context.loop(), context.beat(), () -> onProgress.accept(null));
         eventsMax = context.settings().epochEventsMax();
     }
 
@@ -105,19 +105,25 @@ public final class Epochs {
     }
 
     private List<Write.Part> take(HomeReplica home) {
-        int slices = home.view().placement().shards().size();
-        return queue.take(Math.min(eventsMax, EVENTS_PER_SLICE * slices), BYTES_MAX, WEIGHT_MAX, home.spelling());
+        // What has gathered for a tick goes in one epoch. Under a rush smaller ones keep every stage at work.
+        boolean takesAll = pace.gathers() && !isBusy() && !isRushed();
+        int events = takesAll ? eventsMax : EVENTS_PER_SLICE * home.view().placement().shards().size();
+        return queue.take(Math.min(eventsMax, events), BYTES_MAX, WEIGHT_MAX, home.spelling());
     }
 
     private void draft(HomeReplica home, List<Write.Part> parts) {
         if (parts.isEmpty()) {
             return;
         }
-        lastBegunAt = context.loop().millis();
         View view = home.view();
-        List<EventBatch> batches = parts.stream().map(Write.Part::events).toList();
+        List<EventBatch> batches = new ArrayList<>(parts.size());
+        boolean erases = false;
+        for (Write.Part part : parts) {
+            batches.add(part.events());
+            erases |= part.write().erases();
+        }
         var drafting = new Drafting(context);
-        if (parts.stream().anyMatch(part -> part.write().erases())) {
+        if (erases) {
             var planner = new ErasurePlanner(home.rules(), view.placement(), batches, ErasurePlanner.HELD_PAIRS_MAX);
             drafts.add(new Draft(parts, view.epoch(), drafting.draft(tenant.ref(), view, planner), planner::wayOut));
         } else {
@@ -125,10 +131,18 @@ public final class Epochs {
             drafts.add(new Draft(
                     parts,
                     view.epoch(),
-                    result,
+                    queue.isEmpty() ? heldUntilTick(result) : result,
                     () -> Lifts.before(batches.getFirst(), home.rules().position())));
         }
+        if (queue.isEmpty()) {
+            pace.allBegun();
+        }
         Futures.whenDone(drafts.getLast().result(), turns, (_, _) -> advance(home));
+    }
+
+    private <T> CompletableFuture<T> heldUntilTick(CompletableFuture<T> result) {
+        long millis = pace.millisUntilProposal();
+        return millis == 0 ? result : result.thenCombine(Futures.sleep(context.loop(), millis), (found, _) -> found);
     }
 
     /** Puts back the writes of every draft. None can go alone, since the next may hold the rest of a request. */
@@ -138,22 +152,13 @@ public final class Epochs {
         }
     }
 
-    /** An epoch's messages cost the same however few events it has, so a busy node spaces small ones. */
     private boolean isDue() {
-        long waitMillis = lastBegunAt
-                + BEATS_PER_EPOCH * context.beat().periodMillis()
-                - context.loop().millis();
-        if (waitMillis <= 0 || queue.bytes() >= context.settings().busyEpochBytes()) {
-            return true;
-        }
-        if (!awaitsTurn) {
-            awaitsTurn = true;
-            context.loop().schedule(waitMillis, () -> {
-                awaitsTurn = false;
-                onProgress.accept(null);
-            });
-        }
-        return false;
+        return isRushed() || pace.isDue();
+    }
+
+    /** Whether so many writes wait that gathering more would save nothing. */
+    private boolean isRushed() {
+        return queue.bytes() >= 2L * context.settings().busyEpochBytes();
     }
 
     /** Not if a draft is already waiting for its turn: another would only grow stale behind it. */
@@ -209,10 +214,9 @@ public final class Epochs {
             fail(draft.result().exceptionNow());
             return;
         }
-        int events =
-                draft.parts().stream().mapToInt(part -> part.events().count()).sum();
         EpochDraft found = draft.result().resultNow().orElse(null);
         if (found == null) {
+        int events = draft.parts().stream().mapToInt(part -> part.events().count()).sum();
             eventsMax = Math.max(1, events / 4);
             dropDrafts();
             if (events == 1) {

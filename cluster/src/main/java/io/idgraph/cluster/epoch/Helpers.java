@@ -41,9 +41,13 @@ public final class Helpers {
         this.busyEpochBytes = busyEpochBytes;
     }
 
+    boolean isWorthHandingOn(int eventBytes, int callsToMake) {
+        return eventBytes + (long) callsToMake * BYTES_PER_CALL >= busyEpochBytes / 2;
+    }
+
     /** Nodes that hold the tenant's slices but not its home. None if the work is too little to hand on. */
     List<String> choose(int home, List<Integer> slices, int eventBytes, int callsToMake) {
-        if (eventBytes + (long) callsToMake * BYTES_PER_CALL < busyEpochBytes / 2) {
+        if (!isWorthHandingOn(eventBytes, callsToMake)) {
             return List.of();
         }
         List<String> busy = directory.nodesOf(home);

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.slice;
 
+import java.util.concurrent.Executor;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -29,7 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Both ends of the questions that readers and epoch planners put to slices and homes. */
 public final class SliceQuestions {
-    private final Shards shards;
+    private static final int LOCAL_QUESTIONS_PER_TASK = 16;
+
+ private final Shards shards;
     private final GroupCalls groups;
     private final ReadMeter meter;
     private final int localQuestionBytes;
@@ -86,9 +89,22 @@ public final class SliceQuestions {
      * than to send.
      */
     public Asker forPlanner(int tenant, View view, long deadline) {
+        return forPlanner(tenant, view, deadline, localQuestionBytes);
+    }
+
+    /** The same for a node whose loop is not what limits the tenant. It answers larger questions too, each as a task. */
+    public Asker forPlannerWithTime(int tenant, View view, long deadline, Executor loop) {
+        long bytesMax = (long) LOCAL_QUESTIONS_PER_TASK * localQuestionBytes;
+        Asker asker = forPlanner(tenant, view, deadline, bytesMax);
+        return (shard, question) -> question.length > localQuestionBytes && shards.replicaIfAny(shard) != null
+                ? CompletableFuture.completedFuture(question).thenComposeAsync(_ -> asker.ask(shard, question), loop)
+                : asker.ask(shard, question);
+    }
+
+    private Asker forPlanner(int tenant, View view, long deadline, long localBytesMax) {
         return (shard, question) -> {
             var address = new Address(shard, tenant);
-            TenantReplica here = question.length <= localQuestionBytes ? idleHere(address) : null;
+            TenantReplica here = question.length <= localBytesMax ? idleHere(address) : null;
             if (here != null && here.slice().has(view.epochOf(shard))) {
                 return CompletableFuture.completedFuture(plan(here.slice(), question));
             }

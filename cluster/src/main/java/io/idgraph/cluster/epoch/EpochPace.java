@@ -1,0 +1,72 @@
+package io.idgraph.cluster.epoch;
+
+import org.jspecify.annotations.Nullable;
+import io.idgraph.platform.Beat;
+import io.idgraph.platform.Loop;
+
+/**
+ * Says when a tenant's waiting writes get their epoch. An epoch's messages and syncs cost the same however few events it
+ * has. So on a busy node all tenants' epochs are drafted together, shortly before every second tick, and proposed on it.
+ */
+final class EpochPace {
+    private static final int TICKS_PER_EPOCH = Integer.getInteger("ticks", 2);
+
+    /** This part of a tick is left for the draft. One that takes longer is proposed as soon as it ends. */
+    private static final int DRAFT_ONE_IN = 3;
+
+    
+
+    private final Loop loop;
+    private final Beat beat;
+    private final Runnable onDue;
+    private long lastBegunAt = Long.MIN_VALUE / 2;
+    private Loop.@Nullable Timer wait;
+    private boolean hasWaited;
+    private long tickAt;
+
+    EpochPace(Loop loop, Beat beat, Runnable onDue) {
+        this.loop = loop;
+        this.beat = beat;
+        this.onDue = onDue;
+    }
+
+    /** To be asked while writes wait. If they are not, {@code onDue} hears when they are. The first after a lull is at once. */
+    boolean isDue() {
+        long now = loop.millis();
+        long period = periodMillis();
+        if (wait == null && now - lastBegunAt < 2 * period) {
+            long lead = beat.tickMillis() / DRAFT_ONE_IN;
+            long delay = period - Math.floorMod(loop.wallMillis() + lead, period);
+            tickAt = now + delay + lead;
+            wait = loop.schedule(delay, () -> {
+                hasWaited = true;
+                onDue.run();
+            });
+        }
+        return wait == null || hasWaited;
+    }
+
+    /** Whether writes are being gathered at all. */
+    boolean gathers() {
+        return periodMillis() > 0;
+    }
+
+    /** How long an epoch that begins now should wait to be proposed. */
+    long millisUntilProposal() {
+        return hasWaited ? Math.max(0, tickAt - loop.millis()) : 0;
+    }
+
+    /** Every write that was waiting is in an epoch. */
+    void allBegun() {
+        lastBegunAt = loop.millis();
+        hasWaited = false;
+        if (wait != null) {
+            wait.cancel();
+            wait = null;
+        }
+    }
+
+    private long periodMillis() {
+        return TICKS_PER_EPOCH * beat.tickMillis();
+    }
+}
