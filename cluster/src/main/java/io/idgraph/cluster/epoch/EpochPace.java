@@ -9,7 +9,7 @@ import io.idgraph.platform.Loop;
  * has. So on a busy node all tenants' epochs are drafted together, shortly before every second tick, and proposed on it.
  */
 final class EpochPace {
-    private static final int TICKS_PER_EPOCH = Integer.getInteger("ticks", 2);
+    private static final int TICKS_PER_EPOCH = 2;
 
     /** This part of a tick is left for the draft. One that takes longer is proposed as soon as it ends. */
     private static final int DRAFT_ONE_IN = 3;

@@ -44,8 +44,6 @@ public final class Sequencer {
     private static final long RETRY_MILLIS = 50;
     private static final int EAGER_TICKS = 10;
     private static final long IDLE_EPOCH_BYTES_MAX = 16 << 10;
-    private static final long REST_PER_PAUSE = 2;
-    private static final long REST_MILLIS_MAX = 1_000;
 
     private final LeaderContext context;
     private final Shard shard;
@@ -56,22 +54,11 @@ public final class Sequencer {
     private final EpochSender sender;
     private final Epochs epochs;
 
-    private final Relocator relocator;
-    private final Repairer repairer;
-    private final Sweeper sweeper;
-    private final TypeCounter typeCounter;
-    private final GiantThreshold giantThreshold;
-    private final HotspotRefiller hotspotRefiller;
-    private final ExclusiveTasks exclusiveTasks = new ExclusiveTasks();
+    private final Chores chores;
 
-    private boolean inStep;
-    private boolean caughtUp;
-    private boolean mustForgetEpochs;
-    private boolean closed;
-    private boolean failed;
+    private SequencerState state = SequencerState.BEHIND;
     private boolean writesTurn;
-    private long lastWritesAt;
-    private long movesRestUntil;
+private boolean mustForgetEpochs;
     private int bytesInFlight;
     private int eagerTicks;
 
@@ -93,12 +80,7 @@ public final class Sequencer {
         queue = new WriteQueue(context.loop(), budget);
         sender = new EpochSender(context, shard, tenant.ref());
         epochs = new Epochs(context, shard, tenant, queue, sender, turns, this::epochsProgressed);
-        repairer = new Repairer(context.loop(), tenant.ref(), this, queue);
-        sweeper = new Sweeper(context, tenant, this, pace);
-        typeCounter = new TypeCounter(context.loop(), tenant, this, pace);
-        giantThreshold = new GiantThreshold(context, tenant.ref(), this::commitExclusively);
-        hotspotRefiller = new HotspotRefiller(tenant.ref(), this);
-        relocator = new Relocator(context, shard, tenant, sender, this::advance);
+        chores = new Chores(context, shard, tenant, this, queue, sender, pace);
     }
 
     /** Reads only the batch's header, so a refusal costs next to nothing. */
@@ -128,7 +110,7 @@ public final class Sequencer {
 
     void batchEnded(int bytes, boolean succeeded) {
         bytesInFlight -= bytes;
-        caughtUp &= succeeded;
+        state = succeeded ? state : state.fellBehind();
         if (openForSpelling == null || !succeeded) {
             advance();
         }
@@ -167,12 +149,12 @@ public final class Sequencer {
     }
 
     TypeCounter typeCounter() {
-        return typeCounter;
+        return chores.typeCounter;
     }
 
     /** Runs a read while nothing changes the tenant and every slice is up to date. */
     public <T> CompletableFuture<T> readExclusively(Function<HomeReplica, CompletableFuture<T>> read) {
-        CompletableFuture<T> result = exclusiveTasks.addRead(read);
+        CompletableFuture<T> result = chores.exclusiveTasks.addRead(read);
         advance();
         return result;
     }
@@ -185,20 +167,13 @@ public final class Sequencer {
     /** The same for a command that is worked out in that pause. */
     CompletableFuture<?> commitExclusively(Function<HomeReplica, CompletableFuture<Command>> command) {
         CompletableFuture<?> result =
-                exclusiveTasks.addChange(home -> command.apply(home).thenCompose(shard::propose));
+                chores.exclusiveTasks.addChange(home -> command.apply(home).thenCompose(shard::propose));
         advance();
         return result;
     }
 
-    /** Repairs and expiries that still wait were worked out under the policy before. */
     CompletableFuture<?> changePolicy(Command command, TimeLimit limit) {
-        CompletableFuture<?> result = exclusiveTasks.addChange(_ -> {
-            if (limit.millisLeft() < 0) {
-                throw ServiceException.tryOtherNode(); // The pause waits for every slice, however long that takes.
-            }
-            repairer.withdraw();
-            return shard.propose(command).whenComplete((_, _) -> sweeper.followPolicy());
-        });
+        CompletableFuture<?> result = chores.changePolicy(command, limit);
         advance();
         return result;
     }
@@ -218,13 +193,13 @@ public final class Sequencer {
 
     /** Whether it can do without ticks. */
     private boolean isCalm() {
-        return openForSpelling != null && eagerTicks == 0 && relocator.isWantedHere() && !sweeper.isUnderWay();
+        return openForSpelling != null && eagerTicks == 0 && chores.isCalm();
     }
 
     /** Whether events have left work that a tick would take up. */
     boolean hasChores() {
         HomeReplica home = tenant.ownership().active();
-        return home == null || home.hasChores() || sweeper.isDue(home);
+        return home == null || chores.areWaiting(home);
     }
 
     /** Looks for work that no request announces. */
@@ -233,27 +208,21 @@ public final class Sequencer {
         supervise(this::lookForWork);
     }
 
-    /** Whether it has closed itself after an internal error, so that a new one must take over. */
-    boolean hasFailed() {
-        return failed;
+    boolean hasFailed() { return state == SequencerState.FAILED;
     }
 
     private void lookForWork() {
         queue.expire();
         sender.rooms().recheck();
-        caughtUp &= !sender.hasFailed();
+        state = sender.hasFailed() ? state.fellBehind() : state;
         HomeReplica home = tenant.ownership().active();
         if (home != null) {
-            repairer.look(home);
-            giantThreshold.look(home);
-            hotspotRefiller.look(home);
             // A leap adds an epoch that no step has sent.
-            if (caughtUp) {
+            if (state.isCaughtUp()) {
                 Futures.detach(sender.deliver(home));
                 forgetEpochsIfIdle(home);
-                sweeper.look(home);
-            }
-            relocator.look(home);
+                }
+chores.look(home, state.isCaughtUp());
         }
         advance();
     }
@@ -266,7 +235,7 @@ public final class Sequencer {
     /** A few small write sets stay, since they can heal a slice that goes back. */
     private void forgetEpochsIfIdle(HomeReplica home) {
         if (eagerTicks == 0
-                && !inStep
+                && state == SequencerState.OPEN
                 && !epochs.isBusy()
                 && (mustForgetEpochs
                         || home.recent().bytes() > IDLE_EPOCH_BYTES_MAX
@@ -279,11 +248,10 @@ public final class Sequencer {
     }
 
     void close() {
-        closed = true;
+        state = state.closed();
         openForSpelling = null;
         epochs.dropDrafts();
-        sweeper.close();
-        typeCounter.close();
+        chores.close();
         turnAway();
     }
 
@@ -293,7 +261,7 @@ public final class Sequencer {
             task.run();
         } catch (RuntimeException unexpected) {
             InternalErrors.report(unexpected);
-            failed = true;
+            state = SequencerState.FAILED;
             close();
         }
         if (!isCalm()) {
@@ -301,46 +269,45 @@ public final class Sequencer {
         }
     }
 
-    private void advance() {
-        supervise(this::beginWhatIsDue);
-    }
+    void advance() { supervise(this::beginWhatIsDue); }
 
     private void beginWhatIsDue() {
         openForSpelling = null;
-        if (closed) {
-            // A step that was under way may have put writes back.
-            turnAway();
-        }
-        if (inStep || closed) {
-            return;
-        }
         HomeReplica home = tenant.ownership().active();
-        if (!caughtUp || home == null) {
-            if (!writesUnderWay()) {
-                recover();
+        switch (state) {
+            case OPEN -> {
+                if (home != null) {
+                    order(home);
+                } else if (tenant.ownership().leaving() != null || !queue.isEmpty() || !chores.exclusiveTasks.isEmpty()) {
+                    catchUp();
+                }
             }
-            return;
+            case BEHIND -> catchUp();
+            case IN_STEP, BEHIND_IN_STEP -> {}
+            // A step that was under way may have put writes back.
+            case CLOSED, FAILED -> turnAway();
         }
+    }
 
+    private void order(HomeReplica home) {
         if (home.rules().edition() != Edition.CURRENT) {
             step(this::upgrade);
             return;
         }
-        sweeper.barUndated(home);
-        boolean choresDue = !exclusiveTasks.isEmpty() || repairer.isDue() || mayRelocate();
-        if (writesTurn || !choresDue) {
-            lastWritesAt = context.loop().millis();
+        boolean pauseIsDue = chores.needPause();
+        if (writesTurn || !pauseIsDue) {
             writesTurn = false;
+            chores.beforeWrites(home);
             if (home.isWhole()) {
                 proposeBatches(home);
-                openForSpelling = choresDue || !queue.isEmpty() ? null : home.spelling();
+                openForSpelling = pauseIsDue || !queue.isEmpty() ? null : home.spelling();
             } else {
                 epochs.begin(home);
             }
         }
-        if (choresDue && !writesUnderWay()) {
+        if (pauseIsDue && !writesUnderWay()) {
             writesTurn = true;
-            step(() -> doChores(home));
+            step(() -> chores.usePause(home));
         }
     }
 
@@ -378,12 +345,12 @@ public final class Sequencer {
     }
 
     /** After taking office or any failure: learn what was committed, and finish what it left owing. */
-    private void recover() {
-        if (caughtUp && tenant.ownership().leaving() == null && queue.isEmpty() && exclusiveTasks.isEmpty()) {
+    private void catchUp() {
+        if (writesUnderWay()) {
             return;
         }
         step(() -> shard.latest(tenant.ref().id()).thenCompose(_ -> {
-            caughtUp = true;
+            state = state.caughtUp();
             HomeReplica home = tenant.ownership().active();
             if (home != null) {
                 Futures.detach(sender.deliver(home));
@@ -391,41 +358,23 @@ public final class Sequencer {
             }
             turnAway();
             HomeReplica leaving = tenant.ownership().leaving();
-            return leaving != null ? relocator.finishHandover(leaving) : CompletableFuture.completedFuture(null);
+            return leaving != null ? chores.finishHandover(leaving) : CompletableFuture.completedFuture(null);
         }));
     }
 
-    /** Repairs come last, so that nothing gets between working them out and their place at the head of the queue. */
-    private CompletableFuture<?> doChores(HomeReplica home) {
-        return sender.deliver(home)
-                .thenCompose(_ -> exclusiveTasks.runAll(home))
-                .thenCompose(_ -> mayRelocate() && !closed
-                        ? relocator.step(home, this::restIfWritesWait)
-                        : CompletableFuture.completedFuture(null))
-                .thenCompose(_ -> repairer.isDue() && tenant.ownership().active() != null
-                        ? repairer.start(home)
-                        : CompletableFuture.completedFuture(null));
-    }
+    
 
-    private boolean mayRelocate() {
-        return relocator.isDue() && context.loop().millis() >= movesRestUntil;
-    }
+    
 
-    /** A move empties every stage of the epochs. If that has left many writes waiting, they get most of the time. */
-    private void restIfWritesWait() {
-        long now = context.loop().millis();
-        if (queue.bytes() > context.settings().busyEpochBytes()) {
-            movesRestUntil = now + Math.min(REST_MILLIS_MAX, REST_PER_PAUSE * (now - lastWritesAt));
-        }
-    }
+    
 
     private void step(Supplier<CompletableFuture<?>> work) {
-        inStep = true;
+        state = state.stepBegan();
         eagerTicks = EAGER_TICKS;
         openForSpelling = null;
         Futures.whenDone(Futures.attempt(() -> work.get().thenAccept(_ -> {})), (_, thrown) -> {
             Runnable next = () -> {
-                inStep = false;
+                state = state.stepEnded();
                 advance();
             };
             if (thrown == null) {
@@ -435,7 +384,7 @@ public final class Sequencer {
                         "A step for tenant {} failed: {}",
                         tenant.ref().id(),
                         ServiceException.of(thrown).failure());
-                caughtUp = false;
+                state = state.fellBehind();
                 context.loop().schedule(RETRY_MILLIS, next);
             }
         });
@@ -444,6 +393,6 @@ public final class Sequencer {
     /** The callers ask again, and then learn who leads or where the home went. */
     private void turnAway() {
         queue.close();
-        exclusiveTasks.close();
+        chores.exclusiveTasks.close();
     }
 }
