@@ -54,7 +54,8 @@ public record Drafting(LeaderContext context) {
                         helpers.get(Math.floorMod(turn, Math.min(HELPERS_MAX, helpers.size()))),
                         Method.DRAFT_EPOCH,
                         request.list(batches, EventBatch::writeTo),
-                        reply -> readDraft(reply, batches), () -> draftHere(tenant, view, batches, false));
+                        reply -> readDraft(reply, batches),
+                        () -> draftHere(tenant, view, batches, false));
     }
 
     /** A search for unlisted pairs can take many rounds, so each has its own deadline. */
@@ -70,7 +71,8 @@ public record Drafting(LeaderContext context) {
         return Optional.ofNullable(reply.optional(in -> EpochDraft.readFindings(in, batches)));
     }
 
-    private CompletableFuture<Optional<EpochDraft>> draftHere(TenantRef tenant, View view, List<EventBatch> batches, boolean hasTime) {
+    private CompletableFuture<Optional<EpochDraft>> draftHere(
+            TenantRef tenant, View view, List<EventBatch> batches, boolean hasTime) {
         return InquiryRunner.run(
                 new EpochPlanner(new Keys(tenant.seed()), view.placement(), batches),
                 hasTime

@@ -1,8 +1,8 @@
 package io.idgraph.cluster.epoch;
 
-import org.jspecify.annotations.Nullable;
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says when a tenant's waiting writes get their epoch. An epoch's messages and syncs cost the same however few events it
@@ -13,8 +13,6 @@ final class EpochPace {
 
     /** This part of a tick is left for the draft. One that takes longer is proposed as soon as it ends. */
     private static final int DRAFT_ONE_IN = 3;
-
-    
 
     private final Loop loop;
     private final Beat beat;

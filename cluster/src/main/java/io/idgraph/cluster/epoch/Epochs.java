@@ -43,7 +43,7 @@ public final class Epochs {
     private static final int EVENTS_PER_SLICE = 1_500;
 
     private static final int DRAFTS_MAX = 3;
-    
+
     /** One is committed while another runs. */
     private static final int PROPOSED_MAX = 2;
 
@@ -53,7 +53,7 @@ public final class Epochs {
     private final WriteQueue queue;
     private final EpochSender sender;
     private final EpochPace pace;
-private final Executor turns;
+    private final Executor turns;
     private final Consumer<@Nullable Throwable> onProgress;
     /** In the order in which they will be proposed. */
     private final Deque<Draft> drafts = new ArrayDeque<>();
@@ -81,7 +81,7 @@ private final Executor turns;
         this.queue = queue;
         this.sender = sender;
         this.onProgress = onProgress;
-pace = new EpochPace(context.loop(), context.beat(), () -> onProgress.accept(null));
+        pace = new EpochPace(context.loop(), context.beat(), () -> onProgress.accept(null));
         eventsMax = context.settings().epochEventsMax();
     }
 
@@ -107,7 +107,9 @@ pace = new EpochPace(context.loop(), context.beat(), () -> onProgress.accept(nul
     private List<Write.Part> take(HomeReplica home) {
         // What has gathered for a tick goes in one epoch. Under a rush smaller ones keep every stage at work.
         boolean takesAll = pace.gathers() && !isBusy() && !isRushed();
-        int events = takesAll ? eventsMax : EVENTS_PER_SLICE * home.view().placement().shards().size();
+        int events = takesAll
+                ? eventsMax
+                : EVENTS_PER_SLICE * home.view().placement().shards().size();
         return queue.take(Math.min(eventsMax, events), BYTES_MAX, WEIGHT_MAX, home.spelling());
     }
 
@@ -216,7 +218,9 @@ pace = new EpochPace(context.loop(), context.beat(), () -> onProgress.accept(nul
         }
         EpochDraft found = draft.result().resultNow().orElse(null);
         if (found == null) {
-        int events = draft.parts().stream().mapToInt(part -> part.events().count()).sum();
+            int events = draft.parts().stream()
+                    .mapToInt(part -> part.events().count())
+                    .sum();
             eventsMax = Math.max(1, events / 4);
             dropDrafts();
             if (events == 1) {

@@ -58,7 +58,7 @@ public final class Sequencer {
 
     private SequencerState state = SequencerState.BEHIND;
     private boolean writesTurn;
-private boolean mustForgetEpochs;
+    private boolean mustForgetEpochs;
     private int bytesInFlight;
     private int eagerTicks;
 
@@ -208,7 +208,8 @@ private boolean mustForgetEpochs;
         supervise(this::lookForWork);
     }
 
-    boolean hasFailed() { return state == SequencerState.FAILED;
+    boolean hasFailed() {
+        return state == SequencerState.FAILED;
     }
 
     private void lookForWork() {
@@ -221,8 +222,8 @@ private boolean mustForgetEpochs;
             if (state.isCaughtUp()) {
                 Futures.detach(sender.deliver(home));
                 forgetEpochsIfIdle(home);
-                }
-chores.look(home, state.isCaughtUp());
+            }
+            chores.look(home, state.isCaughtUp());
         }
         advance();
     }
@@ -269,7 +270,9 @@ chores.look(home, state.isCaughtUp());
         }
     }
 
-    void advance() { supervise(this::beginWhatIsDue); }
+    void advance() {
+        supervise(this::beginWhatIsDue);
+    }
 
     private void beginWhatIsDue() {
         openForSpelling = null;
@@ -278,7 +281,9 @@ chores.look(home, state.isCaughtUp());
             case OPEN -> {
                 if (home != null) {
                     order(home);
-                } else if (tenant.ownership().leaving() != null || !queue.isEmpty() || !chores.exclusiveTasks.isEmpty()) {
+                } else if (tenant.ownership().leaving() != null
+                        || !queue.isEmpty()
+                        || !chores.exclusiveTasks.isEmpty()) {
                     catchUp();
                 }
             }
@@ -361,12 +366,6 @@ chores.look(home, state.isCaughtUp());
             return leaving != null ? chores.finishHandover(leaving) : CompletableFuture.completedFuture(null);
         }));
     }
-
-    
-
-    
-
-    
 
     private void step(Supplier<CompletableFuture<?>> work) {
         state = state.stepBegan();

@@ -19,8 +19,6 @@ enum SequencerState {
     /** It has closed itself after an internal error, and a new one must take over. */
     FAILED;
 
-    
-
     boolean isCaughtUp() {
         return this == OPEN || this == IN_STEP;
     }

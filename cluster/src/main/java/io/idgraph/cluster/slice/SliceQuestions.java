@@ -1,6 +1,5 @@
 package io.idgraph.cluster.slice;
 
-import java.util.concurrent.Executor;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -24,6 +23,7 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class SliceQuestions {
     private static final int LOCAL_QUESTIONS_PER_TASK = 16;
 
- private final Shards shards;
+    private final Shards shards;
     private final GroupCalls groups;
     private final ReadMeter meter;
     private final int localQuestionBytes;

@@ -3,7 +3,6 @@ package io.idgraph.graph.event;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.PackedText;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.LittleEndian;
 import io.idgraph.wire.MalformedException;
 import io.idgraph.wire.VarintWords;
@@ -91,21 +90,27 @@ public final class EventCursor {
     }
 
     private long readTime() {
-        long word = bytes.length - nextOffset < Long.BYTES ? -1 : LittleEndian.getLong(bytes, nextOffset);
-        int length = VarintWords.length(word);
-        if (length > Long.BYTES) {
-            return readRareTime();
-        }
-        nextOffset += length;
-        long zigzag = VarintWords.value(word);
+        long zigzag = readVarint();
         return zigzag >>> 1 ^ -(zigzag & 1);
     }
 
-    private long readRareTime() {
-        var in = new ByteReader(bytes, nextOffset, end - nextOffset);
-        long time = in.zigzag();
-        nextOffset = in.position();
-        return time;
+    private long readVarint() {
+        long word = bytes.length - nextOffset < Long.BYTES ? -1 : LittleEndian.getLong(bytes, nextOffset);
+        int length = VarintWords.length(word);
+        if (length > Long.BYTES) {
+            return readByBytes();
+        }
+        nextOffset += length;
+        return VarintWords.value(word);
+    }
+
+    private long readByBytes() {
+        long value = 0;
+        for (int shift = 0, next = -1; next < 0; shift += 7) {
+            next = bytes[nextOffset++];
+            value |= (next & 0x7FL) << shift;
+        }
+        return value;
     }
 
     /** The event's place in its batch, from 0. */
