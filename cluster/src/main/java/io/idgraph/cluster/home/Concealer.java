@@ -15,6 +15,8 @@ final class Concealer {
     /** A pass reads the whole pair table, so one serves many erasures. */
     private static final long REST_MILLIS = 60_000;
 
+    private static final long SHORT_REST_MILLIS = 1_000;
+
     private final Loop loop;
     private final TenantReplica tenant;
     private final Sequencer sequencer;
@@ -41,7 +43,7 @@ final class Concealer {
                     reads -> search.nextStep(
                             reads, tenant.ownership().require().rules().erasures()),
                     search::isDone,
-                    _ -> end(search));
+                    at -> end(at, search));
         }
         if (pass != null) {
             pass.resume();
@@ -54,9 +56,9 @@ final class Concealer {
         }
     }
 
-    private void end(ConcealSearch search) {
+    private void end(HomeReplica home, ConcealSearch search) {
         pass = null;
-        restsUntil = loop.millis() + REST_MILLIS;
+        restsUntil = loop.millis() + (home.rules().policy().purgeAfterHours() == 0 ? SHORT_REST_MILLIS : REST_MILLIS);
         Futures.detach(sequencer.commitExclusively(
                 Command.of(Command.Kind.CONCEALED, tenant.ref(), new ByteWriter().varint(search.through()))));
     }

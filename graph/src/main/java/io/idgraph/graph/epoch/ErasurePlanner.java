@@ -19,6 +19,7 @@ import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.query.Rounds;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Mutations;
+import io.idgraph.graph.slice.PartnerPage;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
@@ -234,6 +235,9 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
     private void readPages(HeldPartners holder, long first) {
         long end = Math.min(holder.pages() + 1, first + PAGES_PER_ROUND);
         for (long page = first; page < end && !tooLarge; page++) {
+            if (page > 0) {
+                copy(Table.HELD, new PartnerPage(keyOf(holder.member()), holder.age(), page).key(keys), _ -> {});
+            }
             holder.ask(
                     rounds,
                     page,

@@ -24,6 +24,9 @@ public final class ScratchSlice extends Slice {
     private static final int MUTATIONS_PER_STEP = 512;
     private static final int MUTATIONS_PER_WORK = 4;
 
+    /** Only erasures read these, and they walk the pair table for what is missing. A giant's block files far more. */
+    private static final int PARTNER_PAGES_MAX = 1024;
+
     private static final int BYTES_PER_INDEX_CHANGE = 12;
 
     private final ScratchProfiles profiles;
@@ -141,7 +144,7 @@ public final class ScratchSlice extends Slice {
 
     @Override
     void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {
-        if (table != Table.HELD) { // The rules never read it.
+        if (table != Table.HELD || size(table) < PARTNER_PAGES_MAX) {
             super.setEntry(table, key, name, value);
         }
         Mutations.setEntry(mutation, table, key, name, value);
