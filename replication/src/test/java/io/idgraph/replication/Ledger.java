@@ -21,6 +21,7 @@ final class Ledger implements StateMachine {
     private long millisPerValue;
     private long busyUntilMillis;
     private int restored;
+    private int openingSteps;
     private long replayBytes;
 
     Ledger(World world, History history) {
@@ -88,12 +89,28 @@ final class Ledger implements StateMachine {
 
     @Override
     public Object apply(byte[] entry) {
-        require(started && !closed);
+        require(started && !closed && openingSteps == 0);
         long value = new ByteReader(entry).i64();
         require(Arrays.equals(entry, entry(value, entry.length - Long.BYTES)));
         add(value);
         busyUntilMillis = Math.max(busyUntilMillis, world.millis()) + millisPerValue;
         return value;
+    }
+
+    @Override
+    public Opening openSnapshot() {
+        openingSteps = 100;
+        return new Opening() {
+            @Override
+            public Snapshot step() {
+                return --openingSteps > 0 ? null : snapshot();
+            }
+
+            @Override
+            public void cancel() {
+                openingSteps = 0;
+            }
+        };
     }
 
     @Override

@@ -42,6 +42,8 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
+import io.idgraph.replication.Group;
+import io.idgraph.replication.StateMachine.Opening;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.simulated.Mutator;
 import io.idgraph.simulated.World;
@@ -49,6 +51,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HexFormat;
@@ -167,6 +170,34 @@ class ReplicaFuzzTest {
             damaged.forEach(shard::restore);
             chunksOf(shard.snapshot());
         });
+    }
+
+    @Test
+    void aCheckpointOpenedInStepsWhileTenantsWorkEqualsOneTakenAtItsLastStep() {
+        for (int seed = 0; seed < 20; seed++) {
+            var random = new SplittableRandom(seed);
+            Shard shard = new Shards(newNode()).create(1);
+            shard.start((Group) Proxy.newProxyInstance(
+                    Group.class.getClassLoader(), new Class<?>[] {Group.class}, (_, _, _) -> 0L));
+            for (int id = 1; id <= 8; id++) {
+                var tenant = new TenantRef(id, id);
+                var policy = new ByteWriter().add(PolicyChange.NONE::writeTo).varint(0);
+                shard.apply(
+                        Entries.of(Command.of(Command.Kind.POLICY, tenant, policy), Command.ofEvents(tenant, FIRST)));
+            }
+            Opening opening = shard.openSnapshot();
+
+            Snapshot inSteps;
+            while ((inSteps = opening.step()) == null) {
+                shard.tenants().stream()
+                        .filter(tenant ->
+                                tenant.hasWork() && random.nextInt(tenant.ref().id()) == 0)
+                        .forEach(tenant -> tenant.work(random.nextInt(1, 100)));
+            }
+
+            assertThat(chunksOf(inSteps).toArray())
+                    .isEqualTo(chunksOf(shard.snapshot()).toArray());
+        }
     }
 
     @Test

@@ -22,24 +22,31 @@ final class BootClock {
                     FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
                     Linker.Option.critical(true));
 
+    private static final ThreadLocal<Reading> READINGS = ThreadLocal.withInitial(Reading::new);
+
     private BootClock() {}
 
     static long nanos() {
         if (!IS_LINUX) {
             return System.nanoTime();
         }
-        long[] secondsAndNanos = new long[2];
-        if (read(secondsAndNanos) != 0) {
+        Reading reading = READINGS.get();
+        if (read(reading.segment) != 0) {
             throw new IllegalStateException("this system has no CLOCK_BOOTTIME");
         }
-        return secondsAndNanos[0] * 1_000_000_000 + secondsAndNanos[1];
+        return reading.secondsAndNanos[0] * 1_000_000_000 + reading.secondsAndNanos[1];
     }
 
-    private static int read(long[] into) {
+    private static int read(MemorySegment into) {
         try {
-            return (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, MemorySegment.ofArray(into));
+            return (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, into);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call clock_gettime", e);
         }
+    }
+
+    private static final class Reading {
+        final long[] secondsAndNanos = new long[2];
+        final MemorySegment segment = MemorySegment.ofArray(secondsAndNanos);
     }
 }
