@@ -3,6 +3,8 @@ package io.idgraph.cluster.admission;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.graph.profile.PartingWeight;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.Weighing;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,13 +17,19 @@ record BlockReserve(long bytes, long heapBytes) {
     /** A spread tenant's writes are at once in the home's outbox, on their way into the slices, and in the tables. */
     private static final int COPIES_IN_AN_EPOCH = 3;
 
-    /** Profiles that are no giants come to little. */
-    static BlockReserve of(@Nullable HomeReplica home) {
+    /** Profiles that are no giants come to little. {@code outdated} hears of those that must be weighed again. */
+    static BlockReserve of(@Nullable HomeReplica home, Consumer<Weighing> outdated) {
         if (home == null) {
             return NONE;
         }
         var worst = new PartingWeight();
-        home.rules().giants().liveProfiles().forEach(giant -> worst.include(((Profile) giant).partingWeight()));
+        home.rules().giants().liveProfiles().forEach(giant -> {
+            Weighing weighing = ((Profile) giant).weighing();
+            worst.include(weighing.weight());
+            if (weighing.isDue()) {
+                outdated.accept(weighing);
+            }
+        });
         return new BlockReserve((home.isWhole() ? 1 : COPIES_IN_AN_EPOCH) * worst.bytes(), worst.heapBytes());
     }
 

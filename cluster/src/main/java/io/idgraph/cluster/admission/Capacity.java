@@ -7,6 +7,7 @@ import io.idgraph.control.api.Footprint;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.NodeMemory;
 import io.idgraph.graph.event.EventWeight;
+import io.idgraph.graph.profile.Weighing;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,7 @@ public final class Capacity {
     private final Shards shards;
     private final GroupCalls groups;
     private final Replicas replicas;
+    private final GiantScales scales;
     private final long tableBytesMax;
 
     /** Below this much room others are told of it. */
@@ -74,6 +77,7 @@ public final class Capacity {
         this.shards = shards;
         this.groups = groups;
         this.replicas = replicas;
+        scales = new GiantScales(loop, this::giantsWeighed);
         tableBytesMax = node.memoryBytes() / 5 * 4;
         lowBytes = Math.min(3 * EventWeight.REQUEST_MAX, tableBytesMax / 3);
         shards.setLargeAbove(
@@ -221,18 +225,32 @@ public final class Capacity {
         reports.values().forEach(ofReplicas -> ofReplicas.values().removeIf(report -> report.until <= loop.millis()));
         reports.values().removeIf(Map::isEmpty);
 
+        if (!MemorySurvey.measure(shards, context.memory()).equals(surveyed)
+                || context.memory().heapWrites() != heapWritesSurveyed) {
+            takeSurvey(scales::add);
+        }
+        reportShortage();
+    }
+
+    /** A giant that has changed meanwhile waits for the next check. */
+    private void giantsWeighed() {
+        takeSurvey(_ -> surveyed = null);
+        reportShortage();
+    }
+
+    private void takeSurvey(Consumer<Weighing> outdated) {
         long heapBytesMax = context.settings().heapBytesMax();
         MemorySurvey.Use used = MemorySurvey.measure(shards, context.memory());
-        if (!used.equals(surveyed) || context.memory().heapWrites() != heapWritesSurveyed) {
-            surveyed = used;
-            heapWritesSurveyed = context.memory().heapWrites();
-            survey = MemorySurvey.take(
-                    MemorySurvey.measureLargeTenants(shards), used, tableBytesMax, heapBytesMax, ceilings);
-            leastForLinks = survey.leastForLinks();
-        }
+        surveyed = used;
+        heapWritesSurveyed = context.memory().heapWrites();
+        survey = MemorySurvey.take(
+                MemorySurvey.measureLargeTenants(shards, outdated), used, tableBytesMax, heapBytesMax, ceilings);
+        leastForLinks = survey.leastForLinks();
         usedAtSurvey = context.memory().usedBytes();
         heapShare = (double) used.heapBytes() / heapBytesMax;
+    }
 
+    private void reportShortage() {
         boolean shortOfDisk = replicas.isShortOfSpace();
         boolean isShort = leastForLinks < lowBytes || shortOfDisk;
         // One report more ends a shortage at once.

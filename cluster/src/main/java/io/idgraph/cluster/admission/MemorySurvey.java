@@ -1,6 +1,7 @@
 package io.idgraph.cluster.admission;
 
 import io.idgraph.cluster.shard.Shards;
+import io.idgraph.graph.profile.Weighing;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -8,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.Consumer;
 
 /**
  * The room that one node has left, for each tenant. A tenant must leave an eighth or more of its own size free, both of the
@@ -81,11 +83,11 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
         return Math.min(bytesMax, heapBytesMax) / LARGE_ABOVE_ONE_IN;
     }
 
-    static Int2ObjectMap<Use> measureLargeTenants(Shards shards) {
+    static Int2ObjectMap<Use> measureLargeTenants(Shards shards, Consumer<Weighing> outdated) {
         var byTenant = new Int2ObjectOpenHashMap<Use>();
         shards.forEachOfLargeTenants(tenant -> {
             var blockReserve =
-                    BlockReserve.of(tenant.hasGiants() ? tenant.ownership().active() : null);
+                    BlockReserve.of(tenant.hasGiants() ? tenant.ownership().active() : null, outdated);
             byTenant.merge(tenant.ref().id(), new Use(tenant.bytes(), tenant.heapBytes(), blockReserve), Use::plus);
         });
         return byTenant;

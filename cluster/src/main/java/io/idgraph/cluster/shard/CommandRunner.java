@@ -337,6 +337,8 @@ final class CommandRunner {
             home.finishEpoch(header, run, slice);
             run.close();
             epochRun = null;
+        } else {
+            work = Math.max(work, Math.min(budget, Integer.MAX_VALUE)); // Making write sets spends it too.
         }
     }
 

@@ -29,7 +29,7 @@ public final class WorkScheduler {
     private static final int TURNS_IN_AN_OVERRUN = 8;
     private static final long OVERRUN_TURNS_PER_MILLI = 4;
     private static final long MILLIS_OWED_MAX = 100;
-    private static final long TURN_NANOS_MAX = 1_000_000;
+    private static final long TURN_NANOS = 200_000;
     private static final int BUDGET_CUT_MAX = 8;
 
     private static final int ROW_MAX = 64;
@@ -49,7 +49,7 @@ public final class WorkScheduler {
     private final Map<Worker, Long> paidUpAt = new HashMap<>();
 
     private long backlogBytes;
-    /** Less than a turn's work while units cost more than usual, as when the tables are growing. */
+    /** What one tenant may do at a time. It follows what units cost, which is more while tables grow or code is cold. */
     private long budget;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
@@ -99,16 +99,25 @@ public final class WorkScheduler {
 
     /** Runs the first in line, until their events fill the look-ahead or their work a turn. */
     private long runRow(Deque<Worker> line) {
+        int length = prepareRow(line);
         long began = loop.nanoTime();
         long work = 0;
-        for (int left = prepareRow(line); left > 0 && work < budget && !line.isEmpty(); left--) {
-            work += run(line.removeFirst());
+        for (int left = length; left > 0 && work < workPerTurn && !line.isEmpty(); left--) {
+            long own = run(line.removeFirst());
+            work += own;
+            if (own >= budget && fitBudgetTo(work, loop.nanoTime() - began)) {
+                break;
+            }
         }
         lookAhead.clear();
-        boolean tooLong = loop.nanoTime() - began > TURN_NANOS_MAX;
-        budget = Math.clamp(
-                tooLong ? budget / 2 : budget + budget / 8 + 1, Math.ceilDiv(workPerTurn, BUDGET_CUT_MAX), workPerTurn);
         return work;
+    }
+
+    /** Returns whether that was more than a turn's time. */
+    private boolean fitBudgetTo(long work, long nanos) {
+        long fitting = Math.min(2 * budget, Math.min(work, Integer.MAX_VALUE) * TURN_NANOS / Math.max(1, nanos));
+        budget = Math.clamp((budget + fitting) / 2, Math.ceilDiv(workPerTurn, BUDGET_CUT_MAX), workPerTurn);
+        return nanos > TURN_NANOS;
     }
 
     /** Returns its length. */
@@ -185,8 +194,9 @@ public final class WorkScheduler {
         }
 
         void takeTurn() {
-            long workLeft = budget;
-            while (workLeft > 0 && !workers.isEmpty()) {
+            long end = loop.nanoTime() + TURN_NANOS;
+            long workLeft = workPerTurn;
+            while (workLeft > 0 && !workers.isEmpty() && (workLeft == workPerTurn || loop.nanoTime() < end)) {
                 workLeft -= runRow(workers);
             }
         }

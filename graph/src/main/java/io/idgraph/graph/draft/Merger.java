@@ -18,6 +18,7 @@ public final class Merger {
     private final IgnoredTimes ignoredTimes;
     private final Changes.Writer changes;
     private final Work work;
+    private final Steps steps;
 
     public Merger(Decision decision) {
         home = decision.home();
@@ -25,6 +26,7 @@ public final class Merger {
         profiles = decision.profiles();
         changes = decision.changes();
         work = decision.work();
+        steps = decision.steps();
         ignoredTimes = new IgnoredTimes(home);
     }
 
@@ -47,6 +49,10 @@ public final class Merger {
 
     /** The smaller profile moves into the larger, whichever keeps its ID. */
     public void merge(Draft a, Draft b, boolean aKeepsId) {
+        merge(a, b, aKeepsId, false);
+    }
+
+    private void merge(Draft a, Draft b, boolean aKeepsId, boolean inSteps) {
         boolean aIsHost = a.isUnborn() != b.isUnborn() ? b.isUnborn() : a.profile.size() >= b.profile.size();
         Draft host = aIsHost ? a : b;
         Draft guest = aIsHost ? b : a;
@@ -58,6 +64,10 @@ public final class Merger {
             host.lineage = surviving;
         }
         profiles.willChange(host);
+        if (inSteps) {
+            moveInSteps(guest, host);
+            return;
+        }
         if (!guest.isUnborn() && !guest.isTwinOf(host)) {
             profiles.dissolve(guest, host.handle);
             work.addEdgesSeen(guest.profile.linkedPairs());
@@ -66,6 +76,27 @@ public final class Merger {
             }
         }
         workspace.pour(guest, host);
+    }
+
+    /** Whether so many members would have to move that the merge should go {@linkplain #mergeInSteps in steps}. */
+    public static boolean isLong(Draft a, Draft b) {
+        return Math.min(a.profile.size(), b.profile.size()) > Steps.ITEMS_PER_STEP && !a.isTwinOf(b);
+    }
+
+    /** Adds the steps of a merge. All the rest of the event must come in later steps. */
+    public void mergeInSteps(Draft a, Draft b, boolean aKeepsId) {
+        merge(a, b, aKeepsId, true);
+    }
+
+    private void moveInSteps(Draft guest, Draft host) {
+        profiles.sliceOf(guest.handle).deleteProfile(guest.handle);
+        steps.forRanges(
+                guest.profile.members().slots(),
+                (from, to) -> profiles.relabel(guest.profile, from, to, guest.handle, host.handle));
+        workspace.pourInSteps(guest, host, steps, work);
+        if (guest.isLive()) {
+            steps.once(() -> home.spareGiant().offer(guest.profile));
+        }
     }
 
     /** Gives a stored profile a new ID when it is saved. The old one redirects. */

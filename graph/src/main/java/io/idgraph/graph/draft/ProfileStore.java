@@ -108,14 +108,15 @@ public final class ProfileStore {
     /** Deletes a draft's record and points its members at another handle. */
     public void dissolve(Draft draft, long newHandle) {
         sliceOf(draft.handle).deleteProfile(draft.handle);
-        relabel(draft.profile, draft.handle, newHandle);
+        relabel(draft.profile, 0, draft.profile.members().slots(), draft.handle, newHandle);
     }
 
-    public void relabel(Profile profile, long from, long to) {
+    /** Points the members with these numbers at another handle. */
+    void relabel(Profile profile, int firstMember, int endMember, long from, long to) {
         IdentifierList members = profile.members();
-        for (int member = 0; member < members.slots(); ) {
+        for (int member = firstMember; member < endMember; ) {
             int count = 0;
-            for (; member < members.slots() && count < indexKeys.length; member++) {
+            for (; member < endMember && count < indexKeys.length; member++) {
                 if (!members.isHole(member) && profile.age(member) < firstNewAge) {
                     indexKeys[count++] = members.hash(member);
                 }
@@ -126,8 +127,8 @@ public final class ProfileStore {
             for (int i = 0; i < count; i++) {
                 slice.moveInIndex(indexKeys[i], from, to);
             }
+            work.addMembersMoved(count);
         }
-        work.addMembersMoved(profile.size());
     }
 
     /** Ends an ID's life in a merge. From now on it follows its recorded owner. */

@@ -1,6 +1,7 @@
 package io.idgraph.graph.draft;
 
 import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.profile.PieceRanks;
 import io.idgraph.graph.profile.Pieces;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
  * the others are moved; the owner's piece keeps the ID, whatever its size.
  */
 public final class Splitter {
-    private static final int MEMBERS_PER_STEP = 512;
+    private static final int EDGES_PER_STEP = 128;
     private static final long NO_HEIR = -1;
 
     private final Home home;
@@ -71,6 +72,15 @@ public final class Splitter {
             loose.known.set(end.member);
             loose.members.add(end.member);
         }
+    }
+
+    /** Adds the steps that remove all of an end's edges. */
+    public void isolate(End end) {
+        steps.until(() -> {
+            int count = end.profile().edges().removeSomeOf(end.member, EDGES_PER_STEP);
+            work.addEdgesSeen(count);
+            return count < EDGES_PER_STEP;
+        });
     }
 
     /** Takes an end that has lost all its edges out of its profile. */
@@ -150,7 +160,9 @@ public final class Splitter {
             leaving.profile.setVersion(leaver.version());
             leaving.profile.setSplitAt(leaver.splitAt());
             profiles.save(leaving);
-            profiles.relabel(leaving.profile, draft.handle, leaving.handle);
+            relabelLeaving(draft);
+        });
+        steps.once(() -> {
             stayer.replaceLostOwner();
             profiles.save(draft);
         });
@@ -166,9 +178,27 @@ public final class Splitter {
         savePieces(draft, pieces, home.edition().ownerRank(draft.profile));
     }
 
-    /** The piece whose owner has this rank keeps the ID. */
+    /**
+     * The piece whose owner has this rank keeps the ID. A replay of the log may store a profile in another way, and must give
+     * each other piece the same ID, so those go by rank, and the owner's goes unused. One new piece needs only the next ID,
+     * and earlier editions gave them out as the pieces were saved.
+     */
     private void savePieces(Draft draft, Pieces pieces, long ownerRank) {
-        IntToLongFunction ids = reserveIds(pieces, ownerRank != NO_HEIR);
+        if (pieces.leavingCount() <= (ownerRank == NO_HEIR ? 0 : 1)
+                || home.edition().compareTo(Edition.FOURTH) < 0) {
+            savePieces(draft, pieces, ownerRank, _ -> ProfileIds.NONE);
+            return;
+        }
+        PieceRanks ranks = pieces.ranks();
+        steps.until(() -> {
+            work.addMembersMoved(Math.min(pieces.leavingCount(), PieceRanks.ITEMS_PER_STEP));
+            return ranks.advance();
+        });
+        long first = home.counters().newIds(pieces.leavingCount() + 1);
+        savePieces(draft, pieces, ownerRank, piece -> first + ranks.of(piece));
+    }
+
+    private void savePieces(Draft draft, Pieces pieces, long ownerRank, IntToLongFunction ids) {
         steps.repeat(
                 pieces.leavingCount(), i -> splitOff(draft, pieces, pieces.leaving(i), ownerRank, ids.applyAsLong(i)));
         steps.once(() -> {
@@ -181,19 +211,6 @@ public final class Splitter {
             changes.endSplit();
             endsTogether |= countEnds(draft) > 1;
         });
-    }
-
-    /**
-     * A replay of the log may store a profile in another way, and must give each piece the same ID. The owner's goes unused.
-     * One new piece needs only the next ID, and earlier editions gave them out as the pieces were saved.
-     */
-    private IntToLongFunction reserveIds(Pieces pieces, boolean oneKeepsId) {
-        if (pieces.leavingCount() <= (oneKeepsId ? 1 : 0) || home.edition().compareTo(Edition.FOURTH) < 0) {
-            return _ -> ProfileIds.NONE;
-        }
-        int[] ranks = pieces.ranks();
-        long first = home.counters().newIds(ranks.length);
-        return piece -> first + ranks[piece];
     }
 
     private void splitOff(Draft draft, Pieces pieces, IntList members, long ownerRank, long reservedId) {
@@ -228,10 +245,14 @@ public final class Splitter {
         if (members.size() > Profile.GIANT_ABOVE) {
             leaving.profile = home.spareGiant().take(members.size());
         }
-        pieces.moveMembers(members, leaving.profile);
-        steps.repeat(Math.ceilDiv(members.size(), MEMBERS_PER_STEP), step -> {
-            int end = Math.min(members.size(), (step + 1) * MEMBERS_PER_STEP);
-            for (int i = step * MEMBERS_PER_STEP; i < end; i++) {
+        steps.forRanges(members.size(), (from, to) -> {
+            for (int i = from; i < to; i++) {
+                pieces.moveMember(members.getInt(i), leaving.profile);
+            }
+            work.addMembersMoved(to - from);
+        });
+        steps.forRanges(members.size(), (from, to) -> {
+            for (int i = from; i < to; i++) {
                 pieces.moveEdges(members.getInt(i), leaving.profile);
             }
             work.addEdgesSeen(pieces.takeEdgesSeen());
@@ -248,8 +269,14 @@ public final class Splitter {
         }
         savePiece(leaving, draft, keepsId, reservedId);
         if (!leaving.isTwinOf(draft)) {
-            profiles.relabel(leaving.profile, draft.handle, leaving.handle);
+            relabelLeaving(draft);
         }
+    }
+
+    private void relabelLeaving(Draft source) {
+        steps.forRanges(
+                leaving.profile.members().slots(),
+                (from, to) -> profiles.relabel(leaving.profile, from, to, source.handle, leaving.handle));
     }
 
     private void savePiece(Draft piece, Draft source, boolean keepsId, long reservedId) {

@@ -10,9 +10,16 @@ import java.util.function.IntConsumer;
  * would: those added by a step come before those that were waiting already.
  */
 public final class Steps {
+    static final int ITEMS_PER_STEP = 256;
+
     private final Work work;
     private final Deque<Repetition> waiting = new ArrayDeque<>(0);
     private final Deque<Repetition> added = new ArrayDeque<>(0);
+
+    /** Works on the items from one number up to, but without, another. */
+    public interface Range {
+        void take(int from, int to);
+    }
 
     private static final class Repetition {
         final int times;
@@ -37,6 +44,13 @@ public final class Steps {
         if (times > 0) {
             added.addLast(new Repetition(times, step));
         }
+    }
+
+    /** Like {@link #repeat} for a little work each time, of which a step does {@link #ITEMS_PER_STEP}. */
+    public void forRanges(int items, Range step) {
+        repeat(
+                Math.ceilDiv(items, ITEMS_PER_STEP),
+                i -> step.take(i * ITEMS_PER_STEP, Math.min(items, (i + 1) * ITEMS_PER_STEP)));
     }
 
     public void until(BooleanSupplier done) {

@@ -3,6 +3,7 @@ package io.idgraph.graph.draft;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.profile.Absorption;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Profile;
@@ -115,8 +116,24 @@ public final class Workspace {
     public void pour(Draft guest, Draft host) {
         boolean renumbered = host.profile.makeRoomFor(guest.profile);
         int base = host.profile.members().slots();
-        boolean inOrder = guest.profile.members().slots() == guest.profile.size();
         host.profile.absorb(guest.profile);
+        moveEnds(guest, host, base, renumbered);
+    }
+
+    /** The same as steps, for a guest that is not the host's twin. */
+    void pourInSteps(Draft guest, Draft host, Steps steps, Work work) {
+        boolean renumbered = host.profile.makeRoomFor(guest.profile);
+        int base = host.profile.members().slots();
+        var absorption = new Absorption(host.profile, guest.profile);
+        steps.until(() -> {
+            work.addMembersMoved(Steps.ITEMS_PER_STEP);
+            return absorption.advance(Steps.ITEMS_PER_STEP);
+        });
+        steps.once(() -> moveEnds(guest, host, base, renumbered));
+    }
+
+    private void moveEnds(Draft guest, Draft host, int base, boolean renumbered) {
+        boolean inOrder = guest.profile.members().slots() == guest.profile.size();
         for (int i = 0; i < endCount; i++) {
             End end = ends[i];
             if (inOrder && guest.equals(end.draft)) {

@@ -17,13 +17,12 @@ import io.idgraph.graph.table.Memory;
 import io.idgraph.graph.table.Stash;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -53,7 +52,7 @@ public final class EpochRun implements AutoCloseable {
     // Not saved: a restored run makes its write sets from the start.
     private final ByteWriter[] streams;
     private final SortedMap<Integer, Stash> overflows = new TreeMap<>();
-    private @Nullable Iterator<LongSupplier> writeSetSteps;
+    private @Nullable Queue<LongSupplier> writeSetSteps;
 
     /** As they are at the event that {@link #raiseMarks} has got to. */
     private Horizons horizons = Horizons.NONE;
@@ -93,8 +92,8 @@ public final class EpochRun implements AutoCloseable {
         if (allDecided() && writeSetSteps == null) {
             writeSetSteps = beginWriteSets();
         }
-        while (left > 0 && writeSetSteps != null && writeSetSteps.hasNext()) {
-            left -= writeSetSteps.next().getAsLong();
+        while (left > 0 && writeSetSteps != null && !writeSetSteps.isEmpty()) {
+            left -= writeSetSteps.remove().getAsLong();
             stashFullStreams();
         }
         return isDone();
@@ -190,7 +189,7 @@ public final class EpochRun implements AutoCloseable {
     }
 
     private boolean isDone() {
-        return writeSetSteps != null && !writeSetSteps.hasNext();
+        return writeSetSteps != null && writeSetSteps.isEmpty();
     }
 
     private boolean allDecided() {
@@ -221,7 +220,7 @@ public final class EpochRun implements AutoCloseable {
         return work;
     }
 
-    private Iterator<LongSupplier> beginWriteSets() {
+    private Queue<LongSupplier> beginWriteSets() {
         // Lookup entries come to about as much as the profiles that they are made from.
         long bytes =
                 Math.min(heapBytesMax(), 2 * scratch.writeSetBytes() + (long) plan.settledRepeats() * BYTES_PER_RAISE);
@@ -230,7 +229,7 @@ public final class EpochRun implements AutoCloseable {
         for (EpochPlan.ShardMarks marks : plan.marks) {
             streams[Collections.binarySearch(before.shards(), marks.shard())].raw(marks.mutations());
         }
-        List<LongSupplier> steps = new ArrayList<>();
+        Queue<LongSupplier> steps = new ArrayDeque<>();
         if (plan.repeats.hasMore()) {
             SettledRepeats repeats = new SettledRepeats(plan.repeats);
             horizons = horizonsBefore;
@@ -242,25 +241,23 @@ public final class EpochRun implements AutoCloseable {
             }
         }
         steps.addAll(scratch.writeSetSteps(this::streamOf));
-        steps.addAll(lookupTableSteps());
-        return steps.iterator();
+        addLookupTableSteps(steps);
+        return steps;
     }
 
     /** The coverage changes last, since a restored run makes its write sets from the start. */
-    private List<LongSupplier> lookupTableSteps() {
+    private void addLookupTableSteps(Queue<LongSupplier> steps) {
         LookupCoverage fill = plan.fill;
+        LookupCoverage coverage = home.lookupCoverage();
         if (fill != null) {
-            List<LongSupplier> steps = new LookupWrites(home, fill.copiedSizeMax(), this::streamOf).toFill(plan);
+            new LookupWrites(home, fill.copiedSizeMax(), this::streamOf, steps).toFill(plan);
             steps.add(() -> {
                 home.setLookupCoverage(fill);
                 return 1;
             });
-            return steps;
+        } else if (coverage.hasBegun() && plan.unsettledEvents() > 0) {
+            new LookupWrites(home, coverage.copiedSizeMax(), this::streamOf, steps).afterEvents(plan, scratch);
         }
-        LookupCoverage coverage = home.lookupCoverage();
-        return coverage.hasBegun() && plan.unsettledEvents() > 0
-                ? new LookupWrites(home, coverage.copiedSizeMax(), this::streamOf).afterEvents(plan, scratch)
-                : List.of();
     }
 
     private long raiseMarks(EventBatch batch, int eventsBefore, SettledRepeats repeats) {

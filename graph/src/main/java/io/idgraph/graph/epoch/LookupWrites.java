@@ -23,12 +23,14 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -42,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 final class LookupWrites {
     private static final int PROFILES_PER_STEP = 16;
     private static final int MEMBERS_PER_STEP = 128;
+    private static final int LOOKS_PER_STEP = 512;
+    private static final int LOOKS_PER_WORK = 4;
 
     private final Home home;
     private final Keys keys;
@@ -51,14 +55,17 @@ final class LookupWrites {
     private final Roster roster;
     private final ProfileReader reader = new ProfileReader();
     private final ByteWriter entry = new ByteWriter(32);
-    private final List<LongSupplier> steps = new ArrayList<>();
+    private final Queue<LongSupplier> steps;
 
     /** Of the step under way. A member counts as one unit. */
     private long work;
 
     private boolean erases;
+    private boolean needsPointers;
 
-    LookupWrites(Home home, int copiedSizeMax, LongFunction<ByteWriter> streamOfKey) {
+    /** Adds its steps to the end of this queue. Some of them add further ones there. */
+    LookupWrites(Home home, int copiedSizeMax, LongFunction<ByteWriter> streamOfKey, Queue<LongSupplier> steps) {
+        this.steps = steps;
         this.home = home;
         this.copiedSizeMax = copiedSizeMax;
         this.streamOfKey = streamOfKey;
@@ -68,14 +75,20 @@ final class LookupWrites {
     }
 
     /** Steps for an epoch of events that has run. Copies and removals come last, so that they replace any pointer. */
-    List<LongSupplier> afterEvents(EpochPlan plan, ScratchSlice scratch) {
-        long[] reshaped = scratch.reshapedProfileKeys();
-        boolean anyGiant = scratch.anyJoinedGiant();
-        boolean needsPointers = anyGiant;
-        for (long key : reshaped) {
-            needsPointers |= scratch.profileSizeAt(key) > copiedSizeMax;
-        }
-        Long2LongMap newHandles = needsPointers ? scratch.newHandles() : Long2LongMaps.EMPTY_MAP;
+    void afterEvents(EpochPlan plan, ScratchSlice scratch) {
+        var reshaped = new LongArrayList(scratch.changedProfiles());
+        addLooks(scratch.changedProfiles(), i -> needsPointers |= scratch.listIfReshaped(i, reshaped) > copiedSizeMax);
+        addStep(() -> {
+            boolean anyGiant = scratch.anyJoinedGiant();
+            needsPointers |= anyGiant;
+            Long2LongMap newHandles = new Long2LongOpenHashMap(needsPointers ? scratch.indexAdditions() : 0);
+            addLooks(needsPointers ? scratch.indexChanges() : 0, i -> scratch.noteNewHandle(i, newHandles));
+            addStep(() -> addWrites(plan, scratch, reshaped.toLongArray(), newHandles, anyGiant));
+        });
+    }
+
+    private void addWrites(
+            EpochPlan plan, ScratchSlice scratch, long[] reshaped, Long2LongMap newHandles, boolean anyGiant) {
         long positionBefore = home.position() - plan.events();
         erases = home.erasures().latest() > positionBefore;
         if (needsPointers) {
@@ -97,7 +110,6 @@ final class LookupWrites {
         if (home.counters().lastRemoval > positionBefore) {
             plan.batches().forEach(batch -> addStepsForRemoved(batch, scratch));
         }
-        return steps;
     }
 
     /** An expiry names all that it removes. Any of those may have come back since. */
@@ -120,7 +132,7 @@ final class LookupWrites {
     }
 
     /** Steps for an epoch that fills the table. The first such epoch also points at all giants. */
-    List<LongSupplier> toFill(EpochPlan plan) {
+    void toFill(EpochPlan plan) {
         if (!home.lookupCoverage().hasBegun()) {
             for (long cursor = 0; cursor < Keys.END; ) {
                 cursor = home.giants().walk(Table.PROFILES, cursor, PROFILES_PER_STEP, this::addStepsForGiant);
@@ -131,7 +143,6 @@ final class LookupWrites {
             roster.read(records.get(key).fork());
             putAll(isSmall(roster) ? copyOf(roster) : new Pointer(keys.handleOf(key)));
         });
-        return steps;
     }
 
     private void addStepsForGiant(long key) {
@@ -204,15 +215,24 @@ final class LookupWrites {
     }
 
     private void addSteps(long[] profileKeys, LongConsumer action) {
-        for (int first = 0; first < profileKeys.length; first += PROFILES_PER_STEP) {
+        addSteps(profileKeys.length, PROFILES_PER_STEP, 1, i -> action.accept(profileKeys[i]));
+    }
+
+    private void addSteps(int count, int perStep, int perWork, IntConsumer action) {
+        for (int first = 0; first < count; first += perStep) {
             int from = first;
-            int to = Math.min(profileKeys.length, first + PROFILES_PER_STEP);
+            int to = Math.min(count, first + perStep);
             addStep(() -> {
-                for (int i = from; i < to; i++, work++) {
-                    action.accept(profileKeys[i]);
+                work += (to - from) / perWork;
+                for (int i = from; i < to; i++) {
+                    action.accept(i);
                 }
             });
         }
+    }
+
+    private void addLooks(int count, IntConsumer look) {
+        addSteps(count, LOOKS_PER_STEP, LOOKS_PER_WORK, look);
     }
 
     private void addStep(Runnable step) {

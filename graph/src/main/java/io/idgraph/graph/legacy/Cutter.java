@@ -127,7 +127,7 @@ final class Cutter {
             pairs.write(blocked, other, PairRecord.NEVER_SEEN, held);
             splitter.loosen(other);
         });
-        steps.once(() -> edges.isolate(blocked.member));
+        splitter.isolate(blocked);
     }
 
     private void queueForRepair(Profile piece, long splitAt) {

@@ -26,6 +26,7 @@ public final class Edges {
     private int slots;
     private int holes;
     private long changes;
+    private int numbering;
     private @Nullable Neighbours neighbours;
     /** Lists that are out of date, kept for the sake of their arrays. */
     private @Nullable Neighbours outdated;
@@ -112,14 +113,14 @@ public final class Edges {
         forget(edge);
     }
 
-    /** Removes all of a member's edges. Each mark stays readable under its edge's number. */
-    public void isolate(int member) {
+    /** Removes up to so many of a member's edges, from the last, and returns how many. */
+    public int removeSomeOf(int member, int most) {
         Neighbours lists = neighbours();
-        for (int i = 0; i < lists.degree(member); i++) {
-            lists.remove(lists.neighbour(member, i), lists.edge(member, i));
-            forget(lists.edge(member, i));
+        int count = Math.min(most, lists.degree(member));
+        for (int i = 0; i < count; i++) {
+            remove(lists.edge(member, lists.degree(member) - 1));
         }
-        lists.clear(member);
+        return count;
     }
 
     public int degree(int member) {
@@ -155,6 +156,11 @@ public final class Edges {
         return changes;
     }
 
+    /** Changes whenever members or edges get new numbers. */
+    int numbering() {
+        return numbering;
+    }
+
     boolean isHole(int edge) {
         return ends[edge] == HOLE;
     }
@@ -176,10 +182,9 @@ public final class Edges {
         changes++;
     }
 
-    /** Copies another profile's edges. Its members have these numbers here, or if none are given, follow the base. */
-    void addAll(Edges source, int base, int @Nullable [] numbers) {
-        reserve(source.size());
-        for (int edge = 0; edge < source.slots; edge++) {
+    /** Copies some of another profile's edges. Its members have these numbers here, or if none are given, follow the base. */
+    void addAll(Edges source, int from, int to, int base, int @Nullable [] numbers) {
+        for (int edge = from; edge < to; edge++) {
             if (!source.isHole(edge)) {
                 int low = source.low(edge);
                 int high = source.high(edge);
@@ -193,6 +198,7 @@ public final class Edges {
     }
 
     void clear() {
+        numbering++;
         slots = 0;
         provisional = 0;
         holes = 0;
@@ -201,6 +207,7 @@ public final class Edges {
 
     /** Closes the holes, and gives each member its new number. */
     void compact(int[] numbers) {
+        numbering++;
         int kept = 0;
         for (int edge = 0; edge < slots; edge++) {
             if (!isHole(edge)) {

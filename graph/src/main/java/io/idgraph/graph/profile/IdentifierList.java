@@ -24,6 +24,8 @@ public final class IdentifierList {
     private static final byte HOLE = (byte) 0x80;
 
     private static final int FREE = 0;
+    private static final int LONG_INDEX_CELLS = 4096;
+    private static final int ENTERED_PER_ADDITION = 8;
 
     private Keys keys;
     private byte[] bytes;
@@ -32,6 +34,11 @@ public final class IdentifierList {
     private int holes;
     /** Open addressing; each cell is FREE or an identifier's number plus one. */
     private int @Nullable [] index;
+
+    /** A long index is not outgrown at one stroke: its successor is filled a little with each addition. */
+    private int @Nullable [] nextIndex;
+
+    private int inNextIndex;
 
     public IdentifierList(Keys keys, int capacity, int byteCapacity) {
         this.keys = keys;
@@ -127,10 +134,9 @@ public final class IdentifierList {
         int number = slots++;
         System.arraycopy(array, offset, bytes, offsets[number], length);
         offsets[slots] = offsets[number] + length;
-        if (index != null && isCrowded(index)) {
-            index = null;
-        } else if (index != null) {
+        if (index != null) {
             enter(number, index);
+            prepareNextIndex(index);
         }
         return number;
     }
@@ -222,6 +228,7 @@ public final class IdentifierList {
         slots = 0;
         holes = 0;
         index = null;
+        nextIndex = null;
     }
 
     void reserve(int moreIdentifiers, int moreBytes) {
@@ -257,8 +264,25 @@ public final class IdentifierList {
                 && Fingerprint.of(keys, get(number)).equals(fingerprint);
     }
 
-    private boolean isCrowded(int[] cells) {
-        return slots > cells.length / 4 * 3;
+    private void prepareNextIndex(int[] cells) {
+        if (cells.length >= LONG_INDEX_CELLS && nextIndex == null && slots > cells.length / 8 * 5) {
+            nextIndex = new int[2 * cells.length];
+            inNextIndex = 0;
+        }
+        int[] next = nextIndex;
+        if (next == null) {
+            index = slots > cells.length / 4 * 3 ? null : cells;
+            return;
+        }
+        for (int end = Math.min(slots, inNextIndex + ENTERED_PER_ADDITION); inNextIndex < end; inNextIndex++) {
+            if (!isHole(inNextIndex)) {
+                enter(inNextIndex, next);
+            }
+        }
+        if (inNextIndex == slots) {
+            index = next;
+            nextIndex = null;
+        }
     }
 
     private int[] buildIndex() {

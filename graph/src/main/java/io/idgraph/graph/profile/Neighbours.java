@@ -105,6 +105,9 @@ public final class Neighbours {
 
     void remove(int member, int edge) {
         int end = starts[member] + degrees[member]--;
+        if (edge(member, degrees[member]) == edge) {
+            return;
+        }
         int found = Arrays.binarySearch(entries, starts[member], end, (long) edge << Integer.SIZE);
         int at = found < 0 ? -found - 1 : found;
         System.arraycopy(entries, at + 1, entries, at, end - at - 1);

@@ -19,26 +19,10 @@ public final class PartingWeight {
 
     private long piecesOnHeapBytes;
 
-    static PartingWeight of(IdentifierList members, Edges edges) {
-        int[] degrees = new int[members.slots()];
-        long[] partnerBytes = new long[members.slots()];
-        for (int edge = 0; edge < edges.slots(); edge++) {
-            if (!edges.isHole(edge)) {
-                degrees[edges.low(edge)]++;
-                degrees[edges.high(edge)]++;
-                partnerBytes[edges.low(edge)] += members.length(edges.high(edge));
-                partnerBytes[edges.high(edge)] += members.length(edges.low(edge));
-            }
-        }
-        var weight = new PartingWeight();
-        for (int member = 0; member < degrees.length; member++) {
-            long ends = (long) degrees[member] * members.length(member) + partnerBytes[member];
-            weight.offer((long) degrees[member] * BYTES_PER_CUT + COPIES_OF_AN_END * ends);
-            long piece =
-                    BYTES_PER_CUT + members.length(member) + Math.min(partnerBytes[member], Partners.LIST_BYTES_MAX);
-            weight.piecesOnHeapBytes += RecordTable.keepsOnHeap(piece) ? piece : 0;
-        }
-        return weight;
+    void addMember(int length, long degree, long partnerBytes) {
+        offer(degree * BYTES_PER_CUT + COPIES_OF_AN_END * (degree * length + partnerBytes));
+        long piece = BYTES_PER_CUT + (long) length + Math.min(partnerBytes, Partners.LIST_BYTES_MAX);
+        piecesOnHeapBytes += RecordTable.keepsOnHeap(piece) ? piece : 0;
     }
 
     public void include(PartingWeight other) {

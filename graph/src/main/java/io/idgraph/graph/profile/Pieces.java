@@ -3,7 +3,6 @@ package io.idgraph.graph.profile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +15,15 @@ public final class Pieces {
     private static final int EDGES_PER_TURN = 16;
 
     private static final int EDGES_PER_STEP = 4096;
+    private static final int ENDS_PER_STEP = 128;
 
     private final Profile profile;
     private final IntList looseEnds;
     private final IntList loneMembers = new IntArrayList();
     private final List<IntList> searchedPieces = new ArrayList<>();
     private final IntList connectedEnds = new IntArrayList();
+    private final BitSet isLoose = new BitSet();
+    private int endsSorted;
     private int nextEnd;
     private int staying;
     /** The searches from the staying end and the next, while they are under way. */
@@ -34,24 +36,20 @@ public final class Pieces {
 
     private int earlierVisits;
     private long edgesSeen;
+    private int edgeEndsToMove;
 
     /** @param looseEnds the members that lost an edge, each once. Every piece has at least one of them */
     public Pieces(Profile profile, IntList looseEnds) {
         this.profile = profile;
         this.looseEnds = looseEnds;
-        for (int i = 0; i < looseEnds.size(); i++) {
-            int end = looseEnds.getInt(i);
-            boolean othersRemain = !connectedEnds.isEmpty() || i < looseEnds.size() - 1;
-            if (othersRemain && profile.edges().neighbours().degree(end) == 0) {
-                loneMembers.add(end);
-            } else {
-                connectedEnds.add(end);
-            }
-        }
     }
 
     /** Searches a little further, and returns whether all pieces have been found. */
     public boolean search() {
+        if (endsSorted < looseEnds.size()) {
+            sortSomeEnds();
+            return false;
+        }
         if (connectedEnds.size() > PAIRWISE_ENDS_MAX) {
             return searchFromEachEnd();
         }
@@ -87,47 +85,22 @@ public final class Pieces {
         return i < loneMembers.size() ? IntList.of(loneMembers.getInt(i)) : searchedPieces.get(i - loneMembers.size());
     }
 
-    /**
-     * The place of each leaving piece, and last of the one that stays, by the ages of their oldest loose ends. Unlike the
-     * order in which they were found, it does not depend on how the profile was stored. No member may have moved yet.
-     */
-    public int[] ranks() {
-        BitSet unplaced = new BitSet();
-        looseEnds.forEach((int end) -> unplaced.set(end));
-        long[] ages = new long[leavingCount() + 1];
-        Arrays.fill(ages, Long.MAX_VALUE);
-        for (int i = 0; i < leavingCount(); i++) {
-            IntList piece = leaving(i);
-            for (int n = 0; n < piece.size(); n++) {
-                int member = piece.getInt(n);
-                if (unplaced.get(member)) {
-                    unplaced.clear(member);
-                    ages[i] = Math.min(ages[i], profile.age(member));
-                }
-            }
-        }
-        ages[leavingCount()] = unplaced.stream().mapToLong(profile::age).min().orElseThrow();
-        long[] sorted = Arrays.stream(ages).sorted().toArray();
-        return Arrays.stream(ages)
-                .mapToInt(age -> Arrays.binarySearch(sorted, age))
-                .toArray();
+    /** To be called once, after the search. */
+    public PieceRanks ranks() {
+        return new PieceRanks(profile, this, isLoose);
     }
 
-    /** Moves a piece's members into an empty profile. {@link #moveEdges} must follow for each. */
-    public void moveMembers(IntList piece, Profile target) {
+    /** Once its whole piece has moved, {@link #moveEdges} must follow. */
+    public void moveMember(int member, Profile target) {
         Neighbours neighbours = profile.edges().neighbours();
         // The leaving members will never be searched again, so their visits can hold their new numbers.
-        int[] numbers = neighbours.visits(profile.members().slots());
-        int edgeEnds = 0;
-        for (int i = 0; i < piece.size(); i++) {
-            int member = piece.getInt(i);
-            numbers[member] = profile.moveMember(member, target);
-            edgeEnds += neighbours.degree(member);
-        }
-        target.edges().reserve(edgeEnds / 2);
+        neighbours.visits(profile.members().slots())[member] = profile.moveMember(member, target);
+        edgeEndsToMove += neighbours.degree(member);
     }
 
     public void moveEdges(int member, Profile target) {
+        target.edges().reserve(edgeEndsToMove / 2);
+        edgeEndsToMove = 0;
         Edges edges = profile.edges();
         Neighbours neighbours = edges.neighbours();
         int[] numbers = neighbours.visits(profile.members().slots());
@@ -149,6 +122,19 @@ public final class Pieces {
         long seen = edgesSeen;
         edgesSeen = 0;
         return seen;
+    }
+
+    private void sortSomeEnds() {
+        for (int left = ENDS_PER_STEP; left > 0 && endsSorted < looseEnds.size(); left--, edgesSeen++) {
+            int end = looseEnds.getInt(endsSorted++);
+            isLoose.set(end);
+            boolean othersRemain = !connectedEnds.isEmpty() || endsSorted < looseEnds.size();
+            if (othersRemain && profile.edges().neighbours().degree(end) == 0) {
+                loneMembers.add(end);
+            } else {
+                connectedEnds.add(end);
+            }
+        }
     }
 
     /** Returns false if no loose end is left whose piece is unknown. */

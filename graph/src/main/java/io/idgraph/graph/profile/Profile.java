@@ -32,7 +32,6 @@ public final class Profile implements LargeRecord, Tally {
     private static final long OWNS_LAST = 1L << 62;
     private static final int COMPACT_FOR_GUESTS_OF_ONE_IN = 8;
     private static final int HOLES_PER_MEMBER_OF_A_GIANT = 3;
-    private static final int REWEIGH_ABOVE_ONE_IN = 32;
     private static final int NO_OWNER = -1;
 
     private final IdentifierList members;
@@ -47,8 +46,7 @@ public final class Profile implements LargeRecord, Tally {
     private long id;
     private long version;
     private long splitAt;
-    private @Nullable PartingWeight partingWeight;
-    private long edgeChangesWeighed;
+    private @Nullable Weighing weighing;
 
     public Profile(Keys keys) {
         this(keys, FIRST_CAPACITY, FIRST_CAPACITY * USUAL_IDENTIFIER_BYTES, FIRST_CAPACITY * 2);
@@ -315,24 +313,11 @@ public final class Profile implements LargeRecord, Tally {
 
     /** Takes in copies of all the members and edges of another profile, which must not be changed afterwards. */
     public void absorb(Profile other) {
-        splitAt = Math.max(splitAt, other.splitAt);
         if (other.equals(twin())) {
+            splitAt = Math.max(splitAt, other.splitAt);
             takeBackTwin();
-            return;
-        }
-        int base = members.slots();
-        int[] numbers = other.hasHoles() ? new int[other.members.slots()] : null;
-        members.reserve(other.size(), other.hasHoles() ? 0 : other.members.byteSize());
-        for (int member = 0; member < other.members.slots(); member++) {
-            if (numbers == null) {
-                addCopy(other, member);
-            } else if (!other.members.isHole(member)) {
-                numbers[member] = addCopy(other, member);
-            }
-        }
-        edges.addAll(other.edges, base, numbers);
-        if (twins != null) {
-            twins.notePairs(this, other.edges.size());
+        } else {
+            new Absorption(this, other).advance(Integer.MAX_VALUE);
         }
     }
 
@@ -341,6 +326,7 @@ public final class Profile implements LargeRecord, Tally {
         Profile twin = new Profile(members, edges, holds, times);
         twins = new Twins(this, twin, leaving);
         twin.twins = twins;
+        twin.weighing = weighing;
         for (int member = leaving.nextSetBit(0); member >= 0; member = leaving.nextSetBit(member + 1)) {
             types.count(member, -1);
             twin.types.count(member, 1);
@@ -422,13 +408,11 @@ public final class Profile implements LargeRecord, Tally {
         return OBJECT_BYTES + members.heapBytes() + times.heapBytes() + edges.heapBytes() + holds.heapBytes();
     }
 
-    /** It includes the twin's. Weighing visits every pair, so it is done again only once a share of them has changed. */
-    public PartingWeight partingWeight() {
-        if (partingWeight == null || edges.changes() - edgeChangesWeighed > edges.size() / REWEIGH_ABOVE_ONE_IN) {
-            edgeChangesWeighed = edges.changes();
-            partingWeight = PartingWeight.of(members, edges);
+    public Weighing weighing() {
+        if (weighing == null) {
+            weighing = new Weighing(members, edges);
         }
-        return partingWeight;
+        return weighing;
     }
 
     /** Completes a member whose identifier is in the list already, and returns its number. */
@@ -476,11 +460,11 @@ public final class Profile implements LargeRecord, Tally {
         return twins;
     }
 
-    private boolean hasHoles() {
+    boolean hasHoles() {
         return members.slots() > members.size();
     }
 
-    private int addCopy(Profile other, int member) {
+    int addCopy(Profile other, int member) {
         IdentifierList source = other.members;
         int number = members.add(source.array(), source.offset(member), source.length(member));
         holds.put(number, other.holds.stored(member));

@@ -110,7 +110,7 @@ final class Cutter {
             claims.hold(blocked, other, linked, linked.cutBy(home.position()));
             splitter.loosen(other);
         });
-        steps.once(() -> edges.isolate(blocked.member));
+        splitter.isolate(blocked);
     }
 
     private void holdAsShared(End a, End b) {

@@ -5,6 +5,7 @@ import io.idgraph.graph.draft.Draft;
 import io.idgraph.graph.draft.End;
 import io.idgraph.graph.draft.Merger;
 import io.idgraph.graph.draft.ProfileStore;
+import io.idgraph.graph.draft.Steps;
 import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.identifier.Kind;
@@ -26,6 +27,8 @@ final class Joiner {
     private final Claims claims;
     private final Merger merger;
     private final Work work;
+    private final Steps steps;
+    private boolean isPaused;
 
     Joiner(Decision decision, Claims claims, Merger merger) {
         this.claims = claims;
@@ -34,27 +37,43 @@ final class Joiner {
         workspace = decision.workspace();
         profiles = decision.profiles();
         work = decision.work();
+        steps = decision.steps();
     }
 
-    /** Links a pair that has passed its trial, and returns its claim. */
+    /** Links a pair that has passed its trial, and returns its claim. A long merge is left as steps: see {@link #isPaused}. */
     Claim link(End a, End b, @Nullable Claim before, Trial trial, boolean released) {
-        if (!released && trial.returnsAsItWas()) {
-            merge(a, b);
-            return claims.link(a, b, before, trial.claim());
-        }
-        boolean introduces = !released && trial.isShared();
-        boolean provisional = introduces || (!released && trial.isInsideIntroduction());
-        if (trial.apart()) {
+        boolean asItWas = !released && trial.returnsAsItWas();
+        boolean introduces = !asItWas && !released && trial.isShared();
+        Claim claim = asItWas
+                ? trial.claim()
+                : trial.claim().with(LinkFlags.PROVISIONAL, introduces || (!released && trial.isInsideIntroduction()));
+        if (!asItWas && trial.apart()) {
             disturb(a.draft(), b.profile());
             disturb(b.draft(), a.profile());
         }
         merge(a, b);
-        Claim linked = claims.link(a, b, before, trial.claim().with(LinkFlags.PROVISIONAL, provisional));
+        if (!isPaused) {
+            return linkMerged(a, b, before, claim, asItWas, introduces);
+        }
+        steps.once(() -> {
+            isPaused = false;
+            linkMerged(a, b, before, claim, asItWas, introduces);
+        });
+        return Claim.of(claim.mark(), claim.flags() & LinkFlags.ALL);
+    }
+
+    /** Whether a merge waits in the steps, so that the rest of the event must follow it there. */
+    boolean isPaused() {
+        return isPaused;
+    }
+
+    private Claim linkMerged(End a, End b, @Nullable Claim before, Claim claim, boolean asItWas, boolean introduces) {
+        Claim linked = claims.link(a, b, before, claim);
         Profile profile = a.profile();
         if (introduces) {
             setIntroduced(profile, profile.seniors().oldest(Seniors.Role.LOGIN), true);
             setIntroduced(profile, profile.seniors().oldest(Seniors.Role.EMAIL), true);
-        } else if (History.isMatchOf(a.history(), b.age()) && History.isMatchOf(b.history(), a.age())) {
+        } else if (!asItWas && History.isMatchOf(a.history(), b.age()) && History.isMatchOf(b.history(), a.age())) {
             setIntroduced(profile, a.member, false);
             setIntroduced(profile, b.member, false);
         }
@@ -89,7 +108,13 @@ final class Joiner {
         if (!a.sharesProfileWith(b)) {
             match(a.draft(), b.profile());
             match(b.draft(), a.profile());
-            merger.merge(a.draft(), b.draft(), a.draft().lineage.ownerRank < b.draft().lineage.ownerRank);
+            boolean aKeepsId = a.draft().lineage.ownerRank < b.draft().lineage.ownerRank;
+            isPaused = Merger.isLong(a.draft(), b.draft());
+            if (isPaused) {
+                merger.mergeInSteps(a.draft(), b.draft(), aKeepsId);
+            } else {
+                merger.merge(a.draft(), b.draft(), aKeepsId);
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import io.idgraph.graph.draft.Decision;
 import io.idgraph.graph.draft.End;
 import io.idgraph.graph.draft.IgnoredTimes;
 import io.idgraph.graph.draft.Merger;
+import io.idgraph.graph.draft.Steps;
 import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventCursor;
@@ -32,6 +33,9 @@ final class Linker {
     private final IgnoredTimes ignoredTimes;
     private final Outcomes.Builder outcomes;
     private final Work work;
+    private final Steps steps;
+    private boolean anyHeld;
+    private boolean anyStale;
 
     Linker(Decision decision, Claims claims) {
         this.claims = claims;
@@ -39,6 +43,7 @@ final class Linker {
         workspace = decision.workspace();
         outcomes = decision.outcomes();
         work = decision.work();
+        steps = decision.steps();
         doubts = new Doubts(decision, claims);
         merger = new Merger(decision);
         joiner = new Joiner(decision, claims, merger);
@@ -51,10 +56,14 @@ final class Linker {
         if (event.op() != Op.RETRY) {
             merger.seeEnds(event);
         }
-        boolean anyHeld = false;
-        boolean anyStale = false;
-        for (int i = 0; i < workspace.endCount(); i++) {
-            for (int j = i + 1; j < workspace.endCount(); j++) {
+        anyHeld = false;
+        anyStale = false;
+        applyToPairsAfter(event, 0, 0);
+    }
+
+    private void applyToPairsAfter(EventCursor event, int first, int second) {
+        for (int i = first; i < workspace.endCount(); i++) {
+            for (int j = (i == first ? second : i) + 1; j < workspace.endCount(); j++) {
                 End a = workspace.end(i);
                 End b = workspace.end(j);
                 Claim claim = applyToPair(event, a, b);
@@ -64,12 +73,19 @@ final class Linker {
                     anyHeld = true;
                     int placeA = outcomes.placeOf(i, a.array, a.offset, a.length);
                     outcomes.noteHeld(placeA, outcomes.placeOf(j, b.array, b.offset, b.length), reason);
+                } else if (joiner.isPaused()) {
+                    goOnAfterMerge(event, i, j);
+                    return;
                 }
             }
         }
         watch.finishEvent();
         joiner.saveAll();
         outcomes.add(anyHeld ? Status.HELD : anyStale ? Status.STALE : Status.APPLIED, anyHeld && anyStale);
+    }
+
+    private void goOnAfterMerge(EventCursor event, int first, int second) {
+        steps.once(() -> applyToPairsAfter(event, first, second));
     }
 
     /** Returns the pair's claim afterwards, or null if it has none. */
@@ -140,7 +156,9 @@ final class Linker {
         boolean apart = !a.sharesProfileWith(b);
         watch.countPartners(a, b, isFirst, claim.is(LinkFlags.DOUBTED));
         Claim tried = attempt(a, b, null, claim, released);
-        if (isFirst) {
+        if (isFirst && joiner.isPaused()) {
+            steps.once(() -> watch.noteFirstTry(a, b, apart, false));
+        } else if (isFirst) {
             watch.noteFirstTry(a, b, apart, tried.reason() == HoldReason.SHARED);
         }
         return tried;

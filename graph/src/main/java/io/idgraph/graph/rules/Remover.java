@@ -135,10 +135,8 @@ final class Remover {
             partnerRate.recount(neighbour, 1);
             splitter.loosen(neighbour);
         });
-        steps.once(() -> {
-            edges.isolate(leaver.member);
-            takeOut(leaver);
-        });
+        splitter.isolate(leaver);
+        steps.once(() -> takeOut(leaver));
     }
 
     /** Leaves {@link #neighbour} at the link's other end. */

@@ -4,7 +4,6 @@ import io.idgraph.graph.table.Entries;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.function.LongFunction;
 
 /**
@@ -45,16 +44,19 @@ final class IndexChanges {
         return false;
     }
 
-    /** For each key with an addition, one of the handles that it was given. */
-    Long2LongMap additions() {
-        Long2LongMap handles = new Long2LongOpenHashMap(size());
+    int additions() {
+        int count = 0;
         for (int i = 0; i < size(); i++) {
-            // A giant's handle is kept, since nothing else in the epoch shows who has joined a giant.
-            if (!isRemoval(i) && !Slice.isGiant(handles.get(changes.key(i)))) {
-                handles.put(changes.key(i), handle(i));
-            }
+            count += isRemoval(i) ? 0 : 1;
         }
-        return handles;
+        return count;
+    }
+
+    /** A giant's handle is kept, since nothing else in the epoch shows who has joined a giant. */
+    void noteAddition(int i, Long2LongMap handles) {
+        if (!isRemoval(i) && !Slice.isGiant(handles.get(changes.key(i)))) {
+            handles.put(changes.key(i), handle(i));
+        }
     }
 
     int size() {

@@ -59,12 +59,11 @@ final class ScratchProfiles {
         return slot == null ? null : slot.live;
     }
 
-    int size(long key) {
-        Slot slot = find(key);
-        if (slot != null && slot.live instanceof Profile live) {
+    int size(Slot slot) {
+        if (slot.live instanceof Profile live) {
             return live.size();
         }
-        if (slot == null || slot.length == 0) {
+        if (slot.length == 0) {
             return 0;
         }
         ByteReader record = slot.record();

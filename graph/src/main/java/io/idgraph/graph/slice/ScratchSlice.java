@@ -151,30 +151,35 @@ public final class ScratchSlice extends Slice {
         entryChanges.take(key, mutation);
     }
 
-    /** The keys of the profiles in which more than marks has changed, deleted ones too. */
-    public long[] reshapedProfileKeys() {
-        LongArrayList reshaped = new LongArrayList(profiles.changedCount());
-        for (int i = 0; i < profiles.changedCount(); i++) {
-            ScratchProfiles.Slot slot = profiles.changed(i);
-            if (slot.isReshaped) {
-                reshaped.add(slot.key);
-            }
-        }
-        return reshaped.toLongArray();
+    public int changedProfiles() {
+        return profiles.changedCount();
     }
 
-    /** 0 if there is no such profile. */
-    public int profileSizeAt(long profileKey) {
-        return profiles.size(profileKey);
+    /** If more than marks has changed in this one of them, lists its key and returns its size. Otherwise, or if it is deleted, 0. */
+    public int listIfReshaped(int changed, LongArrayList keys) {
+        ScratchProfiles.Slot slot = profiles.changed(changed);
+        if (!slot.isReshaped) {
+            return 0;
+        }
+        keys.add(slot.key);
+        return profiles.size(slot);
     }
 
     public boolean anyJoinedGiant() {
         return indexChanges.addsToGiant();
     }
 
-    /** The identifier keys that were added to the index or moved in it, each with a handle that it was given. */
-    public Long2LongMap newHandles() {
+    public int indexChanges() {
+        return indexChanges.size();
+    }
+
+    public int indexAdditions() {
         return indexChanges.additions();
+    }
+
+    /** If this change added a key to the index or moved it there, notes a handle that the key was given. */
+    public void noteNewHandle(int change, Long2LongMap handles) {
+        indexChanges.noteAddition(change, handles);
     }
 
     /** About as much as the {@link #writeSetSteps} write. */
@@ -182,8 +187,9 @@ public final class ScratchSlice extends Slice {
         long bytes = (long) indexChanges.size() * BYTES_PER_INDEX_CHANGE
                 + idChanges.bytes.size()
                 + entryChanges.bytes.size();
-        for (int i = 0; i < profiles.changedCount(); i++) {
-            bytes += profiles.changed(i).mutationBytes();
+        int stride = Math.ceilDiv(profiles.changedCount(), MUTATIONS_PER_STEP);
+        for (int i = 0; i < profiles.changedCount(); i += stride) {
+            bytes += (long) stride * profiles.changed(i).mutationBytes();
         }
         return bytes;
     }

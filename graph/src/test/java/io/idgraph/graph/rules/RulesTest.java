@@ -8,6 +8,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Counts;
@@ -15,6 +16,7 @@ import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.result.Status;
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -56,6 +58,33 @@ class RulesTest {
 
         assertThat(List.of(cut.work(), join.work())).allMatch(work -> work < 40);
         assertThat(halve.work()).isGreaterThan(BIG / 2);
+    }
+
+    @Test
+    void anEventThatMergesThreeGiantsTakesShortStepsToTheSameEnd() {
+        var atOnce = new LocalTenant();
+        for (LocalTenant each : List.of(tenant, atOnce)) {
+            each.home.changePolicy(
+                    new PolicyChange(100_000, null, null, false, null, null).withWeakJoins(WeakJoins.ANY));
+            each.apply(EventBatch.of(IntStream.range(0, 15_000)
+                    .mapToObj(i -> link(1, "device:hub" + i % 3, member(i)))
+                    .toList()));
+            each.apply(event(Op.UNLINK, "hole", 2, "device:hub1", member(1)));
+        }
+        EventBatch merge = EventBatch.of(List.of(link(3, "device:hub0", "cookie:new", "device:hub1", "device:hub2")));
+        Decided whole = atOnce.apply(merge);
+
+        Decided step;
+        do {
+            step = Rules.decide(tenant.home, tenant.slice, merge, 0, null, 100);
+            assertThat(step.work() - step.changes().length / 64).isLessThan(400);
+        } while (tenant.home.isMidEvent());
+
+        assertThat(step.changes()).isEqualTo(whole.changes());
+        assertThat(step.outcomes().status(0)).isEqualTo(Status.APPLIED);
+        assertThat(List.of("cookie:new", member(0), member(4), member(14_999)))
+                .allSatisfy(each -> assertThat(tenant.resolve(each).size()).isEqualTo(15_003));
+        assertThat(tenant.home.counts().profiles()).isEqualTo(2);
     }
 
     @Test
