@@ -45,6 +45,9 @@ test("five nodes through faults while each takes small writes for hundreds of te
     trial.step(name, () => duringSurge(trial.access, senders, harm));
 
   await strike("a surge with no fault", () => sleep(3000));
+  for (const node of nodes.all()) {
+    assert.ok((await nodes.metric(node, "idgraph_write_parts_together_total")) > 0, "no request was a collector's");
+  }
   await strike("kill the leader of a spread tenant", async () => restart(nodes, [await nodes.leaderOf("spread-1")]));
   await strike("pause the leader of a spread tenant", async () => pause(nodes, await nodes.leaderOf("spread-0")));
   await strike("stop a leader in good order", async () => trial.restartInTurn([await nodes.leaderOf("spread-2")]));

@@ -50,7 +50,7 @@ final class NodeGauges {
                 InternalErrors::count);
         metrics.counter(
                 "idgraph.write.parts.together",
-                "Tenants' parts of requests sent in one call for their shard",
+                "Parts of collectors' requests sent in one call for their shard",
                 node::partsSentTogether);
         metrics.counter(
                 "idgraph.write.parts.alone",

@@ -43,7 +43,7 @@ final class EventSender {
     }
 
     void send(ShardWrite write, WriteCall.Terms terms, long deadline) {
-        partsTogether += write.parts();
+        partsTogether += terms.mayLinger() ? write.parts() : 0;
         Futures.detach(ids.open(id -> {
             new ShardCall(write, id, deadline).send(terms);
             return write.done();

@@ -116,7 +116,7 @@ public final class Gateway {
         return lookupsWaited;
     }
 
-    /** How many tenants' parts this node has sent in calls for a whole shard. */
+    /** How many parts of collectors' requests this node has sent in calls for a whole shard. */
     public long partsSentTogether() {
         return events.partsTogether();
     }
