@@ -122,3 +122,6 @@ The limits and the number of tries are the same, and both tests still fail witho
 `NodeTest` floods through a follower again, and `RulesAgainstModelTest` demands giants of every seed. The simulator calls the
 operator after a destroyed machine only if another has lost power since. The promise check allows a 410 only within a leap.
 `greed` judges the content of answers, and allows a 503 only once the call's time is up.
+
+`SavedRecoveryTest` demanded the old `log` and `changes` of a recovered tenant of 0.4.0. That tenant now comes back from its records, since [a replay could swap IDs](bug-pieces-swap-ids.md).
+The test demands 410 from both feeds, and every other answer as before.

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -48,7 +49,13 @@ class SavedRecoveryTest {
                     .get("done")
                     .asBoolean());
 
-            assertAnswers(admin, answers);
+            // Its giant line is set, so it comes back from its records, and its feeds begin anew.
+            List<String> feeds = answers.propertyStream()
+                    .map(Map.Entry::getKey)
+                    .filter(path -> path.matches(".*/(log|changes)\\b.*"))
+                    .toList();
+            assertThat(feeds).hasSize(2).allMatch(path -> admin.get(path).status() == 410);
+            assertAnswers(admin, ((ObjectNode) answers).remove(feeds));
             for (String era : Story.ERAS) {
                 new Story(admin, TENANT, era).checkProfiles();
                 new Story(admin, TENANT, era).checkSequel();
