@@ -126,6 +126,31 @@ class ErasureTest extends LossFixture {
         assertKeptOut(target.cluster, copy);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aRestoreRepairsNoSplitAgainAfterARemoval(int partitions) {
+        TenantEntry shop = cluster.put("shop", partitions);
+        cluster.world.runFor(10_000);
+        fixture.archive();
+        cluster.write(
+                "n0",
+                shop,
+                link(5, "login:ada", "phone:+14155550123"),
+                link(5, "login:ada", "cookie:c"),
+                link(5, "login:bob", "phone:+14155550123"),
+                operator(Op.UNLINK, "u", 6, "login:ada", "cookie:c"));
+        cluster.world.runFor(10_000);
+        long erased =
+                cluster.write("n0", shop, erase(Flags.ONLY_NAMED, "login:ada")).position(0);
+        cluster.write("n0", shop, link(5, "login:later"));
+        cluster.world.runFor(20_000);
+
+        TenantEntry copy = fixture.restore(RestoreRequest.ofOne(RestoreFixture.URL, "shop", erased, "copy", 0));
+        cluster.world.runFor(20_000);
+
+        assertThat(fixture.describe(copy).counts()).isEqualTo(new Counts(3, 3, 1));
+    }
+
     @Test
     void manySmallSavesAreJoinedAndStayInOrder() {
         TenantEntry shop = fixture.tenant("shop", 1);

@@ -17,6 +17,9 @@ public sealed interface LogEntry {
     /** Before the flag that tells events from a policy, says that a gap in the profile IDs comes first. */
     int AFTER_ID_GAP = 2;
 
+    /** Next, says that all splits before some position had been repaired. */
+    int AFTER_REPAIRS = 3;
+
     long position();
 
     /** The content of a {@link HistoryRecord} in the log. */
@@ -25,17 +28,21 @@ public sealed interface LogEntry {
     }
 
     static ByteWriter encode(EventBatch batch, long endOfIdGap) {
-        return write(batch, endOfIdGap, new ByteWriter(sizeOf(batch, endOfIdGap)));
+        return write(batch, endOfIdGap, 0, new ByteWriter(sizeOf(batch, endOfIdGap, 0)));
     }
 
-    static int sizeOf(EventBatch batch, long endOfIdGap) {
+    static int sizeOf(EventBatch batch, long endOfIdGap, long repairedBefore) {
         int gapBytes = endOfIdGap == ProfileIds.NONE ? 0 : 1 + ByteWriter.varintSize(endOfIdGap);
-        return gapBytes + 1 + ByteWriter.varintSize(batch.byteSize()) + batch.byteSize();
+        int repairBytes = repairedBefore == 0 ? 0 : 1 + ByteWriter.varintSize(repairedBefore);
+        return gapBytes + repairBytes + 1 + ByteWriter.varintSize(batch.byteSize()) + batch.byteSize();
     }
 
-    static ByteWriter write(EventBatch batch, long endOfIdGap, ByteWriter content) {
+    static ByteWriter write(EventBatch batch, long endOfIdGap, long repairedBefore, ByteWriter content) {
         if (endOfIdGap != ProfileIds.NONE) {
             content.u8(AFTER_ID_GAP).varint(endOfIdGap);
+        }
+        if (repairedBefore != 0) {
+            content.u8(AFTER_REPAIRS).varint(repairedBefore);
         }
         content.bool(false);
         batch.writeTo(content);
@@ -52,6 +59,7 @@ public sealed interface LogEntry {
     static @Nullable EventBatch eventsOf(HistoryRecord record) {
         ByteReader in = record.content().fork();
         readEndOfIdGap(in);
+        readRepairedBefore(in);
         return in.bool() ? null : EventBatch.of(in);
     }
 
@@ -80,9 +88,21 @@ public sealed interface LogEntry {
         return in.skipIf(AFTER_ID_GAP) ? in.varint() : ProfileIds.NONE;
     }
 
+    /** All splits before the result had been repaired when the record began. 0 says nothing. */
+    static long repairedBefore(HistoryRecord record) {
+        ByteReader in = record.content().fork();
+        readEndOfIdGap(in);
+        return readRepairedBefore(in);
+    }
+
+    private static long readRepairedBefore(ByteReader in) {
+        return in.skipIf(AFTER_REPAIRS) ? in.varint() : 0;
+    }
+
     static List<LogEntry> decode(HistoryRecord record) {
         ByteReader in = record.content().fork();
         readEndOfIdGap(in);
+        readRepairedBefore(in);
         if (in.bool()) {
             return List.of(new OfPolicy(record.lastPosition(), Policy.read(in), in.hasMore() && in.bool()));
         }

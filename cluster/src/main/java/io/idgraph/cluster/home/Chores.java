@@ -61,7 +61,7 @@ final class Chores {
 
     /** Whether events have left work that a {@link #look} would take up. */
     boolean areWaiting(HomeReplica home) {
-        return home.hasChores() || sweeper.isDue(home);
+        return home.hasChores() || sweeper.hasNewWork(home);
     }
 
     /** Looks for work that no request announces. */

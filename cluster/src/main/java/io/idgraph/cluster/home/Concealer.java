@@ -23,6 +23,7 @@ final class Concealer {
     private final SweepPace pace;
     private @Nullable PacedSearch pass;
     private long restsUntil = Long.MIN_VALUE;
+    private boolean isBehind;
 
     Concealer(Loop loop, TenantReplica tenant, Sequencer sequencer, SweepPace pace) {
         this.loop = loop;
@@ -34,7 +35,8 @@ final class Concealer {
     /** Called now and then. */
     void look(HomeReplica home) {
         Erasures erasures = home.rules().erasures();
-        if (pass == null && erasures.concealedThrough() < erasures.latest() && loop.millis() >= restsUntil) {
+        isBehind = isBehind(home);
+        if (pass == null && isBehind && loop.millis() >= restsUntil) {
             var search = new ConcealSearch(erasures.latest());
             pass = new PacedSearch(
                     tenant,
@@ -48,6 +50,16 @@ final class Concealer {
         if (pass != null) {
             pass.resume();
         }
+    }
+
+    static boolean isBehind(HomeReplica home) {
+        Erasures erasures = home.rules().erasures();
+        return erasures.concealedThrough() < erasures.latest();
+    }
+
+    /** Whether the last look found work, for now or for after the rest. */
+    boolean isUnderWay() {
+        return isBehind;
     }
 
     void close() {

@@ -96,10 +96,14 @@ final class Sweeper {
     }
 
     boolean isUnderWay() {
-        return sweep != null;
+        return sweep != null || concealer.isUnderWay();
     }
 
-    boolean isDue(HomeReplica home) {
+    boolean hasNewWork(HomeReplica home) {
+        return isDue(home) || (Concealer.isBehind(home) && !concealer.isUnderWay());
+    }
+
+    private boolean isDue(HomeReplica home) {
         return !daysByType.isEmpty()
                 && (context.loop().millis() >= nextAtMillis
                         || home.rules().counts().identifiers() >= nextAtIdentifiers);

@@ -20,6 +20,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -36,7 +37,7 @@ public record Replay(Loop loop, GroupCalls groups) {
     /** Gives the position reached: the log's last that is not past {@code through}, which may lie inside a batch. */
     public CompletableFuture<Long> run(TenantEntry standIn, LogSource log, long through, LongConsumer progress) {
         var result = new CompletableFuture<Long>();
-        new Run(this, standIn, log, through, progress, result)
+        new Run(this, standIn, log, through, progress, new LongAccumulator(Math::max, 0), result)
                 .goOnAfter(send(standIn, standIn.wantedShards(), List.of()));
         return result;
     }
@@ -126,6 +127,7 @@ public record Replay(Loop loop, GroupCalls groups) {
             LogSource log,
             long through,
             LongConsumer progress,
+            LongAccumulator repairedBefore,
             CompletableFuture<Long> result) {
         void goOnAfter(CompletableFuture<Reached> sent) {
             Futures.detach(sent.thenCompose(reached -> sendPageAfter(reached.position()))
@@ -140,6 +142,10 @@ public record Replay(Loop loop, GroupCalls groups) {
             return new Patience(replay.loop, PATIENCE_MILLIS)
                     .with(() -> log.after(position))
                     .thenAccept(page -> {
+                        page.stream()
+                                .filter(record -> record.before() <= through)
+                                .mapToLong(LogEntry::repairedBefore)
+                                .forEach(repairedBefore::accumulate);
                         List<HistoryRecord> wanted = page.stream()
                                 .filter(record -> Math.max(position, record.before()) < through)
                                 .map(record -> LogEntry.part(record, position, through))
@@ -167,10 +173,11 @@ public record Replay(Loop loop, GroupCalls groups) {
             });
         }
 
-        /** A replay queues every split for repair again. Those that the source had repaired by the log's end are dropped. */
+        /** A replay queues every split for repair again. Those that the source had repaired by its end are dropped. */
         private CompletableFuture<?> end(boolean isEndOfLog) {
-            return isEndOfLog && log.repairedBefore() > 0
-                    ? replay.call(standIn, Method.REPLAY_REPAIRS, out -> out.varint(log.repairedBefore()))
+            long position = Math.max(repairedBefore.get(), isEndOfLog ? log.repairedBefore() : 0);
+            return position > 0
+                    ? replay.call(standIn, Method.REPLAY_REPAIRS, out -> out.varint(position))
                     : CompletableFuture.completedFuture(null);
         }
     }

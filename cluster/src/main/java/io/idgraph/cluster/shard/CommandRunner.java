@@ -163,7 +163,7 @@ final class CommandRunner {
             case REPLAY_EPOCH -> stepEpoch(ReplayedEpoch.read(body), body, budget, freshAt);
             case POLICY -> changePolicy(PolicyChange.read(body), body);
             case WRITE_SET -> slice.receive(Chunk.read(body), ownership.active() != null);
-            case REPAIRS_DONE -> ownership.require().rules().repairsDone(body);
+            case REPAIRS_DONE -> ownership.require().repairsDone(body);
             case REPAIRED_BEFORE -> ownership.require().rules().repairs().dropSplitsBefore(body.varint());
             case CONCEALED -> ownership.require().rules().erasures().noteConcealed(body.varint());
             case MOVE_GIANT_LINE -> ownership.require().rules().giantLine().moveTo(body.smallVarint());

@@ -108,8 +108,10 @@ public final class Histories {
         }
         if (firstEvent + piece.eventCount() == batch.count()) {
             long endOfIdGap = home.idGap().takeUnloggedEnd();
-            int bytes = LogEntry.sizeOf(batch, endOfIdGap);
-            LogEntry.write(batch, endOfIdGap, log.append(tenant, lastPosition, batch.count(), chain.end(), bytes));
+            long repairedBefore = chain.takeUnloggedRepairs();
+            int bytes = LogEntry.sizeOf(batch, endOfIdGap, repairedBefore);
+            ByteWriter content = log.append(tenant, lastPosition, batch.count(), chain.end(), bytes);
+            LogEntry.write(batch, endOfIdGap, repairedBefore, content);
         }
     }
 

@@ -154,6 +154,11 @@ public final class HomeReplica {
         return idGap;
     }
 
+    public void repairsDone(ByteReader progress) {
+        rules.repairsDone(progress);
+        chain.repairedBefore(Math.min(rules.repairs().earliestSplit(), rules.position() + 1), rules.edition());
+    }
+
     public LogChain chain() {
         return chain;
     }

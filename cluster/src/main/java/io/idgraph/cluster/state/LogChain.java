@@ -22,6 +22,7 @@ public final class LogChain {
     private boolean isMidRecord;
     private long changesDigest;
     private long skipped;
+    private long unloggedRepairs;
     /** A replay keeps the digests that its records had, also where it cuts a batch in two. */
     private final Deque<ChainLink> replayed = new ArrayDeque<>(0);
 
@@ -50,6 +51,18 @@ public final class LogChain {
 
     void leapt(long positions) {
         skipped = positions;
+    }
+
+    /** A repair that finds nothing to do makes no entry, so the next record of events says how far repairs have come. */
+    void repairedBefore(long position, Edition edition) {
+        unloggedRepairs = edition.compareTo(Edition.FOURTH) >= 0 ? position : 0;
+    }
+
+    /** 0 if the log knows of all. */
+    public long takeUnloggedRepairs() {
+        long position = unloggedRepairs;
+        unloggedRepairs = 0;
+        return position;
     }
 
     /** To be called once for each record, before any of its changes are kept. */
@@ -88,7 +101,11 @@ public final class LogChain {
     }
 
     public void writeTo(ByteWriter out) {
-        out.add(currentLink()::writeTo).bool(isMidRecord).i64(changesDigest).varint(skipped);
+        out.add(currentLink()::writeTo)
+                .bool(isMidRecord)
+                .i64(changesDigest)
+                .varint(skipped)
+                .varint(unloggedRepairs);
         out.list(replayed, ChainLink::writeTo);
     }
 
@@ -97,6 +114,7 @@ public final class LogChain {
         isMidRecord = in.bool();
         changesDigest = in.i64();
         skipped = in.varint();
+        unloggedRepairs = in.varint();
         expect(in.list(ChainLink::read));
     }
 
