@@ -20,12 +20,14 @@ public final class Restore {
      * @param status {@code restored}, {@code failed}, or {@code restored_before} if an earlier run of all had got that far
      * @param position the last of its source's log that it has
      * @param keys how many came with it
+     * @param loneSnapshot if so, erasures made since that must be sent again
      */
     public record Result(
             String tenant,
             String status,
             long position,
             int keys,
+            boolean loneSnapshot,
             @Nullable String failure) {}
 
     record Progress(boolean done, double progress, @Nullable String failure, List<Result> tenants) {}

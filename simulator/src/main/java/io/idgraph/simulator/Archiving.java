@@ -160,7 +160,7 @@ final class Archiving {
     private boolean restore(Tenant source, long to, boolean isEarlier) {
         var request = RestoreRequest.ofOne(
                 Cluster.ARCHIVE, source.plan().name(), to, COPY, world.random().nextInt(4));
-        var whole = new RestoreProgress.Result(COPY, RestoreProgress.Status.RESTORED, to, 0, null);
+        var whole = new RestoreProgress.Result(COPY, RestoreProgress.Status.RESTORED, to, 0, false, null);
         List<RestoreProgress> attempts = new ArrayList<>();
         recovery.patience().eventually(() -> {
             attempts.add(operator.restore(request));

@@ -122,6 +122,9 @@ public final class RestoreCommand implements Callable<Integer> {
         } else if (result.status().equals("restored")) {
             String keys = result.keys() == 0 ? "no keys" : result.keys() == 1 ? "1 key" : result.keys() + " keys";
             terminal.say(result.tenant() + ": restored through position " + result.position() + ", with " + keys);
+            if (result.loneSnapshot()) {
+                terminal.remark(result.tenant() + " came from a lone snapshot. Send again any erasures made since.");
+            }
         } else {
             terminal.say(result.tenant() + ": restored earlier, and left as it is");
         }

@@ -28,12 +28,14 @@ public record RestoreProgress(
      *
      * @param position the last of its source's log that it has
      * @param keys how many came with it
+     * @param isFromLoneSnapshot such a source knows of no later erasure
      */
     public record Result(
             String tenant,
             Status status,
             long position,
             int keys,
+            boolean isFromLoneSnapshot,
             @Nullable String error) {
         static Result read(ByteReader in) {
             return new Result(
@@ -41,11 +43,17 @@ public record RestoreProgress(
                     in.constant(Status.values()),
                     in.varint(),
                     in.smallVarint(),
+                    in.bool(),
                     in.optional(ByteReader::string));
         }
 
         void writeTo(ByteWriter out) {
-            out.string(tenant).constant(status).varint(position).varint(keys).optionalString(error);
+            out.string(tenant)
+                    .constant(status)
+                    .varint(position)
+                    .varint(keys)
+                    .bool(isFromLoneSnapshot)
+                    .optionalString(error);
         }
     }
 

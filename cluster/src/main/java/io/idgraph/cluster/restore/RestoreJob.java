@@ -170,7 +170,7 @@ final class RestoreJob {
                         Failure.CONFLICT,
                         "a tenant named " + name + " exists, and is never replaced; restore under another name");
             }
-            results.add(new RestoreProgress.Result(name, RestoreProgress.Status.RESTORED_BEFORE, 0, 0, null));
+            results.add(new RestoreProgress.Result(name, RestoreProgress.Status.RESTORED_BEFORE, 0, 0, false, null));
             return CompletableFuture.completedFuture(null);
         }
         return patience.with(() -> Origin.find(archive, registers, sources, Math.min(request.from(), request.to())))
@@ -266,7 +266,7 @@ final class RestoreJob {
         }
         return Futures.attempt(() -> step.get().thenAccept(_ -> {})).exceptionally(thrown -> {
             String cause = ServiceException.of(thrown).getMessage();
-            results.add(new RestoreProgress.Result(name, RestoreProgress.Status.FAILED, 0, 0, cause));
+            results.add(new RestoreProgress.Result(name, RestoreProgress.Status.FAILED, 0, 0, false, cause));
             tenants.remove(name);
             return null;
         });

@@ -141,8 +141,8 @@ final class TenantRestore {
                         giveUp();
                     }
                 })
-                .thenApply(_ ->
-                        new RestoreProgress.Result(name, RestoreProgress.Status.RESTORED, reached, keys.size(), null));
+                .thenApply(_ -> new RestoreProgress.Result(
+                        name, RestoreProgress.Status.RESTORED, reached, keys.size(), !origin.hasLog(), null));
     }
 
     /** If the call is lost, {@link AbandonedRestores} does it. */

@@ -53,6 +53,9 @@ record RestoreCalls(IdentityService service) {
         if (result.status() == RestoreProgress.Status.RESTORED) {
             json.writeNumberField("position", result.position());
             json.writeNumberField("keys", result.keys());
+            if (result.isFromLoneSnapshot()) {
+                json.writeBooleanField("lone_snapshot", true);
+            }
         }
         if (result.error() != null) {
             json.writeStringField("failure", result.error());
