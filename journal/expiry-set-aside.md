@@ -11,3 +11,5 @@ with its manual (`docs/forgetting.md`) and its decisions (`journal/expiry.md`, `
 | `simulate --expiry` fails seed 11, with a retry that was not due in a restored copy | The restore or the checker is wrong |
 | Its cost to tenants that do not use it | Measured only on a busy machine |
 | The whole suite | It has not run on the last commit |
+
+Settled: expiry came in with [erasure](erasure.md), which closed these.

@@ -70,6 +70,8 @@ Where every person has one former ID, `MemoryBudgetTest` gives 93.06 bytes an id
 
 ## Open
 
+Later, [erasure](erasure.md) closed the horizons after a loss, the check of the archive, the metric, the planted bugs and drills and seed 11, which was a fault of the restore.
+
 - `simulate --expiry replay 11` failed with a retry that "was not due", in a restored copy. A removal had made room in a profile whose earlier split seems to have been still waiting for repair. The plan allows that retry, and the checker allows it only for
   10 seconds after the split. It is not known whether the restore or the checker is wrong. Later changes may have moved it to another seed.
 - A waiting split names one member of its piece. If that member is removed and comes back before repair runs, the held pairs of its new profile are retried if they could link. No run has shown this.

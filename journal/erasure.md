@@ -1,0 +1,39 @@
+# Erasure
+
+An erased person must stay away through redeliveries, restores and returning nodes, though none of their values may be kept. Tenants that erase nobody should not pay for it.
+
+## Decisions
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Where floors live | At the tenant's home, under a 48-bit key and 64 bits of a seeded SHA-256. A tenant without floors pays one comparison for each link | At the slices, as planned. Every draft and every settled repeat would have had to read them, and to catch up on them. The price is that a tenant's floors must fit on one node |
+| Retracted pairs | They keep their text, and a paced pass conceals those of erased people. Purges wait for the pass | Hashing every retraction, or indexing them by identifier, which all tenants would pay for |
+| Later entries of the log | Stored as they came, concealed when read, and purged later | Rewriting batches as they are applied, which would change the digest and make a replay differ |
+| Erasures in a spread tenant | An epoch that overlaps no earlier one, whose planner follows members and held partners to their closure | Catching up on a stale draft, which cannot find what it never read |
+| A person with very many held pairs | `detach` entries take them away first | One epoch without a bound |
+| Freed cells | Not wiped, since checkpoints and snapshots copy only live records | Wiping on every free |
+| Going back | The archive keeps the resolved floors apart from the log, and a restore erases by those | Replaying the `erase` events, which at an earlier position would find other profiles |
+| `mark-restored` and `accept-loss` | The census sets aside a tenant that lacks an archived removal | Applying removals while it serves |
+
+An `unsure` link now gives its full time as the seen time, so that the floor covers it.
+
+## What went wrong
+
+- A retraction of a concealed pair deleted its own record.
+- An erasure by fingerprint of a tenant's own type left its held pairs. The simulator found it.
+- Directories from before an earlier restore brought people back, since their erasures were under the later cluster's folder. The drills found it. Removals now come from those folders too.
+- The planner left out the held partners' pages, so whole and spread tenants dropped pairs in different orders.
+- A restore to an earlier position queued every split for repair again. If a removal had made room since, the second repair merged two profiles. The first record after a repair now says how far repairs had come.
+
+## Tests that changed
+
+`simulate --expiry` and its test are gone, since ordinary seeds and drills now expire and erase. The tests of large profiles, of pieces' IDs and of lookup tables remove identifiers too.
+The simulator's clients give each variant of an event its own ID.
+
+## Open
+
+- In a spread tenant, erasing an identifier whose held pairs are not listed walks the whole pair table, which in a very large tenant may outlast the write's deadline.
+- A replay cannot cut an erasure that needs over 28 MB of records. Such a restore needs `--partitions 1`.
+- Blocks and erasures that alternate on one giant profile make small epochs.
+- Horizons do not free concealed retractions.
+- The fault runner and the promise check send no erasure or expiry.
