@@ -1,5 +1,6 @@
 package io.idgraph.cluster.admission;
 
+import io.idgraph.cluster.shard.WriteLimits;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
@@ -18,12 +19,7 @@ import org.jspecify.annotations.Nullable;
  * that links do, so they have their own room and go first.
  */
 public final class WriteQueue {
-    private static final long DELAY_MILLIS_MAX = 400;
     private static final long EXPIRY_MILLIS = 6_000;
-    private static final int BYTES_MAX = 8 << 20;
-    private static final long WEIGHT_MAX = 32 << 20;
-    /** So little waits out an election in place of being refused. */
-    private static final int BYTES_ALWAYS_ADMITTED = 256 << 10;
 
     private final Loop loop;
     private final NodeBudget budget;
@@ -60,9 +56,9 @@ public final class WriteQueue {
         int bytes = batch.byteSize();
         Write oldest = lane.head();
         boolean backedUp = oldest != null
-                && lane.bytes + bytes > BYTES_ALWAYS_ADMITTED
-                && (lane.bytes + bytes > BYTES_MAX || loop.millis() - oldest.arrivedAt() > DELAY_MILLIS_MAX);
-        boolean weighedDown = weight > 0 && lane.weight > 0 && lane.weight + weight > WEIGHT_MAX;
+                && lane.bytes + bytes > WriteLimits.ALWAYS_QUEUED_BYTES
+                && (lane.bytes + bytes > WriteLimits.QUEUE_BYTES || loop.millis() - oldest.arrivedAt() > WriteLimits.QUEUE_MILLIS);
+        boolean weighedDown = weight > 0 && lane.weight > 0 && lane.weight + weight > WriteLimits.QUEUE_WEIGHT;
         if (backedUp || weighedDown || !budget.hasRoom(bytes, oldest == null)) {
             throw new ServiceException(Failure.OVERLOADED, "the tenant is sending more than can be saved just now");
         }
@@ -173,11 +169,8 @@ public final class WriteQueue {
         });
     }
 
-    /** The bytes of all tenants' unfinished writes on a node. The last third is for tenants with none waiting. */
+    /** The bytes of all tenants' unfinished writes on a node. */
     public static final class NodeBudget {
-        private static final long SHARED_BYTES = 32 << 20;
-        private static final long ALL_BYTES = 48 << 20;
-
         private long used;
         private long weight;
 
@@ -200,7 +193,7 @@ public final class WriteQueue {
         }
 
         private boolean hasRoom(int bytes, boolean firstInLine) {
-            return used + bytes <= (firstInLine ? ALL_BYTES : SHARED_BYTES);
+            return used + bytes <= (firstInLine ? WriteLimits.NODE_BYTES : WriteLimits.NODE_SHARED_BYTES);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.cluster.shard.WriteLimits;
 import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.EpochSender;
@@ -40,7 +41,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
-    private static final int BYTES_IN_FLIGHT_MAX = 512 << 10;
     private static final long RETRY_MILLIS = 50;
     private static final int EAGER_TICKS = 10;
     private static final long IDLE_EPOCH_BYTES_MAX = 16 << 10;
@@ -99,7 +99,7 @@ public final class Sequencer {
     /** If so, the caller must propose the batch at once, and call {@link #batchEnded}. */
     boolean admitPastQueue(int bytes, String spelling) {
         if (!spelling.equals(openForSpelling)
-                || bytesInFlight >= BYTES_IN_FLIGHT_MAX
+                || bytesInFlight >= WriteLimits.PROPOSED_BYTES
                 || tenant.isBehind()
                 || tenant.whySetAside() != null) {
             return false;
@@ -336,7 +336,7 @@ public final class Sequencer {
     }
 
     private void proposeBatches(HomeReplica home) {
-        while (bytesInFlight < BYTES_IN_FLIGHT_MAX && !queue.isEmpty()) {
+        while (bytesInFlight < WriteLimits.PROPOSED_BYTES && !queue.isEmpty()) {
             for (Write.Part part : queue.take(Integer.MAX_VALUE, 1, Long.MAX_VALUE, home.spelling())) {
                 int bytes = part.events().byteSize();
 

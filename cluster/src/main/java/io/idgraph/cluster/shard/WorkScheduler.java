@@ -25,7 +25,6 @@ import java.util.concurrent.Executor;
  * needs is fetched at once.
  */
 public final class WorkScheduler {
-    private static final long BACKLOG_BYTES_MAX = 48 << 20;
     private static final int TURNS_IN_AN_OVERRUN = 8;
     private static final long OVERRUN_TURNS_PER_MILLI = 4;
     private static final long MILLIS_OWED_MAX = 100;
@@ -75,7 +74,7 @@ public final class WorkScheduler {
             arrived.add(worker);
         }
         // A replica that falls this far behind must slow its Raft groups down, or it would run out of memory.
-        while (backlogBytes > BACKLOG_BYTES_MAX
+        while (backlogBytes > WriteLimits.NODE_BYTES
                 && !(arrived.workers.isEmpty() && unfinished.workers.isEmpty() && resting.isEmpty())) {
             resting.forEach(unfinished::add);
             resting.clear();
