@@ -16,7 +16,12 @@ public interface StateMachine {
     /** The state as of the entries applied so far. Later entries are applied while it is being read. */
     Snapshot snapshot();
 
-    /** The same, in steps. No entry is applied until the opening has ended. */
+    /** Whether a snapshot would first have to finish long work at one stroke. A checkpoint waits a while for that to end. */
+    default boolean isMidLongWork() {
+        return false;
+    }
+
+    /** A snapshot that opens in steps. No entry is applied until the opening has ended. */
     default Opening openSnapshot() {
         return this::snapshot;
     }

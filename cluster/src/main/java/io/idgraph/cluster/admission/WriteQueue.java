@@ -57,7 +57,8 @@ public final class WriteQueue {
         Write oldest = lane.head();
         boolean backedUp = oldest != null
                 && lane.bytes + bytes > WriteLimits.ALWAYS_QUEUED_BYTES
-                && (lane.bytes + bytes > WriteLimits.QUEUE_BYTES || loop.millis() - oldest.arrivedAt() > WriteLimits.QUEUE_MILLIS);
+                && (lane.bytes + bytes > WriteLimits.QUEUE_BYTES
+                        || loop.millis() - oldest.arrivedAt() > WriteLimits.QUEUE_MILLIS);
         boolean weighedDown = weight > 0 && lane.weight > 0 && lane.weight + weight > WriteLimits.QUEUE_WEIGHT;
         if (backedUp || weighedDown || !budget.hasRoom(bytes, oldest == null)) {
             throw new ServiceException(Failure.OVERLOADED, "the tenant is sending more than can be saved just now");

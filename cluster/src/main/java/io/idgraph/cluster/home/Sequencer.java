@@ -1,6 +1,5 @@
 package io.idgraph.cluster.home;
 
-import io.idgraph.cluster.shard.WriteLimits;
 import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.EpochSender;
@@ -10,6 +9,7 @@ import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.shard.WriteLimits;
 import io.idgraph.cluster.slice.InquiryRunner;
 import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.slice.SliceQuestions;

@@ -134,6 +134,14 @@ final class CommandRunner {
         return eventIsPaused || slice.isMidWriteSet();
     }
 
+    /** Whether {@link #finishEvent} has anything to do. */
+    boolean isMidLongWork() {
+        return eventIsPaused
+                || (epochRun != null
+                        && (epochRun.outgrewHeap()
+                                || ownership.require().rules().isMidEvent()));
+    }
+
     /** A checkpoint has to finish a half-done event, and an epoch that is too large to save. The command does not end. */
     void finishEvent(Command command) {
         if (eventIsPaused) {

@@ -309,6 +309,12 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public boolean isMidLongWork() {
+        return context.scheduler()
+                .hasUnfinished(worker -> worker instanceof TenantReplica tenant && tenant.isMidLongWorkOn(this));
+    }
+
+    @Override
     public long replayBytes() {
         return (histories.work() - workAtSnapshot) * LOG_BYTES_PER_WORK_UNIT;
     }

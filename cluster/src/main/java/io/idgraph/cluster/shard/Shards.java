@@ -136,7 +136,7 @@ public final class Shards {
                 ? new TenantLoad(
                         id,
                         size,
-                        tenant.ownership().bytes(),
+                        tenant.homeBytes(),
                         home.moves(),
                         home.rules().position(),
                         home.view().placement().shards())

@@ -64,6 +64,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
     private StandInStage stage = StandInStage.NONE;
     private boolean isBehind;
     private News news = News.NONE;
+    private long homeBytes;
     private long uncountedWork;
 
     TenantReplica(Shard shard, TenantRef ref, ShardContext context) {
@@ -160,6 +161,14 @@ public final class TenantReplica extends WorkScheduler.Worker {
         News taken = news;
         news = News.NONE;
         return taken;
+    }
+
+    boolean isMidLongWorkOn(Shard asked) {
+        return shard.equals(asked) && runner.isMidLongWork();
+    }
+
+    long homeBytes() {
+        return homeBytes;
     }
 
     boolean isOnRunningShard() {
@@ -413,7 +422,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
     private void recount() {
         uncountedWork = 0;
         HomeReplica home = ownership.active();
-        long homeBytes = ownership.bytes();
+        homeBytes = ownership.bytes();
         long bytes = slice.records().bytes() + homeBytes;
         shard.tally().bytes += bytes - size.bytes();
         size.set(

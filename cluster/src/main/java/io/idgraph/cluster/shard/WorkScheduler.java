@@ -13,6 +13,8 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Shares the node's time between tenants that have committed commands to run. Each gets a short turn, and the loop
@@ -81,6 +83,11 @@ public final class WorkScheduler {
             arrived.takeTurn();
             unfinished.takeTurn();
         }
+    }
+
+    /** Asks only those whom a turn has left with work. */
+    boolean hasUnfinished(Predicate<Worker> test) {
+        return Stream.concat(unfinished.workers.stream(), resting.stream()).anyMatch(test);
     }
 
     void changeBacklog(int bytes) {

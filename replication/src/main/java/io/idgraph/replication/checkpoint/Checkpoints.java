@@ -22,6 +22,9 @@ public final class Checkpoints {
 
     private static final int RETRY_SILENCES = 3;
 
+    /** Each time is a heartbeat. */
+    private static final int TIMES_PUT_OFF_MAX = 20;
+
     private final NodeContext context;
     private final GroupStore store;
     private final CheckpointOwner owner;
@@ -34,6 +37,7 @@ public final class Checkpoints {
     private long seenWeight;
     private long grewAtMillis;
     private long retryAtMillis = Long.MIN_VALUE;
+    private int timesPutOff;
     private int renewalsAsked;
     private int renewalsDone;
 
@@ -125,7 +129,8 @@ public final class Checkpoints {
 
     public void write() {
         StateMachine machine = owner.committedState();
-        if (machine != null) {
+        if (machine != null && (!machine.isMidLongWork() || ++timesPutOff > TIMES_PUT_OFF_MAX)) {
+            timesPutOff = 0;
             start(machine.openSnapshot(), owner.appliedPosition());
         }
     }
