@@ -44,6 +44,10 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         return new Command(kind, tenant, NO_REQUESTS, body.array(), 0, body.size());
     }
 
+    static Command of(Kind kind, TenantRef tenant, byte[] array, int offset, int length) {
+        return new Command(kind, tenant, NO_REQUESTS, array, offset, length);
+    }
+
     public static Command ofEvents(TenantRef tenant, EventBatch events) {
         return of(Kind.EVENTS, tenant, new ByteWriter(events.byteSize() + Long.BYTES).add(events::writeTo));
     }
@@ -70,6 +74,14 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
 
     boolean hasRequests() {
         return requestBytes.length > 0;
+    }
+
+    /** Loads the start of its body, which is all of most batches. */
+    int prefetch() {
+        int last = offset + length - 1;
+        return length == 0
+                ? 0
+                : array[offset] + array[Math.min(last, offset + 64)] + array[Math.min(last, offset + 128)];
     }
 
     List<RequestPart> requests() {

@@ -91,21 +91,27 @@ final class CommandRunner {
         return shard + Prefetch.of(outcomes);
     }
 
-    void announce(Command next) {
+    /** Returns whether the look-ahead has taken all the jobs from this one on, and has room for more. */
+    boolean announce(@Nullable Job first) {
         HomeReplica home = ownership.active();
-        if (next.kind() == Command.Kind.EVENTS && home != null && nextEvent == 0 && !eventIsPaused) {
-            lookAhead.expect(home.rules(), slice.records(), EventBatch.of(next.body()));
+        for (Job job = first; job != null && lookAhead.hasRoom(); job = job.next) {
+            if (job.command.kind() != Command.Kind.EVENTS || home == null || nextEvent != 0 || eventIsPaused) {
+                return false;
+            }
+            lookAhead.expect(home.rules(), slice.records(), job.events());
         }
+        return lookAhead.hasRoom();
     }
 
     /** Starts or continues the command, and says whether it has ended. */
-    boolean step(Command command, long budget, long freshAt) {
+    boolean step(Job job, long budget) {
+        Command command = job.command;
         HomeReplica home = ownership.active();
         if (command.hasRequests() && home != null && isBetweenCommands()) {
             home.receipts().requireUnsaved(command.requests());
         }
         if (!slice.isMidWriteSet() && !epochWasFinished) {
-            run(command, budget, freshAt);
+            run(job, budget, job.logFreshAt);
         }
         epochWasFinished = false;
         if (slice.isMidWriteSet()) {
@@ -143,21 +149,22 @@ final class CommandRunner {
     }
 
     /** A checkpoint has to finish a half-done event, and an epoch that is too large to save. The command does not end. */
-    void finishEvent(Command command) {
+    void finishEvent(Job job) {
         if (eventIsPaused) {
-            decideEvents(eventsOf(command), Long.MAX_VALUE);
+            decideEvents(eventsOf(job.command), Long.MAX_VALUE);
         }
         // A larger budget would go on to the epoch's later events.
         while (epochRun != null && ownership.require().rules().isMidEvent()) {
             epochRun.step(1, this::record);
         }
         while (epochRun != null && epochRun.outgrewHeap()) {
-            run(command, Long.MAX_VALUE, Long.MIN_VALUE);
+            run(job, Long.MAX_VALUE, Long.MIN_VALUE);
             epochWasFinished = epochRun == null;
         }
     }
 
-    private void run(Command command, long budget, long freshAt) {
+    private void run(Job job, long budget, long freshAt) {
+        Command command = job.command;
         if ((nextEvent != 0 && command.kind() != Command.Kind.EVENTS && command.kind() != Command.Kind.REPLAY)
                 || (epochRun != null
                         && command.kind() != Command.Kind.EPOCH
@@ -166,7 +173,7 @@ final class CommandRunner {
         }
         ByteReader body = command.body();
         switch (command.kind()) {
-            case EVENTS -> stepEvents(EventBatch.of(body), budget);
+            case EVENTS -> stepEvents(job.events(), budget);
             case EPOCH -> stepEpoch(null, body, budget, freshAt);
             case REPLAY_EPOCH -> stepEpoch(ReplayedEpoch.read(body), body, budget, freshAt);
             case POLICY -> changePolicy(PolicyChange.read(body), body);

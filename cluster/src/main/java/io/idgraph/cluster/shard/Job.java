@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
@@ -15,9 +16,19 @@ abstract class Job {
     @Nullable
     Job next;
 
+    private @Nullable EventBatch events;
+
     Job(Command command, long logFreshAt) {
         this.command = command;
         this.logFreshAt = logFreshAt;
+    }
+
+    /** For a command of the kind {@code EVENTS}. */
+    EventBatch events() {
+        if (events == null) {
+            events = EventBatch.of(command.body());
+        }
+        return events;
     }
 
     abstract void end(List<Outcomes> pieces);

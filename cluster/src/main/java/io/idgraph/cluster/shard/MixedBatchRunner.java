@@ -9,7 +9,6 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,8 +61,8 @@ final class MixedBatchRunner {
         for (int i = 0; i < count; i++) {
             TenantReplica tenant = replicas[i];
             if (tenant != null) {
-                var events = new ByteReader(in.array(), starts[i], ends[i] - starts[i]);
-                tenant.accept(batch.new Part(i, Command.of(Command.Kind.EVENTS, tenant.ref(), events), logFreshAt));
+                var command = Command.of(Command.Kind.EVENTS, tenant.ref(), in.array(), starts[i], ends[i] - starts[i]);
+                tenant.accept(batch.new Part(i, command, logFreshAt));
             }
         }
         batch.countDown();
@@ -104,17 +103,22 @@ final class MixedBatchRunner {
         final CompletableFuture<byte[]> results = new CompletableFuture<>();
 
         private final RequestId id;
-        private final MixedBatch.Fate[] fates;
-        private final Outcomes[] outcomes;
+
+        /** The parts' results, in the order of their ending. As objects they would have left the cache by the last. */
+        private final ByteWriter ended;
+
+        // Where each part's result lies. One that has none was declined.
+        private final int[] starts;
+        private final int[] lengths;
 
         /** One more than the parts that are open, until all have been handed out. */
         private int open = 1;
 
         Batch(RequestId id, int parts) {
             this.id = id;
-            fates = new MixedBatch.Fate[parts];
-            outcomes = new Outcomes[parts];
-            Arrays.fill(fates, MixedBatch.Fate.DECLINED);
+            ended = new ByteWriter(parts * USUAL_RESULT_BYTES);
+            starts = new int[parts];
+            lengths = new int[parts];
         }
 
         void countDown() {
@@ -124,11 +128,12 @@ final class MixedBatchRunner {
         }
 
         private void finish() {
-            var out = new ByteWriter(fates.length * USUAL_RESULT_BYTES);
-            for (int i = 0; i < fates.length; i++) {
-                out.constant(fates[i]);
-                if (fates[i] == MixedBatch.Fate.SAVED) {
-                    outcomes[i].writeTo(out);
+            var out = new ByteWriter(ended.size());
+            for (int i = 0; i < starts.length; i++) {
+                if (lengths[i] == 0) {
+                    out.constant(MixedBatch.Fate.DECLINED);
+                } else {
+                    out.raw(ended.array(), starts[i], lengths[i]);
                 }
             }
             byte[] bytes = out.toBytes();
@@ -148,15 +153,21 @@ final class MixedBatchRunner {
 
             @Override
             void end(List<Outcomes> pieces) {
-                fates[place] = MixedBatch.Fate.SAVED;
-                outcomes[place] = Outcomes.concat(pieces);
-                countDown();
+                int start = ended.size();
+                Outcomes.concat(pieces).writeTo(ended.constant(MixedBatch.Fate.SAVED));
+                endAt(start);
             }
 
             @Override
             void fail(ServiceException why) {
                 boolean wasVoid = why.failure() == Failure.OVERTAKEN || why.failure() == Failure.HOME_MOVED;
-                fates[place] = wasVoid ? MixedBatch.Fate.DECLINED : MixedBatch.Fate.IN_DOUBT;
+                ended.constant(wasVoid ? MixedBatch.Fate.DECLINED : MixedBatch.Fate.IN_DOUBT);
+                endAt(ended.size() - 1);
+            }
+
+            private void endAt(int start) {
+                starts[place] = start;
+                lengths[place] = ended.size() - start;
                 countDown();
             }
         }

@@ -260,7 +260,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
 
     /** Loads what {@link #accept} goes through. */
     long prefetchQueue() {
-        return jobs.prefetch() + uncountedWork + Prefetch.of(news);
+        return jobs.prefetch(0) + uncountedWork + Prefetch.of(news);
     }
 
     @Override
@@ -268,21 +268,18 @@ public final class TenantReplica extends WorkScheduler.Worker {
         return switch (depth) {
             case 0 -> uncountedWork + Prefetch.of(news);
             case 1 ->
-                jobs.prefetch()
+                jobs.prefetch(0)
                         + runner.prefetch()
                         + slice.prefetch(0)
                         + ownership.prefetch(0)
                         + (waiters.isEmpty() == window.isOpen() ? 0 : 1);
-            default -> slice.prefetch(depth - 1) + ownership.prefetch(depth - 1);
+            default -> jobs.prefetch(depth - 1) + slice.prefetch(depth - 1) + ownership.prefetch(depth - 1);
         };
     }
 
     @Override
-    void announce() {
-        Job job = jobs.next();
-        if (job != null) {
-            runner.announce(job.command);
-        }
+    boolean announce() {
+        return runner.announce(jobs.next());
     }
 
     @Override
@@ -359,7 +356,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
         Job job = jobs.next();
         if (job != null) {
             try {
-                runner.finishEvent(job.command);
+                runner.finishEvent(job);
             } catch (RuntimeException unexpected) {
                 stopAt(shard.containment().contain(job.command, unexpected));
             }
@@ -385,7 +382,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
             return 1;
         }
         try {
-            if (runner.step(job.command, budget, job.logFreshAt)) {
+            if (runner.step(job, budget)) {
                 dequeue(job).end(runner.takeOutcomes());
             }
         } catch (ServiceException refused) {

@@ -33,7 +33,7 @@ public final class WorkScheduler {
     private static final long TURN_NANOS = 200_000;
     private static final int BUDGET_CUT_MAX = 8;
 
-    private static final int ROW_MAX = 64;
+    private static final int ROW_MAX = 32;
     private static final int PREFETCH_DEPTHS = 5;
 
     private final Loop loop;
@@ -54,7 +54,7 @@ public final class WorkScheduler {
     private long budget;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
-    private long prefetched;
+    private long sum;
 
     public WorkScheduler(Loop loop, ScratchFile scratch, Memory memory, long workPerTurn) {
         lookAhead = new LookAhead(memory.hints());
@@ -104,12 +104,13 @@ public final class WorkScheduler {
     }
 
     /** Runs the first in line, until their events fill the look-ahead or their work a turn. */
-    private long runRow(Deque<Worker> line) {
+    private long runRow(Line line) {
         int length = prepareRow(line);
         long began = loop.nanoTime();
         long work = 0;
-        for (int left = length; left > 0 && work < workPerTurn && !line.isEmpty(); left--) {
-            long own = run(line.removeFirst());
+        for (int left = length; left > 0 && work < workPerTurn && !line.workers.isEmpty(); left--) {
+            line.prefetched = Math.max(0, line.prefetched - 1);
+            long own = run(line.workers.removeFirst());
             work += own;
             if (own >= budget && fitBudgetTo(work, loop.nanoTime() - began)) {
                 break;
@@ -127,30 +128,38 @@ public final class WorkScheduler {
     }
 
     /** Returns its length. */
-    private int prepareRow(Deque<Worker> line) {
-        Worker[] row = new Worker[Math.min(ROW_MAX, line.size())];
-        long loaded = 0;
-        int count = 0;
-        for (Iterator<Worker> workers = line.iterator(); count < ROW_MAX && workers.hasNext(); ) {
-            row[count++] = workers.next();
+    private int prepareRow(Line line) {
+        if (line.prefetched <= ROW_MAX / 2) {
+            prefetch(line);
         }
-        for (int depth = 0; depth < PREFETCH_DEPTHS; depth++) {
-            for (int i = 0; i < count; i++) {
-                loaded += row[i].prefetch(depth);
-            }
-        }
-        prefetched = loaded;
         lookAhead.clear();
         int length = 0;
         try {
-            while (length < count && lookAhead.hasRoom()) {
-                row[length++].announce();
-            }
+            Iterator<Worker> workers = line.workers.iterator();
+            do {
+                length++;
+            } while (workers.next().announce() && workers.hasNext() && length < line.prefetched);
             lookAhead.fetch();
         } catch (RuntimeException flawInABatch) {
             lookAhead.clear(); // It throws again when its tenant runs it, and is contained there.
         }
         return length;
+    }
+
+    private void prefetch(Line line) {
+        Worker[] first = new Worker[Math.min(ROW_MAX, line.workers.size())];
+        Iterator<Worker> workers = line.workers.iterator();
+        for (int i = 0; i < first.length; i++) {
+            first[i] = workers.next();
+        }
+        long loaded = 0;
+        for (int depth = 0; depth < PREFETCH_DEPTHS; depth++) {
+            for (int i = line.prefetched; i < first.length; i++) {
+                loaded += first[i].prefetch(depth);
+            }
+        }
+        sum = loaded;
+        line.prefetched = first.length;
     }
 
     private long run(Worker worker) {
@@ -187,6 +196,10 @@ public final class WorkScheduler {
 
     private final class Line {
         final Deque<Worker> workers = new ArrayDeque<>();
+
+        /** About how many of the first have their objects in the cache. */
+        int prefetched;
+
         private final Executor turns;
         private boolean scheduled;
 
@@ -200,10 +213,11 @@ public final class WorkScheduler {
         }
 
         void takeTurn() {
+            prefetched = 0;
             long end = loop.nanoTime() + TURN_NANOS;
             long workLeft = workPerTurn;
             while (workLeft > 0 && !workers.isEmpty() && (workLeft == workPerTurn || loop.nanoTime() < end)) {
-                workLeft -= runRow(workers);
+                workLeft -= runRow(this);
             }
         }
 
@@ -234,8 +248,8 @@ public final class WorkScheduler {
         /** See {@link io.idgraph.graph.table.Prefetch}. */
         abstract long prefetch(int depth);
 
-        /** Tells the {@link #lookAhead} of the events that it will run next, if any. */
-        abstract void announce();
+        /** Tells the {@link #lookAhead} of the events that it will run next. Says whether the row can go on after it. */
+        abstract boolean announce();
 
         /** Returns the work done, which is at least 1. */
         abstract long work(long budget);

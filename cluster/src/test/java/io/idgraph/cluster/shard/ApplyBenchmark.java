@@ -169,9 +169,7 @@ final class ApplyBenchmark {
     private void runCommitted() {
         allocated -= THREADS.getCurrentThreadAllocatedBytes();
         nanos -= THREADS.getCurrentThreadCpuTime();
-        for (byte[] entry : committed) {
-            shard.run(entry);
-        }
+        shard.run(committed.toArray(byte[][]::new));
         nanos += THREADS.getCurrentThreadCpuTime();
         allocated += THREADS.getCurrentThreadAllocatedBytes();
         committed.clear();

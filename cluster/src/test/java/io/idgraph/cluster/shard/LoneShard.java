@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -97,10 +98,13 @@ final class LoneShard {
         return turn != null;
     }
 
-    void run(byte[] entry) {
-        CompletableFuture<?> result = commit(entry);
+    List<Object> run(byte[]... entries) {
+        List<CompletableFuture<?>> results = new ArrayList<>();
+        for (byte[] entry : entries) {
+            results.add(commit(entry));
+        }
         while (takeTurn()) {}
-        result.resultNow();
+        return results.stream().<Object>map(CompletableFuture::resultNow).toList();
     }
 
     void letDiskCatchUp() {

@@ -186,10 +186,12 @@ public final class ProfileStore {
             TopList largest = home.largestProfiles();
             largest.remove(lineage.id, lineage.recordedSize);
             if (largest.admits(profile.size())) {
-                largest.put(new TopList.Entry(
+                IdentifierList members = profile.members();
+                largest.put(
                         lineage.id,
                         profile.size(),
-                        profile.members().get(home.edition().ownerOf(profile))));
+                        members.array(),
+                        members.offset(home.edition().ownerOf(profile)));
             }
         }
     }

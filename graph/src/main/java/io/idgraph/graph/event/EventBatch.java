@@ -47,6 +47,9 @@ public final class EventBatch {
     private final int offset;
     private final int length;
 
+    /** The event at which a cursor was last started, and its offset. A long batch is run in many turns, each from further on. */
+    private volatile long bookmark;
+
     private EventBatch(byte[] bytes, int offset, int length) {
         this.bytes = bytes;
         this.offset = offset;
@@ -147,7 +150,7 @@ public final class EventBatch {
         return cursor(0);
     }
 
-    /** A cursor whose first {@code next()} gives this event. It has to walk past the earlier ones. */
+    /** A cursor whose first {@code next()} gives this event. It may have to walk past the earlier ones. */
     public EventCursor cursor(int firstEvent) {
         return start(new EventCursor(), firstEvent);
     }
@@ -155,8 +158,16 @@ public final class EventBatch {
     /** The same with a cursor that exists. */
     public EventCursor start(EventCursor cursor, int firstEvent) {
         cursor.start(bytes, offset + HEADER_BYTES, offset + length);
-        for (int i = 0; i < firstEvent; i++) {
-            cursor.next();
+        if (firstEvent > 0) {
+            long known = bookmark;
+            int passed = known >>> Integer.SIZE <= firstEvent ? (int) (known >>> Integer.SIZE) : 0;
+            if (passed > 0) {
+                cursor.skipTo(passed, (int) known);
+            }
+            for (; passed < firstEvent; passed++) {
+                cursor.next();
+            }
+            bookmark = (long) (cursor.index() + 1) << Integer.SIZE | cursor.nextOffset();
         }
         return cursor;
     }

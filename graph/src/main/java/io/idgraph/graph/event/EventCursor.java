@@ -41,6 +41,11 @@ public final class EventCursor {
         index = -1;
     }
 
+    void skipTo(int event, int offset) {
+        index = event - 1;
+        nextOffset = offset;
+    }
+
     /** Moves to the event after the other cursor's, which stays where it is. */
     public boolean nextAfter(EventCursor other) {
         bytes = other.bytes;

@@ -158,6 +158,8 @@ public final class Changes {
         /** Without room for what follows a long list, a buffer that had just grown to fit the list would double. */
         private static final int TAIL_BYTES = 64;
 
+        private static final byte[] NONE = {};
+
         private final ByteWriter out = new ByteWriter();
         private long lastPosition;
         private int startOfLastPosition;
@@ -237,7 +239,7 @@ public final class Changes {
         }
 
         public byte[] toBytes() {
-            return out.toBytes();
+            return out.size() == 0 ? NONE : out.toBytes();
         }
 
         private void writeWhole(Profile profile) {

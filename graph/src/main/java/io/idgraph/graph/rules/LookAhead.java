@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * cache. Most batches have only a few events, so a window may span those of many tenants. It never changes a result.
  */
 public final class LookAhead {
-    static final int EVENTS_MAX = 128;
+    static final int EVENTS_MAX = 64;
 
     /** Events that the rules are about to be given. */
     record Part(

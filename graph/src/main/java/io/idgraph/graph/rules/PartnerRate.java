@@ -8,7 +8,6 @@ import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.state.Home;
-import io.idgraph.graph.state.TopList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -37,7 +36,7 @@ final class PartnerRate {
         }
         long partners = partnersOf(end);
         if (home.busiestHubs().admits(partners)) {
-            home.busiestHubs().put(new TopList.Entry(end.age(), partners, end.identifier()));
+            home.busiestHubs().put(end.age(), partners, end.array, end.offset);
         }
         if (areTooMany(partners) && home.blocklist().maySuspect(end.identifier()) && !mayBeOnePersons(end, partners)) {
             home.blocklist().suspect(end.identifier());
@@ -50,7 +49,7 @@ final class PartnerRate {
         // Its listed count was one higher.
         home.busiestHubs().remove(end.age(), partners + 1);
         if (home.busiestHubs().admits(partners)) {
-            home.busiestHubs().put(new TopList.Entry(end.age(), partners, end.identifier()));
+            home.busiestHubs().put(end.age(), partners, end.array, end.offset);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.idgraph.graph.state;
 
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Arrays;
@@ -31,8 +32,13 @@ public final class TopList {
     // each.
     private long[] keys = {};
     private long[] counts = {};
-    private Identifier[] identifiers = {};
+    private int[] offsets = {};
     private int size;
+
+    /** End to end, among some that are no longer listed. As objects they would outlive young collections, and then die. */
+    private byte[] identifiers = {};
+
+    private int identifierBytes;
 
     private long floor = LOWEST_COUNT;
 
@@ -58,20 +64,24 @@ public final class TopList {
 
     /** A listed count may only rise; to lower one, remove it first. */
     public void put(Entry entry) {
-        int from = placeOf(entry.key);
+        put(entry.key, entry.count, entry.identifier.packed(), 0);
+    }
+
+    /** The same with a packed identifier. */
+    public void put(long key, long count, byte[] array, int offset) {
+        int kept = keep(array, offset);
+        int from = placeOf(key);
         if (from < 0) {
             from = size++;
             makeRoom();
         }
         int to = from;
-        while (to > 0 && counts[to - 1] < entry.count) {
+        while (to > 0 && counts[to - 1] < count) {
             to--;
         }
         shift(to, to + 1, from - to);
-        set(to, entry);
-        if (size > KEPT) {
-            dropLast();
-        }
+        set(to, key, count, kept);
+        size = Math.min(size, KEPT);
         updateFloor();
     }
 
@@ -79,7 +89,8 @@ public final class TopList {
     public void rename(long key, Identifier identifier) {
         int place = placeOf(key);
         if (place >= 0) {
-            identifiers[place] = identifier;
+            int kept = keep(identifier.packed(), 0);
+            offsets[place] = kept;
         }
     }
 
@@ -89,7 +100,7 @@ public final class TopList {
         if (place >= 0) {
             highestUnlisted = Math.max(highestUnlisted, size < KEPT ? 0 : floor - 1);
             shift(place + 1, place, size - place - 1);
-            dropLast();
+            size--;
             updateFloor();
         }
     }
@@ -113,16 +124,17 @@ public final class TopList {
 
     void restore(ByteReader in) {
         for (Entry entry : in.list(Entry::read)) {
+            int kept = keep(entry.identifier.packed(), 0);
             size++;
             makeRoom();
-            set(size - 1, entry);
+            set(size - 1, entry.key, entry.count, kept);
         }
         updateFloor();
     }
 
     private List<Entry> first(int count) {
         return IntStream.range(0, count)
-                .mapToObj(place -> new Entry(keys[place], counts[place], identifiers[place]))
+                .mapToObj(place -> new Entry(keys[place], counts[place], Identifier.at(identifiers, offsets[place])))
                 .toList();
     }
 
@@ -130,25 +142,46 @@ public final class TopList {
         if (size > keys.length) {
             keys = Arrays.copyOf(keys, Math.max(size, Math.min(2 * size, KEPT + 1)));
             counts = Arrays.copyOf(counts, keys.length);
-            identifiers = Arrays.copyOf(identifiers, keys.length);
+            offsets = Arrays.copyOf(offsets, keys.length);
         }
     }
 
-    private void set(int place, Entry entry) {
-        keys[place] = entry.key;
-        counts[place] = entry.count;
-        identifiers[place] = entry.identifier;
+    private void set(int place, long key, long count, int offset) {
+        keys[place] = key;
+        counts[place] = count;
+        offsets[place] = offset;
+    }
+
+    /** Returns where the identifier is kept. The others may move. */
+    private int keep(byte[] array, int offset) {
+        int length = PackedIdentifier.length(array, offset);
+        if (identifierBytes + length > identifiers.length) {
+            compact(length);
+        }
+        System.arraycopy(array, offset, identifiers, identifierBytes, length);
+        identifierBytes += length;
+        return identifierBytes - length;
+    }
+
+    private void compact(int moreBytes) {
+        var listed = new ByteWriter(identifierBytes);
+        for (int place = 0; place < size; place++) {
+            int offset = offsets[place];
+            offsets[place] = listed.size();
+            listed.raw(identifiers, offset, PackedIdentifier.length(identifiers, offset));
+        }
+        identifierBytes = listed.size();
+        int needed = identifierBytes + moreBytes;
+        if (needed + needed / 4 > identifiers.length) {
+            identifiers = new byte[2 * needed];
+        }
+        System.arraycopy(listed.array(), 0, identifiers, 0, identifierBytes);
     }
 
     private void shift(int from, int to, int length) {
         System.arraycopy(keys, from, keys, to, length);
         System.arraycopy(counts, from, counts, to, length);
-        System.arraycopy(identifiers, from, identifiers, to, length);
-    }
-
-    @SuppressWarnings("NullAway")
-    private void dropLast() {
-        identifiers[--size] = null;
+        System.arraycopy(offsets, from, offsets, to, length);
     }
 
     private int placeOf(long key) {

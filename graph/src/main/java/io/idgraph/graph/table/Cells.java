@@ -1,6 +1,7 @@
 package io.idgraph.graph.table;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntConsumer;
 
 /**
  * A stack of cells of one size. It never has more than a few holes, because the top cell moves into any further one.
@@ -29,18 +30,20 @@ final class Cells {
 
     private final int cellBytes;
     private final Memory memory;
+    private final IntConsumer onResize;
     private final LongArrayList blocks = new LongArrayList(2);
     private int lastBlockBytes;
     private int usedInLastBlock;
     private long lastBlock;
-    private long bytes;
 
     /** Each has the address of the next in its first word. */
     private long firstHole = NO_HOLE;
 
     private int holes;
 
-    Cells(Memory memory, int recordBytes) {
+    /** @param onResize is told of the bytes that it takes from the pool, or gives back */
+    Cells(Memory memory, int recordBytes, IntConsumer onResize) {
+        this.onResize = onResize;
         this.memory = memory;
         int shift = stepShift(recordBytes);
         cellBytes = (((recordBytes - 1) >>> shift) + 1) << shift;
@@ -50,10 +53,6 @@ final class Cells {
     static int sizeClassOf(int recordBytes) {
         int shift = stepShift(recordBytes);
         return ((shift - 2) << STEP_BITS) + ((recordBytes - 1) >>> shift);
-    }
-
-    long bytes() {
-        return bytes;
     }
 
     static boolean isInUse(long firstWord) {
@@ -76,7 +75,7 @@ final class Cells {
             lastBlockBytes = blockBytes(blocks.size());
             lastBlock = memory.allocate(lastBlockBytes);
             blocks.add(lastBlock);
-            bytes += lastBlockBytes;
+            onResize.accept(lastBlockBytes);
             usedInLastBlock = 0;
         }
         usedInLastBlock += cellBytes;
@@ -148,7 +147,7 @@ final class Cells {
     private void freeLastBlock() {
         memory.hints().blockFreed(lastBlock, lastBlockBytes);
         memory.free(blocks.popLong(), lastBlockBytes);
-        bytes -= lastBlockBytes;
+        onResize.accept(-lastBlockBytes);
         lastBlock = blocks.isEmpty() ? 0 : blocks.topLong();
         lastBlockBytes = blocks.isEmpty() ? 0 : blockBytes(blocks.size() - 1);
         usedInLastBlock = lastBlockBytes - lastBlockBytes % cellBytes;

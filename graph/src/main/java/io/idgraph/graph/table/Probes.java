@@ -151,12 +151,13 @@ public final class Probes {
         sum = loaded;
         int homes = 0;
         for (int i = 0; i < probes; i++) {
-            addresses[homes] = tables[i].homeAddress(keys[i]);
-            homes += tables[i].size() > 0 ? 1 : 0;
+            values[i] = tables[i].homeAddress(keys[i]);
+            addresses[homes] = values[i];
+            homes += isPositive(values[i]);
         }
         loadStarts(addresses, homes);
         for (int i = 0; i < probes; i++) {
-            values[i] = tables[i].get(keys[i]);
+            values[i] = values[i] == 0 ? SlotTable.ABSENT : tables[i].getFrom(values[i], keys[i]);
         }
     }
 

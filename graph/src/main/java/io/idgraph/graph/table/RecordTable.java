@@ -59,6 +59,7 @@ public final class RecordTable implements Records {
     private long recentValue;
 
     private @Nullable Cells cellsOfNewest;
+    private long cellBytes;
     private long heapBytes;
 
     public RecordTable(Memory memory) {
@@ -83,11 +84,7 @@ public final class RecordTable implements Records {
 
     @Override
     public long bytes() {
-        long bytes = slots.bytes() + heapBytes;
-        for (Cells cells : cellsBySize) {
-            bytes += cells == null ? 0 : cells.bytes();
-        }
-        return bytes;
+        return slots.bytes() + cellBytes + heapBytes;
     }
 
     @Override
@@ -362,7 +359,7 @@ public final class RecordTable implements Records {
         }
         Cells cells = cellsBySize[sizeClass];
         if (cells == null) {
-            cells = new Cells(memory, recordBytes);
+            cells = new Cells(memory, recordBytes, change -> cellBytes += change);
             cellsBySize[sizeClass] = cells;
         }
         return cells;

@@ -181,16 +181,19 @@ public final class SlotTable {
         }
         long[] groups = loadHomes(keys, count);
         for (int i = 0; i < count; i++) {
-            long key = keys[i];
-            long header = Group.header(groups[i]);
-            long tagged = Group.tagged(header, key);
-            long place = groups[i] + Group.firstOf(tagged);
-            if (tagged != 0 && Group.hasKey(place, key)) {
-                values[i] = Group.value(place);
-            } else {
-                values[i] = tagged != 0 || Group.overflowed(header, key) ? get(key) : ABSENT;
-            }
+            values[i] = getFrom(groups[i], keys[i]);
         }
+    }
+
+    /** Like {@link #get}, given the key's {@link #homeAddress}. */
+    long getFrom(long home, long key) {
+        long header = Group.header(home);
+        long tagged = Group.tagged(header, key);
+        long place = home + Group.firstOf(tagged);
+        if (tagged != 0 && Group.hasKey(place, key)) {
+            return Group.value(place);
+        }
+        return tagged != 0 || Group.overflowed(header, key) ? get(key) : ABSENT;
     }
 
     /** Starts to load the places of these keys into the processor's cache. */
@@ -204,7 +207,7 @@ public final class SlotTable {
         return size == 0 ? 0 : segmentOf(key).depth;
     }
 
-    /** Where a search for the key begins, unless the table is empty. */
+    /** Where a search for the key begins, or 0 if the table is empty. */
     long homeAddress(long key) {
         return size == 0 ? 0 : segmentOf(key).homeAddress(key);
     }
