@@ -1,5 +1,6 @@
 package io.idgraph.cluster.history;
 
+import java.util.stream.IntStream;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -44,6 +45,10 @@ final class BlockRow {
         return blocks.size() > 1 && weight - blocks.getFirst().weight() >= weightKept;
     }
 
+    long weight() {
+        return weight;
+    }
+
     long bytes() {
         return bytes;
     }
@@ -62,6 +67,10 @@ final class BlockRow {
     /** Those that have ever had a record in a full block. */
     int tenantCount() {
         return lastPositions.size();
+    }
+
+    IntStream tenants() {
+        return lastPositions.keySet().intStream();
     }
 
     void add(HistoryRecord record) {

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * waits for the disk: what needs a block goes on once that has been read.
  */
 public final class History {
+    private static final int SMALL_ROW_BYTES = 4 << 20;
     private static final int SIFTED_PER_DROPPED_BLOCK = 3;
 
     private final ScratchFile scratch;
@@ -303,6 +304,14 @@ public final class History {
         }
     }
 
+    /** Sifting copies all that stays, so a large row waits until half of it can go. */
+    private boolean isWorthSifting() {
+        long staying = spared.tenants()
+                .mapToLong(tenant -> Math.clamp(shareLeft(newest, tenant), 0, spared.weightOf(tenant)))
+                .sum();
+        return spared.bytes() < SMALL_ROW_BYTES || 2 * staying <= spared.weight();
+    }
+
     /** What was spared goes too once its tenant has newer records. This gains on the sparing, so it comes to an end. */
     private void planSifting(boolean siftedSpared, long siftedWeight) {
         if (siftedSpared) {
@@ -310,6 +319,10 @@ public final class History {
         } else {
             weightSinceSifting += siftedWeight;
             if (weightSinceSifting < weightKept / 2) {
+                return;
+            }
+            if (sifted.isEmpty() && !isWorthSifting()) {
+                weightSinceSifting = 0;
                 return;
             }
             sparedBlocksToSift = SIFTED_PER_DROPPED_BLOCK;

@@ -95,6 +95,18 @@ class HistoryTest {
     }
 
     @Test
+    void aLargeRowOfSparedRecordsStaysBoundedToo() {
+        History history = new History(scratch, 200, HistoryTest::cut, setAside::contains, hold, damage::add);
+        for (int round = 1; round <= 60; round++) {
+            for (int quiet = 1; quiet <= 9; quiet++) {
+                append(history, quiet, round, round);
+            }
+            append(history, 10, 40 * round - 39, 40 * round);
+            assertThat(round - history.droppedThrough().get(1)).isBetween(Math.min(round, 10L), 25L);
+        }
+    }
+
+    @Test
     void soDoesOneWhoseLastRequestWasLargerThanItsShare() {
         History history = new History(scratch, 40, HistoryTest::cut, setAside::contains, hold, damage::add);
         history.append(new HistoryRecord(1, 11, 11, new ByteReader(new byte[RECORD_BYTES])));

@@ -44,7 +44,6 @@ public final class Catalog {
     private final NavigableMap<Integer, TenantRecord> tenants = new TreeMap<>();
     private final Map<String, TenantRecord> tenantsByName = new ConcurrentHashMap<>();
     private final Map<String, TenantRecord> standInsByName = new TreeMap<>();
-    private final NavigableSet<String> lostNames = new TreeSet<>();
     private final ApiKeys keys = new ApiKeys();
     private final Cells cells = new Cells();
     private final LossRecords losses = new LossRecords();
@@ -468,13 +467,7 @@ public final class Catalog {
     void endWithName(TenantEntry tenant) {
         end(tenant.id());
         tenantsByName.remove(tenant.name());
-        lostNames.remove(tenant.name());
-    }
-
-    Stream<TenantEntry> listedAsLost() {
-        return lostNames.stream()
-                .flatMap(name -> Stream.ofNullable(tenant(name)))
-                .map(TenantRecord::entry);
+        
     }
 
     /** Other threads find it by its name until another has that. */
@@ -484,11 +477,7 @@ public final class Catalog {
     }
 
     void put(TenantRecord tenant) {
-        if (tenant.entry()
-                .name()
-                .startsWith(LossChanges.LOST_PREFIX + tenant.entry().id())) {
-            lostNames.add(tenant.entry().name());
-        }
+        losses.noteListed(tenant.entry());
         TenantRecord before = tenants.put(tenant.entry().id(), tenant);
         if (before != null && before.entry().isStandIn()) {
             standInsByName.remove(before.entry().name());

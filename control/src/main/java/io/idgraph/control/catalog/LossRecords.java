@@ -1,5 +1,8 @@
 package io.idgraph.control.catalog;
 
+import java.util.Set;
+import io.idgraph.control.api.TenantEntry;
+import java.util.TreeSet;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.OpenCensus;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class LossRecords {
     private final Map<Integer, Change.LossAccepted> accepted = new TreeMap<>();
     private final Map<Integer, Verdict> verdicts = new TreeMap<>();
+    private final Set<Integer> listedAsLost = new TreeSet<>();
     private volatile @Nullable OpenCensus open;
     private int lastEnded;
 
@@ -116,7 +120,18 @@ public final class LossRecords {
         awaitsRevocations = false;
     }
 
+    void noteListed(TenantEntry tenant) {
+        if (tenant.name().startsWith(LossChanges.LOST_PREFIX + tenant.id())) {
+            listedAsLost.add(tenant.id());
+        }
+    }
+
+    Set<Integer> listedAsLost() {
+        return listedAsLost;
+    }
+
     void forget(int tenant) {
+        listedAsLost.remove(tenant);
         verdicts.remove(tenant);
     }
 
