@@ -19,7 +19,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -467,7 +466,6 @@ public final class Catalog {
     void endWithName(TenantEntry tenant) {
         end(tenant.id());
         tenantsByName.remove(tenant.name());
-        
     }
 
     /** Other threads find it by its name until another has that. */

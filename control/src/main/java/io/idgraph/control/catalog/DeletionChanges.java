@@ -11,7 +11,9 @@ import java.util.stream.Stream;
 public record DeletionChanges(Catalog catalog) {
     /** One that a census has found sound serves, and is a tenant like any other. */
     public List<TenantEntry> keptCopiesOf(TenantLineage lineage) {
-        return catalog.losses().listedAsLost().stream().flatMap(id -> Stream.ofNullable(catalog.tenant(id))).map(TenantRecord::entry)
+        return catalog.losses().listedAsLost().stream()
+                .flatMap(id -> Stream.ofNullable(catalog.tenant(id)))
+                .map(TenantRecord::entry)
                 .filter(entry -> entry.lineage().ancestors().indexOf(lineage.id()) == 0)
                 .filter(entry -> {
                     Verdict verdict = catalog.losses().verdictOn(entry.id());

@@ -1,18 +1,18 @@
 package io.idgraph.control.catalog;
 
-import java.util.Set;
-import io.idgraph.control.api.TenantEntry;
-import java.util.TreeSet;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.OpenCensus;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
