@@ -38,8 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
-    private static final long JVM_BYTES = 512 << 20;
-
     private final NodeOptions options;
     private final SystemLoop loop = new SystemLoop();
     private final HttpListener listener;
@@ -211,9 +209,11 @@ public final class NodeProcess implements AutoCloseable {
             loop.execute(() -> node.reportProblems(() -> certificate.problems(Instant.now())));
             NodeGauges.register(metrics, certificate);
         }
-        heapWatch =
-                new HeapWatch(options.memoryBytes(), node::tableBytes, Runtime.getRuntime()::totalMemory, System::gc);
-        heapWatch.start();
+        if (!JvmMemory.hasFixedHeap()) {
+            heapWatch = new HeapWatch(
+                    options.memoryBytes(), node::tableBytes, Runtime.getRuntime()::totalMemory, System::gc);
+            heapWatch.start();
+        }
         var backend = new Api.Backend(
                 node.service(),
                 node.administration(),
@@ -233,7 +233,7 @@ public final class NodeProcess implements AutoCloseable {
                 options.advertisedUrl(),
                 options.zone(),
                 Runtime.getRuntime().availableProcessors(),
-                usableBytes(options.memoryBytes()));
+                JvmMemory.usableBytes(options.memoryBytes()));
         try {
             Node node = new Node(platform, self, options.seeds(), options.settings());
             node.startOnlyOnce(() -> listens);
@@ -241,11 +241,6 @@ public final class NodeProcess implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    /** Tables may fill four fifths of this. On a small node the last fifth would not hold the JVM. */
-    private static long usableBytes(long memoryBytes) {
-        return Math.clamp((memoryBytes - JVM_BYTES) / 4 * 5, memoryBytes / 2, memoryBytes);
     }
 
     private static Node join(CompletableFuture<Node> starting) throws IOException {

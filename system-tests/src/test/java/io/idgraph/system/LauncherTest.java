@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The script, laid out as in a release, but with the command line's classes alone: the JVM prints its settings and ends. */
+/** The script, laid out as in a release, but with few classes: the JVM prints its settings and ends. */
 class LauncherTest {
     @TempDir
     private Path release;
@@ -42,12 +42,39 @@ class LauncherTest {
         assertThat(flagsOf(command, "-XX:+" + collector)).containsPattern(" " + collector + " += true");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "6g, '', UseSerialGC, 1024",
+        "8g, '', UseZGC, 1286",
+        "64g, '', UseZGC, 2048",
+        "8g, -Xmx3g, UseSerialGC, 3072",
+        "8g, -Xmx3g -XX:+UseZGC, UseZGC, 3072"
+    })
+    void aNodeGetsZgcIfItsHeapCostsTheTablesNoRoom(String memory, String javaOptions, String collector, long heap)
+            throws IOException {
+        String flags = flagsOf("node --memory " + memory, javaOptions);
+
+        assertThat(flags).containsPattern(" " + collector + " += true");
+        assertThat(mebibytes(flags, "MaxHeapSize")).isEqualTo(heap);
+    }
+
     private String flagsOf(String arguments, String javaOptions) throws IOException {
         Path lib = Files.createDirectory(release.resolve("lib"));
         String jar = lib.resolve("idgraph-cli.jar").toString();
         ToolProvider.findFirst("jar")
                 .orElseThrow()
-                .run(System.out, System.err, "--create", "--file", jar, "-C", "../cli/target/classes", ".");
+                .run(
+                        System.out,
+                        System.err,
+                        "--create",
+                        "--file",
+                        jar,
+                        "-C",
+                        "../cli/target/classes",
+                        ".",
+                        "-C",
+                        "../server/target/classes",
+                        "io");
         Path script = Files.copy(Path.of("../idgraph"), release.resolve("idgraph"), StandardCopyOption.COPY_ATTRIBUTES);
         List<String> command = new ArrayList<>(List.of(script.toString()));
         command.addAll(List.of(arguments.split(" ", -1)));

@@ -8,26 +8,31 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
-/** The JDK's cache of a node's classes and method profiles. The launcher says where it belongs. */
+/** The JDK's cache of a node's classes and method profiles. ZGC has longer pointers, and so a cache of its own. */
 public final class AotCache {
     private static final String RECORD = "-XX:AOTMode=record";
     private static final int EXIT_SECONDS_MAX = 120;
 
+    /** One for each cache, as the options that choose them. */
+    public static final List<String> COLLECTORS = List.of(NodeHeap.ZGC, NodeHeap.SERIAL);
+
     private AotCache() {}
 
     /** The options of the node whose run the cache is made from. */
-    public static List<String> recordingTo(Path recording) {
-        return List.of(RECORD, "-XX:AOTConfiguration=" + recording);
+    public static List<String> recordingTo(Path recording, String collector) {
+        return List.of(collector, RECORD, "-XX:AOTConfiguration=" + recording);
     }
 
     /** Stops the recorded node, and replaces the cache in one step, since running nodes have the old one mapped. */
-    public static Path create(ProcessHandle recorded, Path recording) throws IOException {
-        Path cache = file().orElseThrow(() -> new IOException("only the idgraph launcher knows where the cache goes"));
+    public static Path create(ProcessHandle recorded, Path recording, String collector) throws IOException {
+        Path cache = file(List.of(collector))
+                .orElseThrow(() -> new IOException("only the idgraph launcher knows where the cache goes"));
         recorded.destroy();
         recorded.onExit().orTimeout(EXIT_SECONDS_MAX, TimeUnit.SECONDS).join();
         Path draft = cache.resolveSibling(cache.getFileName() + ".new");
         Path log = recording.resolveSibling("aot.log");
-        var options = List.of("-XX:AOTMode=create", "-XX:AOTConfiguration=" + recording, "-XX:AOTCache=" + draft);
+        var options =
+                List.of(collector, "-XX:AOTMode=create", "-XX:AOTConfiguration=" + recording, "-XX:AOTCache=" + draft);
         if (NodeJvm.start(options, List.of(), log, false).onExit().join().exitValue() != 0) {
             throw new IOException("the JDK could not make " + cache + "; see " + log);
         }
@@ -37,12 +42,13 @@ public final class AotCache {
     /** What makes a JVM with these options use the cache, if there is one and they say nothing of it themselves. */
     static List<String> optionsBeside(List<String> others) {
         boolean decided = others.stream().anyMatch(option -> option.startsWith("-XX:AOT"));
-        return file().filter(cache -> !decided && Files.exists(cache)).stream()
+        return file(others).filter(cache -> !decided && Files.exists(cache)).stream()
                 .map(cache -> "-XX:AOTCache=" + cache)
                 .toList();
     }
 
-    private static Optional<Path> file() {
-        return Optional.ofNullable(System.getProperty("idgraph.aotCache")).map(Path::of);
+    private static Optional<Path> file(List<String> options) {
+        String ending = options.contains(NodeHeap.ZGC) ? "-zgc.aot" : ".aot";
+        return Optional.ofNullable(System.getProperty("idgraph.aotCache")).map(stem -> Path.of(stem + ending));
     }
 }

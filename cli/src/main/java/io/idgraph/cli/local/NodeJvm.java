@@ -21,14 +21,11 @@ public final class NodeJvm {
     private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
     private static final Pattern MEMORY = Pattern.compile(" --memory[ =](\\d{1,9})([mMgG])(?= )");
 
-    /** The JVM refuses to start with two. */
-    private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC\\b");
-
     private NodeJvm() {}
 
     /** Prints the options for a node with these arguments. The launcher asks, and then becomes that JVM. */
     public static void main(String[] nodeArguments) throws IOException {
-        System.out.println(String.join(" ", options(List.of(nodeArguments), usersOptions())));
+        options(List.of(nodeArguments), usersOptions()).forEach(System.out::println);
     }
 
     /** A detached node gets its own session, where the system offers that, so the terminal's signals miss it. */
@@ -42,7 +39,6 @@ public final class NodeJvm {
         List<String> overrides = new ArrayList<>(usersOptions());
         overrides.addAll(jvmOptions);
         command.addAll(options(nodeArguments, overrides));
-        command.addAll(AotCache.optionsBeside(command));
         command.addAll(List.of("io.idgraph.cli.Main", "node"));
         command.addAll(nodeArguments);
         ProcessBuilder builder = new ProcessBuilder(command)
@@ -60,17 +56,12 @@ public final class NodeJvm {
 
     private static List<String> options(List<String> nodeArguments, List<String> overrides) throws IOException {
         List<String> options = new ArrayList<>(standardOptions());
-        // Left alone, the JVM sizes its heap by the machine's memory, and never shrinks it below that first size.
-        long mebibytes = Math.clamp(memoryMebibytes(nodeArguments), 1024, 8192);
-        options.add("-XX:MaxRAM=" + mebibytes + "m");
-        options.add("-XX:MaxNewSize=" + Math.min(256, mebibytes / 16) + "m");
-        if (!COLLECTOR.matcher(String.join(" ", overrides)).find()) {
-            options.add("-XX:+UseSerialGC");
-        }
+        options.addAll(NodeHeap.options(memoryMebibytes(nodeArguments), overrides));
         if (Files.isReadable(HUGE_PAGES) && !Files.readString(HUGE_PAGES).contains("[never]")) {
             options.add("-XX:+UseTransparentHugePages");
         }
         options.addAll(overrides);
+        options.addAll(AotCache.optionsBeside(options));
         return options;
     }
 

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +53,8 @@ public final class ScratchCluster implements Nodes, AutoCloseable {
         cluster.jvmOptions(_ -> options);
     }
 
-    /** The other nodes get none. */
-    public void useJvmOptionsOn(int node, List<String> options) {
-        cluster.jvmOptions(each -> each == node ? options : List.of());
+    public void useJvmOptionsByNode(IntFunction<List<String>> options) {
+        cluster.jvmOptions(options);
     }
 
     public Api connect() throws IOException {

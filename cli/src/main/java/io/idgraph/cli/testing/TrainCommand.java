@@ -12,7 +12,9 @@ import io.idgraph.testkit.traffic.Population;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.IntFunction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,9 +22,9 @@ import picocli.CommandLine.Option;
 @Command(
         name = "train",
         description = {
-            "Make the AOT cache, with which nodes start and reach full speed sooner.",
-            "It records a node of a cluster of its own under field traffic, and writes the cache beside the jars."
-                    + " It suits only these jars and this build of the JDK."
+            "Make the AOT caches, with which nodes start and reach full speed sooner.",
+            "It records two nodes of a cluster of its own under field traffic, and writes a cache for each collector beside the jars."
+                    + " They suit only these jars and this build of the JDK."
         })
 public final class TrainCommand implements Callable<Integer> {
     private static final Population POPULATION = new Population(1, "t", 200, 20_000);
@@ -43,8 +45,11 @@ public final class TrainCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         TrafficOptions.require(seconds > 0, "--seconds must be positive");
         return scratch.run(LocalCluster.FOUNDERS, terminal, cluster -> {
-            Path recording = cluster.directory().resolve("node.aotconf");
-            cluster.useJvmOptionsOn(0, AotCache.recordingTo(recording));
+            List<String> collectors = AotCache.COLLECTORS;
+            IntFunction<Path> recording = node -> cluster.directory().resolve("node-" + node + ".aotconf");
+            cluster.useJvmOptionsByNode(node -> node < collectors.size()
+                    ? AotCache.recordingTo(recording.apply(node), collectors.get(node))
+                    : List.of());
             cluster.growTo(LocalCluster.FOUNDERS);
             var violations = new Violations();
             try (Api api = cluster.connect()) {
@@ -55,7 +60,10 @@ public final class TrainCommand implements Callable<Integer> {
             if (!violations.isEmpty()) {
                 throw new IOException(violations.toString());
             }
-            terminal.say("Wrote " + AotCache.create(cluster.process(0).orElseThrow(), recording));
+            for (int node = 0; node < collectors.size(); node++) {
+                ProcessHandle recorded = cluster.process(node).orElseThrow();
+                terminal.say("Wrote " + AotCache.create(recorded, recording.apply(node), collectors.get(node)));
+            }
             return true;
         });
     }
