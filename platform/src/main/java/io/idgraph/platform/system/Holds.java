@@ -1,7 +1,6 @@
 package io.idgraph.platform.system;
 
 import java.lang.ref.WeakReference;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjLongConsumer;
 
 /** Times the loop's tasks, and reports those that hold it for long. */
@@ -11,7 +10,6 @@ final class Holds {
     private static final long LONG_NANOS = 1_000_000;
 
     private ObjLongConsumer<String> listener = (_, _) -> {};
-    private final AtomicLong totalNanos = new AtomicLong();
     private Object culprit = "";
 
     /** Any young collection clears it, which tells a pause from a slow task at no cost. */
@@ -36,15 +34,9 @@ final class Holds {
 
     void end(long began) {
         long nanos = System.nanoTime() - began;
-        totalNanos.setOpaque(totalNanos.getPlain() + nanos);
         if (nanos >= LONG_NANOS) {
             listener.accept(canary.refersTo(null) ? COLLECTOR : name(), nanos);
         }
-    }
-
-    /** Of all tasks so far. Any thread may ask. */
-    long totalNanos() {
-        return totalNanos.get();
     }
 
     /** A lambda goes by the class that it was written in. */

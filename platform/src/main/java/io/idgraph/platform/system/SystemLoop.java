@@ -42,7 +42,6 @@ public final class SystemLoop implements Loop, AutoCloseable {
     private final Queue<Runnable> afterRound = new ArrayDeque<>();
     private final Queue<Runnable> nextRound = new ArrayDeque<>();
     private final Holds holds = new Holds();
-    private final BusyShare busyShare = new BusyShare(this::cpuNanos, holds::totalNanos);
     private final AtomicBoolean turnDue = new AtomicBoolean();
     private final Runnable turn = this::takeTurn;
     private final RandomGenerator random = new SecureRandom();
@@ -106,11 +105,6 @@ public final class SystemLoop implements Loop, AutoCloseable {
     public long cpuNanos() {
         long thread = ((SingleThreadEventExecutor) eventLoop).threadProperties().id();
         return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread);
-    }
-
-    /** How much of its time the loop has lately been at work, from 0 to about 1. Any thread may ask. */
-    public double busyShare() {
-        return busyShare.get();
     }
 
     /** Unpredictable, because hash keys and API keys are drawn from it. */

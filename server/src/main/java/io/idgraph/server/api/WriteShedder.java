@@ -65,7 +65,7 @@ final class WriteShedder {
 
     private CompletableFuture<Response> run(
             Call call, Turns.Turn turn, long bytes, Function<WriteTicket, CompletableFuture<Response>> write) {
-        window.noteRequest(bytes, call.request().loopBusyShare());
+        window.noteRequest(bytes);
         var ticket = new WriteTicket(turns, turn, window, bytes);
         countUnfinished(call, bytes);
         return Futures.attempt(() -> write.apply(ticket)).whenComplete((_, thrown) -> {

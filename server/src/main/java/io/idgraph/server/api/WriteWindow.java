@@ -5,7 +5,7 @@ package io.idgraph.server.api;
  * cluster saves in that time, which by Little's law keeps the cluster busy and its queues that short.
  *
  * <p>A slow or dead shard must not pass for an overloaded cluster. So each part of a request is timed by itself, one
- * without an answer says nothing, and the target is lax while this node's own loop has time to spare.
+ * without an answer says nothing, and most must be late for the mean to pass the target.
  */
 final class WriteWindow implements Turns.Bound {
     /** A write that takes longer stops counting, and is timed as no slower. */
@@ -17,14 +17,13 @@ final class WriteWindow implements Turns.Bound {
     /** With fewer, the parser, the disks and the rules would each wait for the others. */
     private static final int REQUESTS_MIN = 3;
 
-    private static final long TARGET_MILLIS = 200;
-    private static final long LAX_TARGET_MILLIS = 400;
-    private static final double BUSY_FROM_SHARE = 0.75;
+    /** Well above what a busy cluster takes with empty queues, since no window could bring the wait below that. */
+    private static final long TARGET_MILLIS = 400;
+
     private static final long PERIOD_MILLIS = 200;
     private static final double SMOOTHING = 0.3;
 
     private volatile long bytes = BYTES_MAX;
-    private long targetMillis = TARGET_MILLIS;
     private long largestRequestBytes;
     private long periodBeganAt;
     private double savedBytesPerMilli;
@@ -42,9 +41,8 @@ final class WriteWindow implements Turns.Bound {
         return bytesOfAll < bytes || (ownBytes * accounts < bytes && bytesOfAll < 2 * BYTES_MAX);
     }
 
-    synchronized void noteRequest(long requestBytes, double loopBusyShare) {
+    synchronized void noteRequest(long requestBytes) {
         largestRequestBytes = Math.max(largestRequestBytes, requestBytes);
-        targetMillis = loopBusyShare >= BUSY_FROM_SHARE ? TARGET_MILLIS : LAX_TARGET_MILLIS;
     }
 
     synchronized void noteSaved(long partBytes, long beganAt, long now) {
@@ -69,9 +67,9 @@ final class WriteWindow implements Turns.Bound {
 
     private void resize(long periodMillis) {
         savedBytesPerMilli += SMOOTHING * ((double) savedBytes / periodMillis - savedBytesPerMilli);
-        double lateness = (double) byteMillis / answeredBytes / targetMillis;
+        double lateness = (double) byteMillis / answeredBytes / TARGET_MILLIS;
         double wanted =
-                lateness > 1 ? Math.min(bytes, savedBytesPerMilli * targetMillis) : bytes * (1.5 - lateness / 2);
+                lateness > 1 ? Math.min(bytes, savedBytesPerMilli * TARGET_MILLIS) : bytes * (1.5 - lateness / 2);
         bytes = Math.clamp(Math.max((long) wanted, (REQUESTS_MIN - 1) * largestRequestBytes + 1), BYTES_MIN, BYTES_MAX);
         largestRequestBytes /= 2;
         savedBytes = 0;

@@ -128,10 +128,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         return limits;
     }
 
-    double loopBusyShare() {
-        return threads.loopBusyShare();
-    }
-
     long loopStillMillis() {
         return threads.loopStillMillis();
     }

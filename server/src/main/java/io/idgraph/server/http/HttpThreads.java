@@ -38,7 +38,6 @@ final class HttpThreads implements AutoCloseable {
     private final EventLoopGroup lookups =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("lookup"), Transport.BEST.ioHandlers());
 
-    private final SystemLoop loop;
     private final EventLoopGroup group;
     private final Map<EventExecutor, HttpWorker> workers = new HashMap<>();
     private final HttpWorker onLoop;
@@ -47,7 +46,6 @@ final class HttpThreads implements AutoCloseable {
     private volatile long loopSeenNanos = System.nanoTime();
 
     HttpThreads(SystemLoop loop, HttpLimits limits) {
-        this.loop = loop;
         int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, THREADS_MAX);
         group = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("http"), Transport.BEST.ioHandlers());
         group.forEach(thread -> workers.put(thread, new HttpWorker((EventLoop) thread, loop, limits)));
@@ -60,10 +58,6 @@ final class HttpThreads implements AutoCloseable {
 
     long loopStillMillis() {
         return NANOSECONDS.toMillis(System.nanoTime() - loopSeenNanos);
-    }
-
-    double loopBusyShare() {
-        return loop.busyShare();
     }
 
     EventLoopGroup acceptor() {

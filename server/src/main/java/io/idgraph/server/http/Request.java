@@ -177,10 +177,6 @@ public final class Request {
         return connection.loopStillMillis();
     }
 
-    public double loopBusyShare() {
-        return connection.loopBusyShare();
-    }
-
     public HttpLimits limits() {
         return connection.limits();
     }

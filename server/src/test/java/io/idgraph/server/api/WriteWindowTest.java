@@ -28,7 +28,6 @@ class WriteWindowTest {
     private int refusingShards;
     private double bodiesPerSecond = 50;
     private double busyUntil;
-    private double busyShare;
     private int parsed;
     private int savedParts;
     private int refused;
@@ -44,7 +43,7 @@ class WriteWindowTest {
         offer(5 * rate, 10);
         assertThat(savedParts / SHARDS).isGreaterThanOrEqualTo(rate * 10 * 95 / 100);
         assertThat(parsed).isLessThanOrEqualTo(rate * 10 * 105 / 100);
-        assertThat(longestInCluster).isLessThan(350);
+        assertThat(longestInCluster).isLessThan(700);
 
         offer(rate / 2, 2);
         offer(rate / 2, 2);
@@ -59,6 +58,14 @@ class WriteWindowTest {
             offer(25, 1);
             assertThat(refused).isZero();
         }
+        assertThat(longestAtDoor).isZero();
+    }
+
+    @Test
+    void aClusterThatIsSlowWithEmptyQueuesKeepsItsRate() {
+        Arrays.fill(delayMillis, 300);
+        offer(45, 20);
+        assertThat(refused).isZero();
         assertThat(longestAtDoor).isZero();
     }
 
@@ -113,7 +120,6 @@ class WriteWindowTest {
         }
         for (long end = now + 1_000L * seconds; now < end; ) {
             timers.getOrDefault(++now, List.of()).forEach(Runnable::run);
-            busyShare += ((busyUntil > now ? 1 : 0) - busyShare) / 500;
         }
     }
 
@@ -137,7 +143,7 @@ class WriteWindowTest {
 
     private void send(WriteTicket ticket) {
         parsed++;
-        window.noteRequest(BODY_BYTES, busyShare);
+        window.noteRequest(BODY_BYTES);
         ticket.sending(SHARDS);
         for (int shard = 0; shard < refusingShards; shard++) {
             after(2, () -> ticket.ended(1, Failure.OVERLOADED));
