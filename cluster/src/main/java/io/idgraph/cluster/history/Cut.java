@@ -22,7 +22,7 @@ public record Cut(long droppedThrough, HistoryRecord rest) {
     public static @Nullable Cut ofChanges(HistoryRecord record, int bytesKept) {
         byte[] all = record.content().fork().raw(record.content().remaining());
         var droppedThrough = new AtomicLong();
-        Changes.forEachRun(all, 0, (ofOnePosition, position) -> {
+        Changes.forEachRun(all, record.lastPosition(), 0, (ofOnePosition, position) -> {
             if (all.length - ofOnePosition.position() > bytesKept) {
                 droppedThrough.set(position);
             }

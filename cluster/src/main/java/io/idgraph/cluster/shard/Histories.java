@@ -104,7 +104,7 @@ public final class Histories {
         }
         long lastPosition = piece.firstPosition() + piece.eventCount() - 1;
         if (piece.changes().length > 0) {
-            changed(tenant, piece.changes(), chain);
+            changed(tenant, piece.changes(), lastPosition, chain);
         }
         if (firstEvent + piece.eventCount() == batch.count()) {
             long endOfIdGap = home.idGap().takeUnloggedEnd();
@@ -116,8 +116,8 @@ public final class Histories {
     }
 
     /** They go under the position of their last change, which is all that a reader who has them knows. */
-    private void changed(int tenant, byte[] packed, LogChain chain) {
-        Changes.forEachRun(packed, RECORD_BYTES_WANTED, (run, position) -> {
+    private void changed(int tenant, byte[] packed, long lastPosition, LogChain chain) {
+        Changes.forEachRun(packed, lastPosition, RECORD_BYTES_WANTED, (run, position) -> {
             ChainLink link = chain.linkOfChanges();
             if (run.remaining() > Changes.AT_ONCE_BYTES_MAX) {
                 changes.dropThrough(tenant, position);

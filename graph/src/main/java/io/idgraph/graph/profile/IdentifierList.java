@@ -68,6 +68,15 @@ public final class IdentifierList {
         return (bytes[offsets[number]] & HOLE) != 0;
     }
 
+    /** The first number from this one on that is no hole, or else {@link #slots}. */
+    int skipHoles(int from) {
+        int number = from;
+        while (number < slots && (bytes[offsets[number]] & HOLE) != 0) {
+            number++;
+        }
+        return number;
+    }
+
     public byte[] array() {
         return bytes;
     }
@@ -176,7 +185,8 @@ public final class IdentifierList {
         for (int number = 0; holes > 0 && number < slots; number++) {
             if (isHole(number)) {
                 out.raw(bytes, runStart, offsets[number] - runStart);
-                runStart = offsets[number + 1];
+                number = skipHoles(number);
+                runStart = offsets[number];
             }
         }
         out.raw(bytes, runStart, offsets[slots] - runStart);

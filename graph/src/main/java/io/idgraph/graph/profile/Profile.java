@@ -167,6 +167,11 @@ public final class Profile implements LargeRecord, Tally {
         return holderOf(member).equals(this) && !members.isHole(member);
     }
 
+    /** The first that it {@link #has} from this number on, or else a number past all. */
+    int nextMember(int from) {
+        return twins == null ? members.skipHoles(from) : twins.nextMember(this, from);
+    }
+
     /** This profile, or its twin if the member is that one's. */
     public Profile holderOf(int member) {
         return twins == null ? this : twins.holderOf(member);
@@ -448,10 +453,8 @@ public final class Profile implements LargeRecord, Tally {
             return;
         }
         ownerRank = Long.MAX_VALUE;
-        for (int member = 0; member < members.slots(); member++) {
-            if (has(member)) {
-                considerAsOwner(member);
-            }
+        for (int member = nextMember(0); member < members.slots(); member = nextMember(member + 1)) {
+            considerAsOwner(member);
         }
     }
 

@@ -68,10 +68,10 @@ public final class Seniors {
         int found = oldest[role.ordinal()];
         if (found == UNKNOWN || !profile.has(found)) {
             found = UNKNOWN;
-            for (int member = 0; member < profile.members().slots(); member++) {
-                if ((found == UNKNOWN || profile.age(member) < profile.age(found))
-                        && profile.has(member)
-                        && roleOf(member) == role) {
+            for (int member = profile.nextMember(0);
+                    member < profile.members().slots();
+                    member = profile.nextMember(member + 1)) {
+                if ((found == UNKNOWN || profile.age(member) < profile.age(found)) && roleOf(member) == role) {
                     found = member;
                 }
             }

@@ -21,7 +21,11 @@ final class Twins {
         this.inSecond = inSecond;
         secondSize = inSecond.cardinality();
         Neighbours neighbours = first.edges().neighbours();
-        secondPairs = inSecond.stream().map(neighbours::degree).sum() / 2;
+        int edgeEnds = 0;
+        for (int member = inSecond.nextSetBit(0); member >= 0; member = inSecond.nextSetBit(member + 1)) {
+            edgeEnds += neighbours.degree(member);
+        }
+        secondPairs = edgeEnds / 2;
     }
 
     Profile other(Profile twin) {
@@ -30,6 +34,19 @@ final class Twins {
 
     Profile holderOf(int member) {
         return inSecond.get(member) ? second : first;
+    }
+
+    /** The second has no holes. */
+    int nextMember(Profile twin, int from) {
+        if (twin.equals(second)) {
+            int next = inSecond.nextSetBit(from);
+            return next < 0 ? twin.members().slots() : next;
+        }
+        int next = from;
+        do {
+            next = twin.members().skipHoles(inSecond.nextClearBit(next));
+        } while (inSecond.get(next));
+        return next;
     }
 
     int size(Profile twin) {
@@ -55,10 +72,8 @@ final class Twins {
     void writeMembers(Profile twin, ByteWriter out) {
         IdentifierList members = twin.members();
         out.reserve(members.byteSize() / members.slots() * size(twin) * 9 / 8);
-        for (int member = 0; member < members.slots(); member++) {
-            if (twin.has(member)) {
-                out.raw(members.array(), members.offset(member), members.length(member));
-            }
+        for (int member = nextMember(twin, 0); member < members.slots(); member = nextMember(twin, member + 1)) {
+            out.raw(members.array(), members.offset(member), members.length(member));
         }
     }
 

@@ -73,13 +73,17 @@ public final class Changes {
     }
 
     /** Hands out the changes in order, in runs of whole positions. Only a run of one position passes {@code bytesMax}. */
-    public static void forEachRun(byte[] changes, int bytesMax, ObjLongConsumer<ByteReader> runAndLastPosition) {
+    public static void forEachRun(
+            byte[] changes, long lastPosition, int bytesMax, ObjLongConsumer<ByteReader> runAndLastPosition) {
         ByteReader in = new ByteReader(changes);
         int runStart = 0;
         long runPosition = 0;
         while (in.hasMore()) {
             int start = in.position();
-            long position = skip(in);
+            long position = in.fork().varint();
+            if (position == lastPosition) {
+                in.skip(in.remaining()); // A split into very many pieces ends its turn, and so comes last.
+            }
             while (in.hasMore() && in.fork().varint() == position) {
                 skip(in);
             }

@@ -36,7 +36,8 @@ final class Neighbours {
     private static final double EVENTS_PER_SECOND_MIN = 2500;
     private static final double PROBES_PER_EVENT = 0.02;
     private static final double RATE_KEPT_PERCENT = 90;
-    private static final double ALWAYS_FAST_ENOUGH_MILLIS = 100;
+    private static final double WRITE_MILLIS_ALLOWED = 100;
+    private static final double LOOKUP_MILLIS_ALLOWED = 10;
 
     private final Api api;
     private final Strength strength;
@@ -86,13 +87,14 @@ final class Neighbours {
                         100.0 * stormy.eventsPerSecond() / Math.max(1, calm.eventsPerSecond()),
                         RATE_KEPT_PERCENT),
                 Figure.of("neighbours_calm_ack_p99_ms", millisAt(calm.acknowledgments, 99)),
-                compare("neighbours_ack_p99_ms", calm.acknowledgments, stormy.acknowledgments),
-                compare("neighbours_lookup_p99_ms", calm.singleLookups, stormy.singleLookups),
+                compare("neighbours_ack_p99_ms", calm.acknowledgments, stormy.acknowledgments, WRITE_MILLIS_ALLOWED),
+                Figure.of("neighbours_calm_lookup_p99_ms", millisAt(calm.singleLookups, 99)),
+                compare("neighbours_lookup_p99_ms", calm.singleLookups, stormy.singleLookups, LOOKUP_MILLIS_ALLOWED),
                 Figure.of("neighbours_ack_max_ms", millisAt(stormy.acknowledgments, 100)),
                 Figure.of(TURNED_AWAY, stormy.overloadedAttempts.sum() + stormy.failedAttempts.sum()));
     }
 
-    private static Figure compare(String name, Histogram calm, Histogram stormy) {
-        return Figure.atMost(name, millisAt(stormy, 99), Math.max(ALWAYS_FAST_ENOUGH_MILLIS, 2 * millisAt(calm, 99)));
+    private static Figure compare(String name, Histogram calm, Histogram stormy, double allowedMillis) {
+        return Figure.atMost(name, millisAt(stormy, 99), Math.max(allowedMillis, 2 * millisAt(calm, 99)));
     }
 }
