@@ -112,8 +112,8 @@ function deletion(view) {
   }
 
   return card(
-    "Delete this tenant",
-    hint("This ends its graph, its keys and its backups. It cannot be undone."),
+    "Deletion",
+    hint("This ends the tenant, with its graph, its keys and its backups. It cannot be undone."),
     form("Delete for good", submit, field("Its name, to confirm", name)),
     outcome,
   );

@@ -137,8 +137,8 @@ class OperatorCallsTest {
     void wrongPathsAndMethodsAreNamed() {
         admin.get("/v2/cluster").fails(404, "not_found");
         admin.get("/v1/tenants/Not-Valid").fails(400, "malformed");
-        TestClient.Reply reply = admin.send("DELETE", "/v1/tenants/t", "");
+        TestClient.Reply reply = admin.send("POST", "/v1/tenants/t", "");
         reply.fails(405, "method_not_allowed");
-        assertThat(reply.headers().firstValue("allow")).contains("GET, PUT");
+        assertThat(reply.headers().firstValue("allow")).contains("DELETE, GET, PUT");
     }
 }
