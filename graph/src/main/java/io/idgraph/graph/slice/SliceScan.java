@@ -1,5 +1,7 @@
 package io.idgraph.graph.slice;
 
+import io.idgraph.graph.table.RecordVisitor;
+import java.util.function.Consumer;
 import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
@@ -115,15 +117,20 @@ final class SliceScan implements Scan, WriteWatcher {
 
     private IntSupplier stepThrough(Table table) {
         if (table == Table.INDEX) {
-            return stepThrough(table, new SlotWalk(store.index), INDEX_KEYS_PER_STEP);
+            return stepThrough(table, new SlotWalk(store.index), INDEX_KEYS_PER_STEP, this::copyIndexEntries);
         }
+        RecordVisitor copy = (key, record, offset, length) -> {
+            Mutations.put(piece, table, key, record, offset, length);
+            spoolPieceAbove(CHUNK_BYTES);
+        };
         return switch (store.records(table)) {
-            case RecordTable records -> stepThrough(table, records.walk(), RECORDS_PER_STEP);
-            case PagedTable paged -> stepThrough(table, paged.new Walk());
+            case RecordTable records ->
+                stepThrough(table, records.walk(), RECORDS_PER_STEP, entries -> records.visit(entries, copy));
+            case PagedTable paged -> stepThrough(paged.new Walk(), copy);
         };
     }
 
-    private IntSupplier stepThrough(Table table, SlotWalk walk, int count) {
+    private IntSupplier stepThrough(Table table, SlotWalk walk, int count, Consumer<Entries> copy) {
         Entries entries = new Entries();
         return () -> {
             long from = cursor;
@@ -136,22 +143,27 @@ final class SliceScan implements Scan, WriteWatcher {
             if (doneAhead[tableNumber] != null) {
                 entries.removeKeys(key -> isDone(tableNumber, key));
             }
-            store.copyTo(piece, table, entries, () -> spoolPieceAbove(CHUNK_BYTES));
+            copy.accept(entries);
             return seen;
         };
     }
 
-    private IntSupplier stepThrough(Table table, PagedTable.Walk walk) {
-        PagedTable.Visitor copy = (key, record, offset, length) -> {
+    private IntSupplier stepThrough(PagedTable.Walk walk, RecordVisitor copy) {
+        RecordVisitor unlessDone = (key, record, offset, length) -> {
             if (!isDone(tableNumber, key)) {
-                Mutations.put(piece, table, key, record, offset, length);
-                spoolPieceAbove(CHUNK_BYTES);
+                copy.visit(key, record, offset, length);
             }
         };
         return () -> {
-            cursor = walk.visit(cursor, PAGED_RECORDS_PER_STEP, copy);
+            cursor = walk.visit(cursor, PAGED_RECORDS_PER_STEP, unlessDone);
             return PAGED_RECORDS_PER_STEP;
         };
+    }
+
+    private void copyIndexEntries(Entries entries) {
+        for (int i = 0; i < entries.size(); i++) {
+            Mutations.addToIndex(piece, entries.key(i), entries.value(i));
+        }
     }
 
     private boolean isDone(int number, long key) {

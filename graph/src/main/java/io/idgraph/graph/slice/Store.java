@@ -159,14 +159,6 @@ final class Store {
         }
     }
 
-    /** Writes the mutations that would restore these entries of a table, calling back after each. */
-    void copyTo(ByteWriter out, Table table, Entries entries, Runnable afterEach) {
-        for (int i = 0; i < entries.size(); i++) {
-            copyEntryTo(out, table, entries, i);
-            afterEach.run();
-        }
-    }
-
     boolean copyRangeTo(ByteWriter out, long from, long to, int bytesMax) {
         int start = out.size();
         BooleanSupplier fits = () -> out.size() - start <= bytesMax;

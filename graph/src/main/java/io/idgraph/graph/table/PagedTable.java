@@ -291,11 +291,6 @@ public final class PagedTable implements Records {
         long collect(long from, long to, int count, Entries out);
     }
 
-    /** Takes a record, whose bytes are valid only during the call. It must not use the table. */
-    public interface Visitor {
-        void visit(long key, byte[] source, int offset, int length);
-    }
-
     /** Like a {@link SlotWalk}, but gives the records, and reads each page once. */
     public final class Walk {
         private final SlotWalk ofPages = pages.walk();
@@ -307,7 +302,7 @@ public final class PagedTable implements Records {
         private int listedAtBits;
 
         /** Visits about this many records, and returns the key up to which it has visited all. */
-        public long visit(long from, int count, Visitor visitor) {
+        public long visit(long from, int count, RecordVisitor visitor) {
             // A split moves records to other pages without writing them.
             if (listedAtSplit != splitTo || listedAtBits != widthBits) {
                 ofPages.forget();

@@ -19,6 +19,11 @@ public final class Prefetch {
     /** What to load. Whoever fills it uses it at once. */
     final long[] addresses = new long[KEYS_MAX];
 
+    // Room for RecordTable.visit, shared so that no table needs its own.
+    final long[] keys = new long[KEYS_MAX];
+    final long[] values = new long[KEYS_MAX];
+    final byte[] record = new byte[Cells.LARGEST_BYTES];
+
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
     private int sum;
 

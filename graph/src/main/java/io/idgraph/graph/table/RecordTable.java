@@ -276,6 +276,36 @@ public final class RecordTable implements Records {
         return slots.collect(from, to, count, out);
     }
 
+    /** Visits the records that these keys have now, and waits for many of their cache misses at once. */
+    public void visit(Entries listed, RecordVisitor visitor) {
+        long[] keys = memory.prefetch.keys;
+        long[] values = memory.prefetch.values;
+        byte[] record = memory.prefetch.record;
+        boolean areShort = bytes() < size() * Native.CACHE_LINE_BYTES;
+        for (int first = 0; first < listed.size(); first += keys.length) {
+            int count = listed.copyKeys(first, keys);
+            slots.get(keys, count, values);
+            int cells = noteCells(values, count);
+            if (areShort) {
+                memory.prefetch.loadTwoLines(cells);
+            } else {
+                memory.prefetch.loadRecords(cells);
+            }
+            for (int i = 0; i < count; i++) {
+                if (values[i] > ON_HEAP) {
+                    long cell = values[i] << ALIGNMENT_BITS;
+                    int length = lengthAt(cell);
+                    Native.read(cell + HEADER_BYTES, record, 0, length);
+                    visitor.visit(keys[i], record, 0, length);
+                } else if (values[i] == ON_HEAP) {
+                    ByteWriter whole = new ByteWriter(0);
+                    largeRecord(keys[i]).writeTo(whole);
+                    visitor.visit(keys[i], whole.array(), 0, whole.size());
+                }
+            }
+        }
+    }
+
     public SlotWalk walk() {
         return new SlotWalk(slots);
     }
@@ -284,13 +314,19 @@ public final class RecordTable implements Records {
     public void touch(long[] keys, int count) {
         long[] cells = memory.prefetch.addresses;
         slots.get(keys, count, cells);
+        memory.prefetch.loadRecords(noteCells(cells, count));
+    }
+
+    /** Gives the cells among these slots' values to {@link Prefetch}, and returns their number. */
+    private int noteCells(long[] values, int count) {
+        long[] cells = memory.prefetch.addresses;
         int found = 0;
         for (int i = 0; i < count; i++) {
-            long value = cells[i];
+            long value = values[i];
             cells[found] = value << ALIGNMENT_BITS;
             found += value > ON_HEAP ? 1 : 0;
         }
-        memory.prefetch.loadRecords(found);
+        return found;
     }
 
     @Override
