@@ -1,16 +1,16 @@
 package io.idgraph.graph.slice;
 
-import io.idgraph.graph.table.RecordVisitor;
-import java.util.function.Consumer;
 import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.graph.table.PagedTable;
 import io.idgraph.graph.table.RecordTable;
+import io.idgraph.graph.table.RecordVisitor;
 import io.idgraph.graph.table.SlotTable;
 import io.idgraph.graph.table.SlotWalk;
 import io.idgraph.graph.table.Spool;
 import io.idgraph.wire.ByteWriter;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,6 @@ import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.node.NodeContext;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one checkpoint in steps, resting between them to keep to its {@link CheckpointPace}. */
@@ -13,10 +12,13 @@ final class CheckpointJob {
     private static final int STEP_CHUNKS = 256;
     private static final long NANOS_PER_MILLI = 1_000_000;
 
+    /** A step in which the process was paused must not be followed by twenty times that pause. */
+    private static final long REST_MILLIS_MAX = 100;
+
     private final NodeContext context;
     private final GroupStore store;
     private final CheckpointWriter writer;
-    private final Supplier<CheckpointPace> paces;
+    private final CheckpointPace pace;
     private final Runnable onSuccess;
     private final Runnable onFailure;
     private final Runnable onOpened;
@@ -30,13 +32,13 @@ final class CheckpointJob {
             GroupStore store,
             StateMachine.Opening opening,
             CommitPoint position,
-            Supplier<CheckpointPace> paces,
+            CheckpointPace pace,
             Runnable onOpened,
             Runnable onSuccess,
             Runnable onFailure) {
         this.context = context;
         this.store = store;
-        this.paces = paces;
+        this.pace = pace;
         this.onSuccess = onSuccess;
         this.onFailure = onFailure;
         this.opening = opening;
@@ -66,7 +68,6 @@ final class CheckpointJob {
     }
 
     private void copySome(StateMachine.Snapshot source) {
-        CheckpointPace pace = paces.get();
         long started = context.loop().nanoTime();
         int chunks = 0;
         do {
@@ -82,7 +83,7 @@ final class CheckpointJob {
                 && ++chunks < STEP_CHUNKS
                 && writer.frameBytes() < FRAME_BYTES
                 && context.loop().nanoTime() - started < pace.stepNanos());
-        owedNanos += pace.restNanosAfter(context.loop().nanoTime() - started);
+        owedNanos += pace.worked(context.loop().nanoTime() - started);
         if (snapshot != null && chunks < STEP_CHUNKS && writer.frameBytes() < FRAME_BYTES) {
             rest();
         } else {
@@ -91,7 +92,7 @@ final class CheckpointJob {
     }
 
     private void rest() {
-        long millis = Math.max(1, owedNanos / NANOS_PER_MILLI);
+        long millis = Math.clamp(owedNanos / NANOS_PER_MILLI, 1, REST_MILLIS_MAX);
         owedNanos %= NANOS_PER_MILLI;
         context.loop().schedule(millis, this::step);
     }

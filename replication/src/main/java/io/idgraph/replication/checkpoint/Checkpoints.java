@@ -32,7 +32,7 @@ public final class Checkpoints {
 
     private @Nullable CheckpointJob job;
     private @Nullable CheckpointFetch fetch;
-    private CheckpointPace pace = CheckpointPace.at(0);
+    private final CheckpointPace pace = new CheckpointPace();
     private long weightAtLastJob;
     private long seenWeight;
     private long grewAtMillis;
@@ -142,17 +142,10 @@ public final class Checkpoints {
     private void start(StateMachine.Opening opening, CommitPoint position) {
         long earlierWeight = weightAtLastJob;
         weightAtLastJob = store.log().appendedWeight();
-        pace = currentPace();
+        adjustPace();
         int renewals = renewalsAsked;
         job = new CheckpointJob(
-                context,
-                store,
-                opening,
-                position,
-                () -> pace,
-                owner::resumeApplying,
-                () -> renewalsDone = renewals,
-                () -> {
+                context, store, opening, position, pace, owner::resumeApplying, () -> renewalsDone = renewals, () -> {
                     weightAtLastJob = earlierWeight;
                     retryAtMillis =
                             context.now() + RETRY_SILENCES * context.settings().silenceMillis();
@@ -161,11 +154,12 @@ public final class Checkpoints {
     }
 
     /** The other groups' checkpoints wait for this one, so the fullest counts. */
-    private CheckpointPace currentPace() {
-        return CheckpointPace.at(
-                store.checkpointIndex() < neededIndex() || owner.committedState() == null
-                        ? 1
-                        : context.store().fullness());
+    private void adjustPace() {
+        boolean isAwaited = store.checkpointIndex() < neededIndex() || owner.committedState() == null;
+        pace.adjust(
+                isAwaited ? 1 : context.store().fullness(),
+                context.loop().nanoTime(),
+                context.loop().cpuNanos());
     }
 
     /** The log may go up to this index. Followers that lag are waited for, but only while the disk allows it. */
@@ -209,7 +203,7 @@ public final class Checkpoints {
         }
         seenWeight = ownLogWeight();
         if (isWriting()) {
-            pace = currentPace();
+            adjustPace();
         }
         server.heartbeat();
         if (fetch != null) {
