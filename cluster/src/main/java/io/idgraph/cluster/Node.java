@@ -1,5 +1,6 @@
 package io.idgraph.cluster;
 
+import io.idgraph.cluster.epoch.EpochCounts;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.BackupService;
@@ -73,6 +74,7 @@ public final class Node {
     private final Memory memory = new Memory();
     private final Shards shards;
     private final Capacity capacity;
+private final EpochCounts epochCounts = new EpochCounts();
     private final ExportPins exports;
     private final Backups backups;
     private final Gateway gateway;
@@ -106,7 +108,7 @@ public final class Node {
         var helpers =
                 new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());
         var homes = new LeaderContext(
-                loop, platform.beat(), settings.shards(), groups, questions, control.directory(), capacity, helpers);
+                loop, platform.beat(), settings.shards(), groups, questions, control.directory(), capacity, helpers, epochCounts);
         new Drafting(homes).serve(calls);
         new Delivery(homes).serve(calls);
         var sequencers = new Sequencers(homes);
@@ -261,7 +263,9 @@ public final class Node {
         return memory.hints().misses();
     }
 
-    public long graphBytes() {
+    public EpochCounts epochCounts() { return epochCounts; }
+
+public long graphBytes() {
         return shards.bytes();
     }
 

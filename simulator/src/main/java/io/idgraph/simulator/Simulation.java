@@ -1,5 +1,6 @@
 package io.idgraph.simulator;
 
+import io.idgraph.simulator.run.SimulatedNode;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.faults.Nemesis;
 import io.idgraph.simulator.run.Cluster;
@@ -110,7 +111,8 @@ public final class Simulation {
         }
         if (scenario.hasArchive()) {
             judge(archive.restoreCopyOf(world.pick(tenants), expires));
-        }
+}
+cluster.nodes().forEach(SimulatedNode::countEpochs);
     }
 
     private void judge(Tenant tenant) {

@@ -1,5 +1,7 @@
 package io.idgraph.cluster.epoch;
 
+import java.util.concurrent.CompletableFuture;
+import io.idgraph.rpc.Futures;
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * has. So on a busy node all tenants' epochs are drafted together, shortly before every second tick, and proposed on it.
  */
 final class EpochPace {
-    private static final int TICKS_PER_EPOCH = 2;
+    
+
+private static final int TICKS_PER_EPOCH = 2;
 
     /** This part of a tick is left for the draft. One that takes longer is proposed as soon as it ends. */
     private static final int DRAFT_ONE_IN = 3;
@@ -49,9 +53,15 @@ final class EpochPace {
         return periodMillis() > 0;
     }
 
-    /** How long an epoch that begins now should wait to be proposed. */
-    long millisUntilProposal() {
-        return hasWaited ? Math.max(0, tickAt - loop.millis()) : 0;
+    /** Whether the writes that are due have waited for a tick. */
+    boolean hasWaited() {
+        return hasWaited;
+    }
+
+    /** Holds the draft of those writes back until their tick. */
+    <T> CompletableFuture<T> atTick(CompletableFuture<T> draft) {
+        long millis = tickAt - loop.millis();
+        return millis <= 0 ? draft : draft.thenCombine(Futures.sleep(loop, millis), (found, _) -> found);
     }
 
     /** Every write that was waiting is in an epoch. */

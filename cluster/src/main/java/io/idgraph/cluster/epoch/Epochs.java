@@ -1,5 +1,6 @@
 package io.idgraph.cluster.epoch;
 
+import io.idgraph.cluster.state.RecentEpochs;
 import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.request.RequestPart;
@@ -63,6 +64,7 @@ public final class Epochs {
     private @Nullable Throwable failure;
     private boolean awaitsDelivery;
     private long begun;
+private long lastDraftedAfter;
     private int eventsMax;
 
     /** {@code onProgress} hears when there may be room for another epoch, or why all under way were given up. */
@@ -92,48 +94,50 @@ public final class Epochs {
 
     /** Begins as many epochs as are worth having. Their writes are acknowledged once they have run here. */
     public void begin(HomeReplica home) {
-        while (!queue.isEmpty() && (isBusy() ? isWorthOverlapping() : isDue())) {
+        while (!queue.isEmpty() && isDue()) {
+            boolean isRushed = isRushed();
             if (!queue.hasErasures()) {
-                draft(home, take(home));
+                draft(home, take(home, isRushed), isRushed);
             } else if (isBusy()) {
                 return; // No catching up finds what an erasure reads, so it waits for the epochs ahead.
             } else {
-                draft(home, queue.among(write -> write.erases() || write.isUnrequested(), () -> take(home)));
-                draft(home, queue.among(write -> !write.erases(), () -> take(home)));
+                draft(home, queue.among(write -> write.erases() || write.isUnrequested(), () -> take(home, isRushed)), isRushed);
+                draft(home, queue.among(write -> !write.erases(), () -> take(home, isRushed)), isRushed);
             }
         }
     }
 
-    private List<Write.Part> take(HomeReplica home) {
-        // What has gathered for a tick goes in one epoch. Under a rush smaller ones keep every stage at work.
-        boolean takesAll = pace.gathers() && !isBusy() && !isRushed();
-        int events = takesAll
-                ? eventsMax
-                : EVENTS_PER_SLICE * home.view().placement().shards().size();
-        return queue.take(Math.min(eventsMax, events), BYTES_MAX, WEIGHT_MAX, home.spelling());
+    /** What has gathered for a tick goes in one epoch. Under a rush smaller ones keep every stage at work. */
+    private List<Write.Part> take(HomeReplica home, boolean isRushed) {
+        int slices = home.view().placement().shards().size();
+        int events = pace.gathers() && !isRushed ? eventsMax : Math.min(eventsMax, EVENTS_PER_SLICE * slices);
+        return queue.take(events, BYTES_MAX, WEIGHT_MAX, home.spelling());
     }
 
-    private void draft(HomeReplica home, List<Write.Part> parts) {
+    private void draft(HomeReplica home, List<Write.Part> parts, boolean isRushed) {
         if (parts.isEmpty()) {
             return;
         }
-        View view = home.view();
         List<EventBatch> batches = new ArrayList<>(parts.size());
         boolean erases = false;
         for (Write.Part part : parts) {
             batches.add(part.events());
             erases |= part.write().erases();
         }
+        View view = erases ? home.view() : viewToDraftFrom(home);
+        lastDraftedAfter = view.epoch();
+        boolean hasGathered = pace.hasWaited() && queue.isEmpty();
+        context.counts().drafted(hasGathered, view.epoch() < home.view().epoch());
         var drafting = new Drafting(context);
         if (erases) {
             var planner = new ErasurePlanner(home.rules(), view.placement(), batches, ErasurePlanner.HELD_PAIRS_MAX);
             drafts.add(new Draft(parts, view.epoch(), drafting.draft(tenant.ref(), view, planner), planner::wayOut));
         } else {
-            var result = drafting.draft(shard.id(), tenant.ref(), view, batches, isBusy(), begun++);
+            var result = drafting.draft(shard.id(), tenant.ref(), view, batches, isRushed && isBusy(), begun++);
             drafts.add(new Draft(
                     parts,
                     view.epoch(),
-                    queue.isEmpty() ? heldUntilTick(result) : result,
+                    hasGathered ? pace.atTick(result) : result,
                     () -> Lifts.before(batches.getFirst(), home.rules().position())));
         }
         if (queue.isEmpty()) {
@@ -142,10 +146,18 @@ public final class Epochs {
         Futures.whenDone(drafts.getLast().result(), turns, (_, _) -> advance(home));
     }
 
-    private <T> CompletableFuture<T> heldUntilTick(CompletableFuture<T> result) {
-        long millis = pace.millisUntilProposal();
-        return millis == 0 ? result : result.thenCombine(Futures.sleep(context.loop(), millis), (found, _) -> found);
+    /**
+     * One that the slices can serve at once, unless there would be too much to catch up with, or drafts have been too
+     * large and so must see the cure. It never goes back, since each entry lets the home forget what its draft had seen.
+     */
+    private View viewToDraftFrom(HomeReplica home) {
+        RecentEpochs recent = home.recent();
+        boolean mayBeEarly = eventsMax == context.settings().epochEventsMax() && recent.bytes() <= BYTES_MAX && !recent.hasOverflows();
+        View early = mayBeEarly ? recent.viewAfter(Math.max(sender.deliveredEpoch(), lastDraftedAfter)) : null;
+        return early == null ? home.view() : early;
     }
+
+    
 
     /** Puts back the writes of every draft. None can go alone, since the next may hold the rest of a request. */
     public void dropDrafts() {
@@ -155,18 +167,19 @@ public final class Epochs {
     }
 
     private boolean isDue() {
-        return isRushed() || pace.isDue();
+        if (!isBusy()) {
+            return isRushed() || pace.isDue();
+        }
+        return mayOverlap() && (isRushed() || (pace.gathers() && pace.isDue()));
     }
 
     /** Whether so many writes wait that gathering more would save nothing. */
     private boolean isRushed() {
-        return queue.bytes() >= 2L * context.settings().busyEpochBytes();
+        return queue.bytes() >= (pace.gathers() ? 2L : 1L) * context.settings().busyEpochBytes();
     }
 
     /** Not if a draft is already waiting for its turn: another would only grow stale behind it. */
-    private boolean isWorthOverlapping() {
-        return failure == null
-                && queue.bytes() >= context.settings().busyEpochBytes()
+    private boolean mayOverlap() { return failure == null
                 && drafts.size() < DRAFTS_MAX
                 && drafts.stream().noneMatch(draft -> draft.result().isDone());
     }
@@ -249,8 +262,7 @@ public final class Epochs {
             propose(
                     home,
                     parts,
-                    draft.afterEpoch(),
-                    new EpochDraft(found.plan().keeping(inTime::get), found.footprint()));
+                    draft.afterEpoch(), new EpochDraft(found.plan().keeping(inTime::get), found.footprint()));
         }
     }
 
@@ -259,7 +271,8 @@ public final class Epochs {
         EpochHeader header = proposed.isEmpty() ? EpochHeader.after(home.view()) : proposed.getLast();
         proposed.add(header.next(proposed.isEmpty() ? home.positionAfter(events) : header.afterPosition() + events));
         Command command = command(header, draftedAfter, found).carrying(Write.requests(parts));
-        var committed = Futures.attempt(() -> shard.propose(command));
+        context.counts().proposed(found.plan());
+var committed = Futures.attempt(() -> shard.propose(command));
         Write.answer(parts, committed);
         Futures.whenDone(committed, turns, (_, thrown) -> {
             proposed.removeFirst();
@@ -288,7 +301,6 @@ public final class Epochs {
     /** The slices answer with at least the epoch named. The result is empty if it would be too large. */
     private record Draft(
             List<Write.Part> parts,
-            long afterEpoch,
-            CompletableFuture<Optional<EpochDraft>> result,
+            long afterEpoch, CompletableFuture<Optional<EpochDraft>> result,
             Supplier<EventBatch> wayOut) {}
 }

@@ -17,7 +17,7 @@ public record LeaderContext(
         SliceQuestions questions,
         Directory directory,
         Capacity capacity,
-        Helpers helpers) {
+        Helpers helpers, EpochCounts counts) {
     private static final long STEP_MILLIS_MAX = 5_000;
 
     /** The deadline for calls to other shards that start now. */

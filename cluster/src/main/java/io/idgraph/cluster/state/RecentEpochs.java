@@ -44,6 +44,16 @@ public final class RecentEpochs {
                 .orElse(null);
     }
 
+    /** The view at the end of this epoch, if one or more epochs of events, and nothing else, have followed it. */
+    public @Nullable View viewAfter(long epoch) {
+        for (Trace trace : traces) {
+            if (trace.before().epoch() == epoch) {
+                return trace.before();
+            }
+        }
+        return null;
+    }
+
     /**
      * A busy tenant always has an epoch running or on its way, but that affects few identifiers. For any others, this
      * view at the end of the newest epoch asks of the slices only what they have. Null if there is none to give.

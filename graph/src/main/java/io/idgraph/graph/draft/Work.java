@@ -4,10 +4,12 @@ package io.idgraph.graph.draft;
 public final class Work {
     private static final int UNITS_PER_FULL_EVENT = 4;
     private static final int UNITS_PER_RECORD = 2;
-    private static final int EDGES_PER_UNIT = 16;
+    private static final int SETTLED_REPEATS_PER_UNIT = 8;
+private static final int EDGES_PER_UNIT = 16;
     private static final int BYTES_PER_UNIT = 64;
 
     private long units;
+private int settledRepeats;
 
     public long units() {
         return units;
@@ -19,6 +21,10 @@ public final class Work {
 
     public void addRepeat() {
         units++;
+    }
+
+    public void addSettledRepeat() {
+        units += ++settledRepeats % SETTLED_REPEATS_PER_UNIT == 0 ? 1 : 0;
     }
 
     public void addFullEvent() {

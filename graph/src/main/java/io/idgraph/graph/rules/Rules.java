@@ -133,7 +133,10 @@ public final class Rules {
                     outcomes.add(Status.APPLIED);
                 }
                 work.addRepeat();
-            } else if (next.settled || applyHinted(next, hints) || applyGuessed(next, hints)) {
+            } else if (next.settled) {
+                outcomes.add(Status.APPLIED);
+                work.addSettledRepeat();
+            } else if (applyHinted(next, hints) || applyGuessed(next, hints)) {
                 outcomes.add(Status.APPLIED);
                 work.addRepeat();
             } else {

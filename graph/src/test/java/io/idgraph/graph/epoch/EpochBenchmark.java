@@ -36,7 +36,7 @@ final class EpochBenchmark {
     private static final int EVENTS_PER_ROUND = 1_500_000;
     private static final int ROUNDS = 6;
     private static final int PART_BYTES = 512 << 10;
-    private static final int WORK_PER_TURN = 1_000;
+    private static final int WORK_PER_TURN = 300;
     private static final Placement PLACEMENT = Placement.even(List.of(1, 2));
 
     private enum Stage {

@@ -241,7 +241,18 @@ public final class SimulatedNode {
                         }));
     }
 
+    /** Adds what the running process has done to the run's counts. */
+    public void countEpochs() {
+        peek(Node::epochCounts).ifPresent(counts -> {
+            observer.count("epochs", counts.epochs());
+            observer.count("epochs gathered for a tick", counts.gathered());
+            observer.count("epochs drafted before a delivery", counts.early());
+            observer.count("repeats settled by slices", counts.settledRepeats());
+        });
+    }
+
     void dropCalls() {
+        countEpochs();
         running = null;
         List.copyOf(openCalls.keySet()).forEach(this::hangUp);
     }

@@ -1,0 +1,44 @@
+package io.idgraph.cluster.epoch;
+
+import io.idgraph.graph.epoch.EpochPlan;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Counts the epochs of events that a node has begun. Any thread may read it. */
+public final class EpochCounts {
+    private final AtomicLong epochs = new AtomicLong();
+    private final AtomicLong gathered = new AtomicLong();
+    private final AtomicLong early = new AtomicLong();
+private final AtomicLong events = new AtomicLong();
+    private final AtomicLong settledRepeats = new AtomicLong();
+
+    public long epochs() {
+        return epochs.get();
+    }
+
+    /** Those whose writes had waited for a tick. */
+    public long gathered() {
+        return gathered.get();
+    }
+
+    /** Those that did not wait for the delivery of an epoch that had run. */
+public long early() { return early.get(); }
+
+public long events() {
+        return events.get();
+    }
+
+    public long settledRepeats() {
+        return settledRepeats.get();
+    }
+
+    void drafted(boolean wasGathered, boolean isEarly) {
+        epochs.incrementAndGet();
+        gathered.addAndGet(wasGathered ? 1 : 0);
+        early.addAndGet(isEarly ? 1 : 0);
+    }
+
+    void proposed(EpochPlan plan) {
+        events.addAndGet(plan.events());
+        settledRepeats.addAndGet(plan.settledRepeats());
+    }
+}
