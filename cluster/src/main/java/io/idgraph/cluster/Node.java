@@ -1,6 +1,5 @@
 package io.idgraph.cluster;
 
-import io.idgraph.cluster.epoch.EpochCounts;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.BackupService;
@@ -13,6 +12,7 @@ import io.idgraph.cluster.census.ShardCensus;
 import io.idgraph.cluster.comparison.Comparisons;
 import io.idgraph.cluster.epoch.Delivery;
 import io.idgraph.cluster.epoch.Drafting;
+import io.idgraph.cluster.epoch.EpochCounts;
 import io.idgraph.cluster.epoch.Helpers;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.gateway.Gateway;
@@ -74,7 +74,7 @@ public final class Node {
     private final Memory memory = new Memory();
     private final Shards shards;
     private final Capacity capacity;
-private final EpochCounts epochCounts = new EpochCounts();
+    private final EpochCounts epochCounts = new EpochCounts();
     private final ExportPins exports;
     private final Backups backups;
     private final Gateway gateway;
@@ -108,7 +108,15 @@ private final EpochCounts epochCounts = new EpochCounts();
         var helpers =
                 new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());
         var homes = new LeaderContext(
-                loop, platform.beat(), settings.shards(), groups, questions, control.directory(), capacity, helpers, epochCounts);
+                loop,
+                platform.beat(),
+                settings.shards(),
+                groups,
+                questions,
+                control.directory(),
+                capacity,
+                helpers,
+                epochCounts);
         new Drafting(homes).serve(calls);
         new Delivery(homes).serve(calls);
         var sequencers = new Sequencers(homes);
@@ -263,9 +271,11 @@ private final EpochCounts epochCounts = new EpochCounts();
         return memory.hints().misses();
     }
 
-    public EpochCounts epochCounts() { return epochCounts; }
+    public EpochCounts epochCounts() {
+        return epochCounts;
+    }
 
-public long graphBytes() {
+    public long graphBytes() {
         return shards.bytes();
     }
 

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 class ClosedSenderTest {
     /** A closed replica must not reach out for anything. */
-    private static final LeaderContext NOTHING = new LeaderContext(null, null, null, null, null, null, null, null, null);
+    private static final LeaderContext NOTHING =
+            new LeaderContext(null, null, null, null, null, null, null, null, null);
 
     private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
 

@@ -1,7 +1,5 @@
 package io.idgraph.cluster;
 
-import io.idgraph.simulated.Machine;
-import io.idgraph.replication.Group;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,8 +20,10 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Beat;
+import io.idgraph.replication.Group;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Futures;
+import io.idgraph.simulated.Machine;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -68,14 +68,15 @@ class SpreadWritesTest {
         Set<List<Integer>> placements = new HashSet<>();
         for (int round = 0; round < 6; round++) {
             cluster.world.runFor(10_000);
-TenantInfo before = describe(spread);
-String leader = leaderOf(before.home());
+            TenantInfo before = describe(spread);
+            String leader = leaderOf(before.home());
             homes.add(before.home());
             placements.add(before.shards());
             IdentityService gateway = cluster.service(leader.equals("n4") ? "n3" : "n4");
             int faultAt = REQUESTS_PER_FAULT / 2 + random.nextInt(20);
             for (int request = 0; request < REQUESTS_PER_FAULT; request++) {
-                var batch = EventBatch.of(Stream.generate(() -> nextEvent(random)).limit(3).toList());
+                var batch = EventBatch.of(
+                        Stream.generate(() -> nextEvent(random)).limit(3).toList());
                 Futures.onSuccess(gateway.write(spread, "", batch), outcomes -> note(outcomes, acknowledged));
                 cluster.world.runFor(random.nextInt(10));
                 if (request == faultAt) {
@@ -178,10 +179,14 @@ String leader = leaderOf(before.home());
     }
 
     private String leaderOf(int shard) {
-        return cluster.nodeMachines().stream().map(Machine::name).filter(node -> {
-            Group group = cluster.node(node).replicas().group(shard);
-            return group != null && group.isLeader();
-        }).findFirst().orElseThrow();
+        return cluster.nodeMachines().stream()
+                .map(Machine::name)
+                .filter(node -> {
+                    Group group = cluster.node(node).replicas().group(shard);
+                    return group != null && group.isLeader();
+                })
+                .findFirst()
+                .orElseThrow();
     }
 
     private TenantInfo describe(TenantEntry tenant) {
@@ -203,13 +208,17 @@ String leader = leaderOf(before.home());
 
     /** Its version, its size, and its links with their marks. IDs differ between tenants. */
     private List<Object> profileOf(Identifier identifier, TenantEntry tenant) {
-        ProfileLinks found = cluster.call("n0", service -> service.read(tenant, Query.links(identifier), IdentityService.LATEST));
-        return found.profile() == null ? List.of() : List.of(found.profile().version(), found.profile().size(), Set.copyOf(found.links()));
+        ProfileLinks found =
+                cluster.call("n0", service -> service.read(tenant, Query.links(identifier), IdentityService.LATEST));
+        return found.profile() == null
+                ? List.of()
+                : List.of(found.profile().version(), found.profile().size(), Set.copyOf(found.links()));
     }
 
     private static void note(Outcomes outcomes, Map<Long, String> byPosition) {
         for (int i = 0; i < outcomes.count(); i++) {
-            byPosition.put(outcomes.position(i), outcomes.status(i) + " " + outcomes.stillConnected(i) + outcomes.held(i));
+            byPosition.put(
+                    outcomes.position(i), outcomes.status(i) + " " + outcomes.stillConnected(i) + outcomes.held(i));
         }
     }
 
@@ -220,6 +229,7 @@ String leader = leaderOf(before.home());
     }
 
     private void noteProcesses() {
-        cluster.nodeMachines().forEach(machine -> counts.add(cluster.node(machine.name()).epochCounts()));
+        cluster.nodeMachines()
+                .forEach(machine -> counts.add(cluster.node(machine.name()).epochCounts()));
     }
 }

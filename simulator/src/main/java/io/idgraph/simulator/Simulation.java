@@ -1,11 +1,11 @@
 package io.idgraph.simulator;
 
-import io.idgraph.simulator.run.SimulatedNode;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.faults.Nemesis;
 import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.Observer;
 import io.idgraph.simulator.run.PublicationWatch;
+import io.idgraph.simulator.run.SimulatedNode;
 import io.idgraph.simulator.traffic.Client;
 import io.idgraph.simulator.traffic.Tenant;
 import io.idgraph.simulator.traffic.TenantPlan;
@@ -111,8 +111,8 @@ public final class Simulation {
         }
         if (scenario.hasArchive()) {
             judge(archive.restoreCopyOf(world.pick(tenants), expires));
-}
-cluster.nodes().forEach(SimulatedNode::countEpochs);
+        }
+        cluster.nodes().forEach(SimulatedNode::countEpochs);
     }
 
     private void judge(Tenant tenant) {

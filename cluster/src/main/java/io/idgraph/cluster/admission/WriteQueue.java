@@ -109,13 +109,13 @@ public final class WriteQueue {
         return retractions.hasErasures() || links.hasErasures();
     }
 
-    /** Runs a {@link #take} that sees only some of the writes. */
+    /** Runs a {@link #take} that sees only some of the writes. Those that are left keep their order. */
     public List<Write.Part> among(Predicate<Write> such, Supplier<List<Write.Part>> take) {
-        List<Write> otherRetractions = retractions.removeUnless(such);
-        List<Write> otherLinks = links.removeUnless(such);
+        List<Write> allRetractions = retractions.keepOnly(such);
+        List<Write> allLinks = links.keepOnly(such);
         List<Write.Part> parts = take.get();
-        otherRetractions.reversed().forEach(retractions::addFirst);
-        otherLinks.reversed().forEach(links::addFirst);
+        retractions.refill(allRetractions, write -> !write.isAllTaken());
+        links.refill(allLinks, write -> !write.isAllTaken());
         return parts;
     }
 
@@ -227,11 +227,17 @@ public final class WriteQueue {
                             .anyMatch(write -> write.erases() && !write.result().isDone());
         }
 
-        List<Write> removeUnless(Predicate<Write> stays) {
-            List<Write> removed = writes.stream().filter(stays.negate()).toList();
-            writes.removeIf(stays.negate());
-            removed.forEach(write -> bytes -= write.batch().byteSize());
-            return removed;
+        /** Returns all that it had. */
+        List<Write> keepOnly(Predicate<Write> stays) {
+            List<Write> all = List.copyOf(writes);
+            refill(all, stays);
+            return all;
+        }
+
+        void refill(List<Write> from, Predicate<Write> such) {
+            writes.clear();
+            bytes = 0;
+            from.stream().filter(such).forEach(this::addLast);
         }
 
         void addLast(Write write) {

@@ -8,7 +8,7 @@ public final class EpochCounts {
     private final AtomicLong epochs = new AtomicLong();
     private final AtomicLong gathered = new AtomicLong();
     private final AtomicLong early = new AtomicLong();
-private final AtomicLong events = new AtomicLong();
+    private final AtomicLong events = new AtomicLong();
     private final AtomicLong settledRepeats = new AtomicLong();
 
     public long epochs() {
@@ -21,9 +21,11 @@ private final AtomicLong events = new AtomicLong();
     }
 
     /** Those that did not wait for the delivery of an epoch that had run. */
-public long early() { return early.get(); }
+    public long early() {
+        return early.get();
+    }
 
-public long events() {
+    public long events() {
         return events.get();
     }
 

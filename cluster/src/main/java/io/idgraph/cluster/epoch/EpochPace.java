@@ -1,9 +1,9 @@
 package io.idgraph.cluster.epoch;
 
-import java.util.concurrent.CompletableFuture;
-import io.idgraph.rpc.Futures;
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +11,8 @@ import org.jspecify.annotations.Nullable;
  * has. So on a busy node all tenants' epochs are drafted together, shortly before every second tick, and proposed on it.
  */
 final class EpochPace {
-    
 
-private static final int TICKS_PER_EPOCH = 2;
+    private static final int TICKS_PER_EPOCH = 2;
 
     /** This part of a tick is left for the draft. One that takes longer is proposed as soon as it ends. */
     private static final int DRAFT_ONE_IN = 3;

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.epoch;
 
-import io.idgraph.cluster.state.RecentEpochs;
 import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.request.RequestPart;
@@ -10,6 +9,7 @@ import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Overlap;
+import io.idgraph.cluster.state.RecentEpochs;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.epoch.EpochDraft;
 import io.idgraph.graph.epoch.ErasurePlanner;
@@ -64,7 +64,7 @@ public final class Epochs {
     private @Nullable Throwable failure;
     private boolean awaitsDelivery;
     private long begun;
-private long lastDraftedAfter;
+    private long lastDraftedAfter;
     private int eventsMax;
 
     /** {@code onProgress} hears when there may be room for another epoch, or why all under way were given up. */
@@ -101,7 +101,10 @@ private long lastDraftedAfter;
             } else if (isBusy()) {
                 return; // No catching up finds what an erasure reads, so it waits for the epochs ahead.
             } else {
-                draft(home, queue.among(write -> write.erases() || write.isUnrequested(), () -> take(home, isRushed)), isRushed);
+                draft(
+                        home,
+                        queue.among(write -> write.erases() || write.isUnrequested(), () -> take(home, isRushed)),
+                        isRushed);
                 draft(home, queue.among(write -> !write.erases(), () -> take(home, isRushed)), isRushed);
             }
         }
@@ -152,12 +155,12 @@ private long lastDraftedAfter;
      */
     private View viewToDraftFrom(HomeReplica home) {
         RecentEpochs recent = home.recent();
-        boolean mayBeEarly = eventsMax == context.settings().epochEventsMax() && recent.bytes() <= BYTES_MAX && !recent.hasOverflows();
+        boolean mayBeEarly = eventsMax == context.settings().epochEventsMax()
+                && recent.bytes() <= BYTES_MAX
+                && !recent.hasOverflows();
         View early = mayBeEarly ? recent.viewAfter(Math.max(sender.deliveredEpoch(), lastDraftedAfter)) : null;
         return early == null ? home.view() : early;
     }
-
-    
 
     /** Puts back the writes of every draft. None can go alone, since the next may hold the rest of a request. */
     public void dropDrafts() {
@@ -179,7 +182,8 @@ private long lastDraftedAfter;
     }
 
     /** Not if a draft is already waiting for its turn: another would only grow stale behind it. */
-    private boolean mayOverlap() { return failure == null
+    private boolean mayOverlap() {
+        return failure == null
                 && drafts.size() < DRAFTS_MAX
                 && drafts.stream().noneMatch(draft -> draft.result().isDone());
     }
@@ -262,7 +266,8 @@ private long lastDraftedAfter;
             propose(
                     home,
                     parts,
-                    draft.afterEpoch(), new EpochDraft(found.plan().keeping(inTime::get), found.footprint()));
+                    draft.afterEpoch(),
+                    new EpochDraft(found.plan().keeping(inTime::get), found.footprint()));
         }
     }
 
@@ -272,7 +277,7 @@ private long lastDraftedAfter;
         proposed.add(header.next(proposed.isEmpty() ? home.positionAfter(events) : header.afterPosition() + events));
         Command command = command(header, draftedAfter, found).carrying(Write.requests(parts));
         context.counts().proposed(found.plan());
-var committed = Futures.attempt(() -> shard.propose(command));
+        var committed = Futures.attempt(() -> shard.propose(command));
         Write.answer(parts, committed);
         Futures.whenDone(committed, turns, (_, thrown) -> {
             proposed.removeFirst();
@@ -301,6 +306,7 @@ var committed = Futures.attempt(() -> shard.propose(command));
     /** The slices answer with at least the epoch named. The result is empty if it would be too large. */
     private record Draft(
             List<Write.Part> parts,
-            long afterEpoch, CompletableFuture<Optional<EpochDraft>> result,
+            long afterEpoch,
+            CompletableFuture<Optional<EpochDraft>> result,
             Supplier<EventBatch> wayOut) {}
 }

@@ -17,7 +17,8 @@ public record LeaderContext(
         SliceQuestions questions,
         Directory directory,
         Capacity capacity,
-        Helpers helpers, EpochCounts counts) {
+        Helpers helpers,
+        EpochCounts counts) {
     private static final long STEP_MILLIS_MAX = 5_000;
 
     /** The deadline for calls to other shards that start now. */

@@ -5,11 +5,11 @@ public final class Work {
     private static final int UNITS_PER_FULL_EVENT = 4;
     private static final int UNITS_PER_RECORD = 2;
     private static final int SETTLED_REPEATS_PER_UNIT = 8;
-private static final int EDGES_PER_UNIT = 16;
+    private static final int EDGES_PER_UNIT = 16;
     private static final int BYTES_PER_UNIT = 64;
 
     private long units;
-private int settledRepeats;
+    private int settledRepeats;
 
     public long units() {
         return units;
