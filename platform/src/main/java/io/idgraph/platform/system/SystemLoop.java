@@ -1,5 +1,6 @@
 package io.idgraph.platform.system;
 
+import io.netty.channel.SingleThreadEventLoop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -7,7 +8,6 @@ import io.idgraph.platform.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -35,7 +35,7 @@ public final class SystemLoop implements Loop, AutoCloseable {
     private static final long ROUND_NANOS = 1_000_000;
     private static final int EXIT_TASK_FAILED = 70;
 
-    private final EventLoop eventLoop;
+    private final SingleThreadEventLoop eventLoop;
     private final Consumer<Throwable> onFailure;
     private final Queue<Runnable> ready = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> afterTurn = new ArrayDeque<>();
@@ -44,6 +44,7 @@ public final class SystemLoop implements Loop, AutoCloseable {
     private final Holds holds = new Holds();
     private final AtomicBoolean turnDue = new AtomicBoolean();
     private final Runnable turn = this::takeTurn;
+    private final Runnable queueTurn = this::queueTurn;
     private final RandomGenerator random = new SecureRandom();
     private final long startNanos = BootClock.nanos();
     private volatile boolean stopped;
@@ -60,7 +61,7 @@ public final class SystemLoop implements Loop, AutoCloseable {
     /** @param onFailure told of the first task that throws, after which no task runs */
     public SystemLoop(Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
-        this.eventLoop = new MultiThreadIoEventLoopGroup(
+        this.eventLoop = (SingleThreadEventLoop) new MultiThreadIoEventLoopGroup(
                         1, new DefaultThreadFactory("protocol"), Transport.BEST.ioHandlers())
                 .next();
     }
@@ -103,7 +104,7 @@ public final class SystemLoop implements Loop, AutoCloseable {
     /** The CPU time that the loop's thread has used. Any thread may ask. */
     @Override
     public long cpuNanos() {
-        long thread = ((SingleThreadEventExecutor) eventLoop).threadProperties().id();
+        long thread = eventLoop.threadProperties().id();
         return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread);
     }
 
@@ -159,11 +160,15 @@ public final class SystemLoop implements Loop, AutoCloseable {
 
     private void requestTurn() {
         if (turnDue.compareAndSet(false, true)) {
-            try {
-                eventLoop.execute(turn);
-            } catch (RejectedExecutionException closed) {
-                ready.clear();
-            }
+            queueTurn();
+        }
+    }
+
+    private void queueTurn() {
+        try {
+            eventLoop.execute(turn);
+        } catch (RejectedExecutionException closed) {
+            ready.clear();
         }
     }
 
@@ -187,8 +192,8 @@ public final class SystemLoop implements Loop, AutoCloseable {
         turnDue.set(false);
         boolean hasWork = !(ready.isEmpty() && nextRound.isEmpty() && afterTurn.isEmpty() && afterRound.isEmpty());
         if (!stopped && hasWork && turnDue.compareAndSet(false, true)) {
-            // Netty polls the sockets before it next looks at its timers.
-            eventLoop.schedule(turn, 0, MILLISECONDS);
+            // Netty polls the sockets before it runs a task that was queued after its others were done.
+            eventLoop.executeAfterEventLoopIteration(queueTurn);
         }
     }
 
