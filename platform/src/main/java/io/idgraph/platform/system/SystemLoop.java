@@ -1,12 +1,12 @@
 package io.idgraph.platform.system;
 
-import io.netty.channel.SingleThreadEventLoop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.idgraph.platform.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
@@ -61,9 +61,9 @@ public final class SystemLoop implements Loop, AutoCloseable {
     /** @param onFailure told of the first task that throws, after which no task runs */
     public SystemLoop(Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
-        this.eventLoop = (SingleThreadEventLoop) new MultiThreadIoEventLoopGroup(
-                        1, new DefaultThreadFactory("protocol"), Transport.BEST.ioHandlers())
-                .next();
+        this.eventLoop = (SingleThreadEventLoop)
+                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("protocol"), Transport.BEST.ioHandlers())
+                        .next();
     }
 
     /** For other sockets that should share this thread. */
