@@ -8,7 +8,6 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileView;
-import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.sweep.TypeCount;
@@ -70,11 +69,9 @@ public interface IdentityService {
     CompletableFuture<Resolution> resolve(
             TenantEntry tenant, List<Identifier> identifiers, boolean members, long atLeast);
 
-    /**
-     * Tries a lookup with a least position on this node's tables, for identifiers that have the {@link #fixedSpelling}. Any thread
-     * may call it, and it never waits. What it does not answer must go to {@link #resolve}, which also prepares for the next.
-     */
-    LocalOutcome resolveHere(TenantEntry tenant, String spelling, LookupBatch batch, long atLeast);
+    /** For identifiers that have the {@link #fixedSpelling}. Null until the tenant has been read through this node. Any thread. */
+    @Nullable
+    LocalReader localReader(TenantEntry tenant, String spelling);
 
     /** Which shards have a spread tenant's lookup entries, as this node last heard, or null. Never fails. */
     CompletableFuture<@Nullable Placement> lookupPlacement(TenantEntry tenant);

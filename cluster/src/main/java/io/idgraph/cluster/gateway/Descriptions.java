@@ -51,12 +51,10 @@ final class Descriptions {
         return fixed == null ? null : fixed.spelling();
     }
 
-    /** Whether the tenant is known to have this spelling at this position. Any thread. */
-    boolean isSpellingAt(TenantEntry tenant, String spelling, long position) {
+    /** Up to which era the tenant is known to have this spelling, or -1. Any thread. */
+    long lastEraWith(TenantEntry tenant, String spelling) {
         Fixed fixed = fixedSpellings.get(tenant.id());
-        return fixed != null
-                && Leap.eraOf(position) <= fixed.era()
-                && fixed.spelling().equals(spelling);
+        return fixed != null && fixed.spelling().equals(spelling) ? fixed.era() : -1;
     }
 
     /** For a write that the home has refused for its spelling. */

@@ -4,6 +4,7 @@ import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.LocalOutcome;
+import io.idgraph.cluster.api.LocalReader;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.RecoveryRequest;
@@ -24,6 +25,7 @@ import io.idgraph.cluster.restore.Restores;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
@@ -31,7 +33,6 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
-import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.sweep.TypeCount;
@@ -226,11 +227,17 @@ public final class Gateway {
         }
 
         @Override
-        public LocalOutcome resolveHere(TenantEntry tenant, String spelling, LookupBatch batch, long atLeast) {
-            LocalOutcome outcome = readers.lookUpHere(tenant, batch, atLeast);
-            return outcome != LocalOutcome.ANSWERED || descriptions.isSpellingAt(tenant, spelling, batch.asOf())
-                    ? outcome
-                    : LocalOutcome.ELSEWHERE;
+        public @Nullable LocalReader localReader(TenantEntry tenant, String spelling) {
+            TenantReader reader = readers.existing(tenant);
+            long lastEra = descriptions.lastEraWith(tenant, spelling);
+            return reader == null
+                    ? null
+                    : (batch, atLeast) -> {
+                        LocalOutcome outcome = reader.lookUpHere(batch, atLeast);
+                        return outcome == LocalOutcome.ANSWERED && Leap.eraOf(batch.asOf()) > lastEra
+                                ? LocalOutcome.ELSEWHERE
+                                : outcome;
+                    };
         }
 
         @Override

@@ -10,6 +10,7 @@ import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.lookup.LookupHasher;
 import io.idgraph.graph.lookup.LookupKey;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.profile.ProfileIds;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class LocalLookups {
     private final Shards shards;
     private final int tenantId;
-    private final Keys keys;
+    private final LookupHasher hasher;
     private final ProfileIds ids;
     private volatile @Nullable ReadWindow homeWindow;
 
@@ -41,7 +42,7 @@ final class LocalLookups {
     LocalLookups(Shards shards, int tenantId, Keys keys) {
         this.shards = shards;
         this.tenantId = tenantId;
-        this.keys = keys;
+        hasher = new LookupHasher(keys);
         ids = new ProfileIds(keys);
     }
 
@@ -78,7 +79,7 @@ final class LocalLookups {
         long asOf = point.position();
         long reach = batch.count() == 0 ? view.position() : Long.MAX_VALUE;
         for (int place = 0; place < batch.count(); place++) {
-            LookupKey key = batch.keyOf(place, keys);
+            LookupKey key = batch.keyOf(place, hasher);
             int shard = view.placement().shardOfKey(key.key());
             ReadWindow window = sliceWindows.get(shard);
             if (window == null

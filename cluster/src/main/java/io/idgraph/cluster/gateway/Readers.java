@@ -1,6 +1,5 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.control.api.Directory;
@@ -10,6 +9,7 @@ import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** This node's {@link TenantReader}s, one for each tenant that has been read through it. */
 final class Readers {
@@ -46,8 +46,8 @@ final class Readers {
     }
 
     /** Any thread. */
-    LocalOutcome lookUpHere(TenantEntry tenant, LookupBatch batch, long atLeast) {
-        TenantReader reader = byTenant.get(tenant.id());
-        return reader == null ? LocalOutcome.ELSEWHERE : reader.lookUpHere(batch, atLeast);
+    @Nullable
+    TenantReader existing(TenantEntry tenant) {
+        return byTenant.get(tenant.id());
     }
 }

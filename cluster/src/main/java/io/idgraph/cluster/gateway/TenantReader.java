@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TenantReader {
     private static final int TRIES_BEFORE_PAUSING_WRITES = 4;
-    private static final int IDLE_VISITS_MAX = 300;
+    private static final int IDLE_VISITS_MAX = 24;
 
     private final Readers.Context context;
     private final Loop loop;

@@ -6,12 +6,12 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 
 /**
- * Comes by each tenant that is being looked up about once a second, a few at a time. Lookups off the loop can change nothing,
+ * Comes by each tenant that is being looked up every few seconds, a few at a time. Lookups off the loop can change nothing,
  * so this is what keeps their windows fresh and reports their number.
  */
 final class WindowKeeper {
-    private static final long ROUND_MILLIS = 1_000;
-    private static final int VISITS_PER_TURN = 128;
+    private static final long ROUND_MILLIS = 2_500;
+    private static final int VISITS_PER_TURN = 48;
 
     private final Loop loop;
     private final Queue<BooleanSupplier> visits = new ArrayDeque<>();
@@ -41,7 +41,7 @@ final class WindowKeeper {
     private void scheduleTurn() {
         if (!isDue && !visits.isEmpty()) {
             isDue = true;
-            loop.schedule(ROUND_MILLIS / Math.ceilDiv(visits.size(), VISITS_PER_TURN), this::takeTurn);
+            loop.schedule(Math.ceilDiv(ROUND_MILLIS, Math.ceilDiv(visits.size(), VISITS_PER_TURN)), this::takeTurn);
         }
     }
 }

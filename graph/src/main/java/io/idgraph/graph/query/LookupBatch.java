@@ -12,12 +12,10 @@ import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileRecord;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.slice.Slice;
-import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.SharedRead;
 import io.idgraph.graph.table.SharedRead.Result;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
@@ -39,7 +37,6 @@ public final class LookupBatch {
     private final ByteWriter identifiers = new ByteWriter(0);
     private final SharedRead read = new SharedRead();
     private final LongArrayList handles = new LongArrayList(1);
-    private final Long2ObjectOpenHashMap<LookupHasher> hashersBySeed = new Long2ObjectOpenHashMap<>(0);
     private long[] rows = {};
     private int count;
     private long asOf;
@@ -98,12 +95,7 @@ public final class LookupBatch {
         return Result.ABSENT;
     }
 
-    public LookupKey keyOf(int place, Keys keys) {
-        LookupHasher hasher = hashersBySeed.get(keys.seed());
-        if (hasher == null) {
-            hasher = new LookupHasher(keys);
-            hashersBySeed.put(keys.seed(), hasher);
-        }
+    public LookupKey keyOf(int place, LookupHasher hasher) {
         return hasher.keyOf(identifiers.array(), (int) rows[COLUMNS * place + START]);
     }
 

@@ -2,10 +2,13 @@ package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.LocalOutcome;
+import io.idgraph.cluster.api.LocalReader;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.query.LookupBatch;
+import io.idgraph.rpc.Futures;
 import io.idgraph.server.api.Tenants.Tenant;
 import io.idgraph.server.http.Application;
 import io.idgraph.server.http.HttpError;
@@ -23,15 +26,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A call of {@link LookupCalls}, answered from this node's tables on whatever thread has read it. It takes only lookups with a
- * least position and no members, and never refuses or waits: all that is left to the usual path.
+ * A call of {@link LookupCalls} without members. With a least position it is answered from this node's tables, on whatever thread
+ * has read it. Failing that, a single lookup asks the loop, and a batch is left to the usual path.
  */
 record LocalLookup(Call call, Route route, Workbench bench) implements Application.Shortcut {
     /** Bounds an answer, which no budget counts. */
     private static final int LOOKUPS_MAX = 256;
+
+    /** Saves searching three maps, at a dozen cache misses. */
+    private record Known(TenantEntry entry, Normaliser normaliser, LocalReader reader) {}
 
     /** What one thread uses for call after call. */
     static final class Workbench {
@@ -41,10 +49,34 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
         private final ByteWriter answer = new ByteWriter();
         private final LookupResults.Rows rows = new LookupResults.Rows(LOOKUPS_MAX);
         private final Map<String, Normaliser> normalisers = new HashMap<>();
+        private final Map<String, Known> byName = new HashMap<>();
+        private final Function<String, @Nullable Known> find = this::find;
+        private long tenantsVersion;
 
         Workbench(Tenants tenants, Metrics metrics) {
             this.tenants = tenants;
             this.metrics = metrics;
+        }
+
+        private @Nullable Known known(String name) {
+            long version = tenants.service().tenantsVersion();
+            if (version != tenantsVersion) {
+                tenantsVersion = version;
+                byName.clear();
+            }
+            return byName.computeIfAbsent(name, find);
+        }
+
+        private @Nullable Known find(String name) {
+            Tenant tenant = tenants.known(name);
+            LocalReader reader =
+                    tenant == null ? null : tenants.service().localReader(tenant.entry(), tenant.spellingCode());
+            return tenant == null || reader == null
+                    ? null
+                    : new Known(
+                            tenant.entry(),
+                            normalisers.computeIfAbsent(tenant.spellingCode(), _ -> tenant.normaliser()),
+                            reader);
         }
     }
 
@@ -71,25 +103,36 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
             if (call.parameters().isEmpty()) {
                 return ofTenants(MixedLookupRequest.parse(body, length));
             }
-            Tenant tenant = bench.tenants.known(call.tenant());
+            Known tenant = bench.known(call.tenant());
             if (tenant == null) {
                 return null;
             }
-            return route.isGet()
-                    ? ofOne(tenant)
-                    : ofMany(tenant, LookupRequest.parse(body, length, normaliser(tenant)));
+            return route.isGet() ? ofOne(tenant) : ofMany(tenant, LookupRequest.parse(body, length, tenant.normaliser));
         } catch (HttpError | MalformedJsonException | RequestTooLargeException refused) {
             return null;
         }
     }
 
-    private @Nullable Response ofOne(Tenant tenant) {
+    @Override
+    public CompletableFuture<@Nullable Response> answerLater() {
+        return Futures.attempt(() -> route.isGet() && !call.flag("members")
+                        ? route.handler().serve(call)
+                        : CompletableFuture.<Response>completedFuture(null))
+                .handle((response, thrown) -> thrown == null ? response : unlessPutOff(Api.errorOf(thrown)));
+    }
+
+    /** The usual path tries such a read again, and paces its refusal. */
+    private static @Nullable Response unlessPutOff(HttpError error) {
+        return error.status() == 429 ? null : error.toResponse();
+    }
+
+    private @Nullable Response ofOne(Known tenant) {
         long atLeast = call.atLeast();
         if (atLeast == IdentityService.LATEST || call.flag("members")) {
             return null;
         }
         byte[] text = call.requiredBytes("identifier");
-        Normaliser normaliser = normaliser(tenant);
+        Normaliser normaliser = tenant.normaliser;
         Flaw flaw = normaliser.normalise(text, 0, text.length);
         bench.batch.clear();
         if (flaw == null) {
@@ -100,7 +143,7 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
                 : null;
     }
 
-    private @Nullable Response ofMany(Tenant tenant, LookupRequest asked) {
+    private @Nullable Response ofMany(Known tenant, LookupRequest asked) {
         List<@Nullable Identifier> identifiers = asked.identifiers();
         if (asked.members() || identifiers.size() > LOOKUPS_MAX) {
             return null;
@@ -129,11 +172,11 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
         for (Map.Entry<String, IntArrayList> group : asked.placesByTenant().entrySet()) {
             String name = group.getKey();
             IntArrayList places = group.getValue();
-            Tenant tenant = Objects.requireNonNull(call.caller()).mayName(name) ? bench.tenants.known(name) : null;
+            Known tenant = Objects.requireNonNull(call.caller()).mayName(name) ? bench.known(name) : null;
             if (tenant == null) {
                 return null;
             }
-            Normaliser normaliser = normaliser(tenant);
+            Normaliser normaliser = tenant.normaliser;
             bench.batch.clear();
             for (int i = 0; i < places.size(); i++) {
                 if (lookups.get(places.getInt(i)).normaliseIn(normaliser)) {
@@ -148,23 +191,17 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
         return bench.rows.ofTenants(bench.answer);
     }
 
-    private boolean read(Tenant tenant, long atLeast) {
+    private boolean read(Known tenant, long atLeast) {
         if (atLeast == IdentityService.LATEST) {
             return false;
         }
         ReadFloors floors = bench.tenants.floors().of(call);
-        long floor = floors.floorOf(tenant.entry());
-        LocalOutcome outcome = bench.tenants
-                .service()
-                .resolveHere(tenant.entry(), tenant.spellingCode(), bench.batch, Math.max(atLeast, floor));
+        long floor = floors.floorOf(tenant.entry);
+        LocalOutcome outcome = tenant.reader.lookUp(bench.batch, Math.max(atLeast, floor));
         bench.metrics.triedLocally(outcome);
         if (outcome == LocalOutcome.ANSWERED && bench.batch.asOf() > floor) {
-            floors.raise(tenant.entry(), bench.batch.asOf());
+            floors.raise(tenant.entry, bench.batch.asOf());
         }
         return outcome == LocalOutcome.ANSWERED;
-    }
-
-    private Normaliser normaliser(Tenant tenant) {
-        return bench.normalisers.computeIfAbsent(tenant.spellingCode(), _ -> tenant.normaliser());
     }
 }

@@ -55,9 +55,12 @@ public interface Application {
 
         Rank rank();
 
-        /** A short, whole answer that is valid until the thread's next. Null sends the request on to {@link #admit}. */
+        /** A short, whole answer that is valid until the thread's next, or null if there is none at once. */
         @Nullable
         Response answer(byte[] body, int length);
+
+        /** For a request that has none at once. It never fails. Null sends the request on to {@link #admit}. */
+        CompletableFuture<@Nullable Response> answerLater();
     }
 
     /** What a request asks for. */

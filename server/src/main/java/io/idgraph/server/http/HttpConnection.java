@@ -274,7 +274,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             return false;
         }
         bodies.begin(head);
-        Request request = open(head, System.nanoTime()).request;
+        Request request = open(head, straight.headReadNanos()).request;
         attempt(() -> application.admit(request), this::moveToBestThread);
         return true;
     }

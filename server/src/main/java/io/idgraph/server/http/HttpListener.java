@@ -121,11 +121,13 @@ public final class HttpListener implements AutoCloseable {
 
     /** Probes do not count, here or below. */
     public int requestsInFlight() {
-        return budget.leaseCount();
+        return budget.leaseCount()
+                + threads.all().mapToInt(HttpWorker::waitingShortcuts).sum();
     }
 
     public long requestsEver() {
-        return budget.leasesEver() + threads.shortcuts();
+        return budget.leasesEver()
+                + threads.all().mapToLong(HttpWorker::shortcuts).sum();
     }
 
     public int connectionCount() {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 
 /**
  * Says which thread serves a request. Every connection starts on an HTTP thread. One that makes small lookups or writes
@@ -35,8 +36,11 @@ final class HttpThreads implements AutoCloseable {
     private final EventLoopGroup acceptor =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("accept"), Transport.BEST.ioHandlers());
 
-    private final EventLoopGroup lookups =
-            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("lookup"), Transport.BEST.ioHandlers());
+    private final PollPace pace = new PollPace(PacedSockets.CLOCK.nanoTime());
+    private final EventLoopGroup lookups = new MultiThreadIoEventLoopGroup(
+            1,
+            new DefaultThreadFactory("lookup"),
+            thread -> new PacedSockets(Transport.BEST.ioHandlers().newHandler(thread), pace));
 
     private final EventLoopGroup group;
     private final Map<EventExecutor, HttpWorker> workers = new HashMap<>();
@@ -48,9 +52,9 @@ final class HttpThreads implements AutoCloseable {
     HttpThreads(SystemLoop loop, HttpLimits limits) {
         int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, THREADS_MAX);
         group = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("http"), Transport.BEST.ioHandlers());
-        group.forEach(thread -> workers.put(thread, new HttpWorker((EventLoop) thread, loop, limits)));
-        onLoop = new HttpWorker(loop.eventLoop(), loop, limits);
-        forLookups = new HttpWorker(lookups.next(), loop, limits);
+        group.forEach(thread -> workers.put(thread, new HttpWorker((EventLoop) thread, loop, limits, null)));
+        onLoop = new HttpWorker(loop.eventLoop(), loop, limits, null);
+        forLookups = new HttpWorker(lookups.next(), loop, limits, pace);
         lookups.execute(TimeSlice::shorten);
         pulse = loop.eventLoop()
                 .scheduleWithFixedDelay(() -> loopSeenNanos = System.nanoTime(), 0, PULSE_MILLIS, MILLISECONDS);
@@ -76,10 +80,8 @@ final class HttpThreads implements AutoCloseable {
         return forLookups;
     }
 
-    long shortcuts() {
-        return onLoop.shortcuts()
-                + forLookups.shortcuts()
-                + workers.values().stream().mapToLong(HttpWorker::shortcuts).sum();
+    Stream<HttpWorker> all() {
+        return Stream.concat(Stream.of(onLoop, forLookups), workers.values().stream());
     }
 
     HttpWorker choose(HttpWorker current, RequestHead head, Application.Work work) {

@@ -11,7 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the connections of one thread share. One sweep checks all their deadlines, and its count serves as their clock.
@@ -19,6 +21,9 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class HttpWorker {
     private static final int SWEEPS_PER_STALL = 10;
+    /** They take no lease and no turn. So they must be too few to matter to a tenant's share, or to keep newcomers out. */
+    private static final int CONNECTIONS_PER_WAITING_SHORTCUT = 48;
+
     private static final long NANOS_PER_REFUSAL = 300_000;
 
     /** About 20 times what it takes to pass over one. */
@@ -32,15 +37,20 @@ final class HttpWorker {
     private final LoopBridge bridge;
     private final Set<HttpConnection> connections = new HashSet<>();
     private final FairQueue queue;
+    private final @Nullable PollPace pace;
     private final ByteWriter scratch = new ByteWriter();
     private final byte[] smallBody = new byte[RequestHead.SMALL_BODY_BYTES];
     private final AtomicLong shortcuts = new AtomicLong();
+    private final AtomicInteger waitingShortcuts = new AtomicInteger();
+    private final int waitingShortcutsMax;
     private final Queue<Runnable> flushes = new ArrayDeque<>();
     private final Runnable flushAll = this::flushAll;
     private long millis;
     private long refusalsDueAt = System.nanoTime();
 
-    HttpWorker(EventLoop thread, SystemLoop loop, HttpLimits limits) {
+    HttpWorker(EventLoop thread, SystemLoop loop, HttpLimits limits, @Nullable PollPace pace) {
+        this.pace = pace;
+        waitingShortcutsMax = limits.connections() / CONNECTIONS_PER_WAITING_SHORTCUT;
         this.thread = thread;
         bridge = new LoopBridge(thread, loop, thread.equals(loop.eventLoop()));
         // Netty polls the sockets before it next looks at its timers.
@@ -70,6 +80,30 @@ final class HttpWorker {
 
     void countShortcut() {
         shortcuts.setOpaque(shortcuts.getPlain() + 1);
+    }
+
+    boolean mayShortcutWait() {
+        return waitingShortcuts() < waitingShortcutsMax;
+    }
+
+    void countWaitingShortcuts(int change) {
+        waitingShortcuts.addAndGet(change);
+    }
+
+    /** Any thread. */
+    int waitingShortcuts() {
+        return waitingShortcuts.get();
+    }
+
+    boolean isForLookups() {
+        return pace != null;
+    }
+
+    /** For each run of answers that share a write. Lookups that have waited already are no reason for a pace. */
+    void countRun(HttpConnection connection) {
+        if (pace != null) {
+            pace.countRequest(connection);
+        }
     }
 
     /** The requests that it has answered without a lease. Any thread. */

@@ -1,10 +1,12 @@
 package io.idgraph.server.http;
 
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.server.http.Application.Shortcut;
 import io.idgraph.wire.ByteWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +28,18 @@ final class StraightPath {
     private final Connections.Seat seat;
     private final Deadline deadline;
     private final HeadReader heads = new HeadReader();
+    private final Runnable flushTask = this::flush;
 
     /** A head that has been read, and is neither answered nor passed on. */
     private @Nullable RequestHead held;
 
-    private long heldSinceNanos;
+    private long headReadNanos;
     private boolean isHeldDeclined;
+    private boolean awaitsBody;
+    private @Nullable CompletableFuture<@Nullable Response> laterAnswer;
     private boolean hasTurn;
+    private @Nullable ChannelFuture unflushed;
+    private @Nullable Shortcut answered;
     private int credit = CREDIT_PER_OTHER_REQUEST;
 
     StraightPath(
@@ -53,6 +60,11 @@ final class StraightPath {
         return credit > 0;
     }
 
+    /** When the last request's time began. What its body took to come does not count. */
+    long headReadNanos() {
+        return headReadNanos;
+    }
+
     boolean holdsHead() {
         return held != null;
     }
@@ -68,6 +80,9 @@ final class StraightPath {
      */
     @Nullable
     RequestHead next(ByteBuf input, HttpWorker worker) {
+        if (!flush()) {
+            return null;
+        }
         while (held != null || input.isReadable()) {
             long start = System.nanoTime();
             if (!hold(input, start)) {
@@ -78,11 +93,32 @@ final class StraightPath {
                 credit = Math.max(-CREDIT_MAX, credit - CREDIT_PER_OTHER_REQUEST);
                 return release();
             }
-            if (!hasBodyIn(input) || !answerInTurn(first, input, worker, start)) {
+            awaitsBody = !hasBodyIn(input);
+            if (awaitsBody || pausesForAnswer(first) || !answerInTurn(first, input, worker, start)) {
                 break;
             }
         }
         return null;
+    }
+
+    /** Afterwards the request gets a new shortcut, so a key that is revoked meanwhile gets no answer. */
+    private boolean pausesForAnswer(Shortcut shortcut) {
+        if (laterAnswer == null || laterAnswer.isDone()) {
+            return false;
+        }
+        connection.pause().chargeBacklogTo(shortcut.account(), shortcut.rank());
+        seat.setBusy(true);
+        InternalErrors.whenDone(laterAnswer, (_, _) -> {
+            seat.setBusy(false);
+            resumeWithTurn();
+        });
+        return true;
+    }
+
+    private void resumeWithTurn() {
+        hasTurn = true;
+        connection.done(true);
+        hasTurn = false;
     }
 
     /** Returns false if it has paused the connection. */
@@ -98,30 +134,51 @@ final class StraightPath {
             return isSent;
         }
         connection.pause().chargeBacklogTo(first.account(), first.rank());
-        queue.add(Exchange.lineOf(first.account(), first.rank(), Application.Work.LOOKUP), () -> {
-            hasTurn = true;
-            connection.done(true);
-            hasTurn = false;
-        });
+        queue.add(Exchange.lineOf(first.account(), first.rank(), Application.Work.LOOKUP), this::resumeWithTurn);
         return false;
     }
 
     private boolean answerRun(Shortcut first, ByteBuf input, HttpWorker worker) {
+        boolean isAtOnce = laterAnswer == null;
         ByteWriter answers = worker.scratch();
         for (Shortcut next = first; next != null; ) {
             long end = answer(next, input, worker, answers);
-            next = answers.size() < RUN_BYTES && holdIfSound(input, end) && hasBodyIn(input) ? shortcut() : null;
+            next = held == null && answers.size() < RUN_BYTES && holdIfSound(input, end) && hasBodyIn(input)
+                    ? shortcut()
+                    : null;
         }
         if (answers.size() == 0) {
             return true;
         }
+        if (isAtOnce) {
+            worker.countRun(connection);
+        }
         seat.claimFor(first.account());
         deadline.awaitRequest(worker.millis());
-        ChannelFuture sent = channel.writeAndFlush(ResponseWriter.copyOf(answers, channel));
+        answered = first;
+        unflushed = channel.write(ResponseWriter.copyOf(answers, channel));
+        if (held != null || input.isReadable() || !worker.isForLookups()) {
+            return flush();
+        }
+        // Answers that are sent in a row wake their client once.
+        worker.flushSoon(flushTask);
+        return true;
+    }
+
+    /** Returns false if it has paused the connection, until the client has taken the answers. */
+    private boolean flush() {
+        ChannelFuture sent = unflushed;
+        Shortcut last = answered;
+        unflushed = null;
+        answered = null;
+        if (sent == null || last == null) {
+            return true;
+        }
+        channel.flush();
         if (sent.isDone()) {
             return true;
         }
-        connection.pause().chargeBacklogTo(first.account(), first.rank());
+        connection.pause().chargeBacklogTo(last.account(), last.rank());
         connection.sending(RUN_BYTES, 0);
         sent.addListener(_ -> connection.done(sent.isSuccess()));
         return false;
@@ -131,10 +188,14 @@ final class StraightPath {
     private long answer(Shortcut shortcut, ByteBuf input, HttpWorker worker, ByteWriter answers) {
         Request request = shortcut.request();
         int length = (int) request.declaredLength();
-        byte[] body = worker.smallBody();
-        input.getBytes(input.readerIndex(), body, 0, length);
-        Response response = shortcut.answer(body, length);
+        Response response = laterAnswer == null ? begin(shortcut, input, worker) : null;
         long end = System.nanoTime();
+        if (laterAnswer != null) {
+            if (!laterAnswer.isDone()) {
+                return end;
+            }
+            response = laterAnswer.resultNow();
+        }
         if (response == null) {
             decline();
             return end;
@@ -143,17 +204,29 @@ final class StraightPath {
             connection.assumePipelining();
         }
         ResponseWriter.writeWhole(response, answers);
-        application.answered(request, response.status().code(), end - heldSinceNanos);
+        application.answered(request, response.status().code(), end - headReadNanos);
         worker.countShortcut();
         credit = Math.min(CREDIT_MAX, credit + 1);
         release();
         return end;
     }
 
+    private @Nullable Response begin(Shortcut shortcut, ByteBuf input, HttpWorker worker) {
+        int length = (int) shortcut.request().declaredLength();
+        input.getBytes(input.readerIndex(), worker.smallBody(), 0, length);
+        Response response = shortcut.answer(worker.smallBody(), length);
+        if (response == null && worker.mayShortcutWait()) {
+            worker.countWaitingShortcuts(1);
+            laterAnswer = shortcut.answerLater();
+            InternalErrors.whenDone(laterAnswer, (_, _) -> worker.countWaitingShortcuts(-1));
+        }
+        return response;
+    }
+
     private @Nullable Shortcut shortcut() {
         RequestHead head = held;
         return head != null && !isHeldDeclined && head.isPlain() && seat.mayKeepAlive() && !connection.isEnding()
-                ? application.shortcut(new Request(head, connection, channel, heldSinceNanos))
+                ? application.shortcut(new Request(head, connection, channel, headReadNanos))
                 : null;
     }
 
@@ -162,9 +235,12 @@ final class StraightPath {
     }
 
     private boolean hold(ByteBuf input, long now) {
+        if (held == null || awaitsBody) {
+            headReadNanos = now;
+            awaitsBody = false;
+        }
         if (held == null) {
             held = heads.read(input);
-            heldSinceNanos = now;
         }
         return held != null;
     }
@@ -185,6 +261,7 @@ final class StraightPath {
         RequestHead head = held;
         held = null;
         isHeldDeclined = false;
+        laterAnswer = null;
         return head;
     }
 }

@@ -16,6 +16,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LateAnswersTest {
     private static final String LOOKUP =
             StandInNode.request("GET", "/v1/tenants/t/resolve?identifier=login:a&timeout=50", "key", "");
+    private static final String BATCH =
+            StandInNode.request("POST", "/v1/tenants/t/resolve?timeout=50", "key", "{\"identifiers\":[\"login:a\"]}");
     private static final long STILL_MILLIS = 550;
 
     private volatile boolean hasMovedOn;
@@ -37,7 +39,7 @@ class LateAnswersTest {
         });
         try (RawClient connection = node.connect()) {
             while (!isOnLoop.get()) {
-                connection.send(LOOKUP).read();
+                connection.send(BATCH).read();
             }
             var stopped = new CompletableFuture<Void>();
             var sent = new CompletableFuture<Void>();
@@ -49,6 +51,22 @@ class LateAnswersTest {
             stopped.join();
 
             assertAnswersInTime(connection, () -> sent.complete(null));
+        }
+    }
+
+    @Test
+    void aConnectionThatMakesSingleLookupsDoes() throws IOException {
+        try (RawClient connection = node.connect()) {
+            for (int lookup = 0; lookup < 3; lookup++) {
+                connection.send(LOOKUP).read();
+            }
+            var answered = new CompletableFuture<Void>();
+            node.loop.execute(answered::join);
+            try {
+                assertThat(connection.send(LOOKUP).read().status()).isEqualTo(503);
+            } finally {
+                answered.complete(null);
+            }
         }
     }
 

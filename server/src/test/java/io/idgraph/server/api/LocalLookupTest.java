@@ -6,8 +6,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.LocalOutcome;
+import io.idgraph.cluster.api.LocalReader;
 import io.idgraph.graph.answer.Resolution;
-import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.RawClient;
@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The stand-in's tables are behind at one position, and answer at all others. */
 class LocalLookupTest {
     private static final long NOT_REACHED = 1_000;
-    private static final String ON_LOOKUP_THREAD = "resolveHere on lookup";
+    private static final String ON_LOOKUP_THREAD = "lookUp on lookup";
 
     private StandInNode node;
     private RawClient client;
@@ -35,10 +35,10 @@ class LocalLookupTest {
     void startWithAConnectionOnTheLookupThread() throws IOException {
         node = new StandInNode();
         node.knowKeysOfEachScope();
-        node.answer("resolveHere", arguments -> {
-            lastCall = "resolveHere on " + Thread.currentThread().getName();
-            ((LookupBatch) arguments[2]).setAsOf((long) arguments[3]);
-            return arguments[3].equals(NOT_REACHED) ? LocalOutcome.BEHIND : LocalOutcome.ANSWERED;
+        node.returns.put("localReader", (LocalReader) (batch, atLeast) -> {
+            lastCall = "lookUp on " + Thread.currentThread().getName();
+            batch.setAsOf(atLeast);
+            return atLeast == NOT_REACHED ? LocalOutcome.BEHIND : LocalOutcome.ANSWERED;
         });
         node.answer("resolve", arguments -> {
             lastCall = "resolve on " + Thread.currentThread().getName();
@@ -85,6 +85,12 @@ class LocalLookupTest {
 
     @Test
     void whatTheTablesLackGoesToTheLoopAndTheConnectionComesBack() throws IOException {
+        String batch = "{\"identifiers\":[\"login:a\"],\"at_least\":" + NOT_REACHED + "}";
+        assertThat(client.send(request("POST", "/v1/tenants/t/resolve", "resolve", batch))
+                        .read()
+                        .status())
+                .isEqualTo(200);
+        assertThat(lastCall).startsWith("resolve on protocol");
         assertAnsweredAsOf(client.send(lookup(NOT_REACHED)), NOT_REACHED);
         assertThat(lastCall).startsWith("resolve on protocol");
 
@@ -106,11 +112,59 @@ class LocalLookupTest {
     }
 
     @Test
+    void aKeyThatIsRevokedWhileItsLookupWaitsGetsNoAnswer() throws IOException {
+        var asked = new CompletableFuture<Void>();
+        var found = new CompletableFuture<Resolution>();
+        node.answer("resolve", _ -> {
+            asked.complete(null);
+            return found;
+        });
+        client.send(lookup(NOT_REACHED));
+        asked.join();
+        assertThat(node.listener.requestsInFlight()).isEqualTo(1);
+
+        revokeKeys();
+        node.loop.execute(() -> found.complete(new Resolution(NOT_REACHED, List.of())));
+
+        assertThat(client.read().status()).isEqualTo(401);
+    }
+
+    @Test
+    void aLookupThatWaitsKeepsItsTimeLimitAndItsPlaceInThePipeline() throws IOException {
+        node.answer("resolve", _ -> new CompletableFuture<>());
+
+        client.send(lookup(1)
+                + request("GET", "/v1/tenants/t/resolve?identifier=login:a&timeout=20", "resolve", "")
+                + lookup(2));
+
+        assertAnsweredAsOf(client, 1);
+        assertThat(client.read().status()).isEqualTo(503);
+        assertAnsweredAsOf(client, 2);
+    }
+
+    @Test
+    void aClientHearsOnceThatTheLogHasGoneBack() throws IOException {
+        assertAnsweredAsOf(client.send(lookup(NOT_REACHED)), NOT_REACHED);
+        node.answer("resolve", _ -> ServiceException.failed(Failure.POSITION_AHEAD, "beyond the end"));
+
+        assertThat(client.send(lookup(3)).read().status()).isEqualTo(409);
+        assertAnsweredAsOf(client.send(lookup(3)), 3);
+    }
+
+    @Test
     void aRevokedKeyFailsAtItsNextLookup() throws IOException {
-        node.answer("cachedKey", _ -> null);
-        node.answer("key", _ -> ServiceException.failed(Failure.NOT_FOUND, "no such key"));
+        revokeKeys();
 
         assertThat(client.send(lookup(0)).read().status()).isEqualTo(401);
+    }
+
+    @Test
+    void soDoesADeletedTenant() throws IOException {
+        node.answer("cachedTenant", _ -> null);
+        node.answer("tenant", _ -> ServiceException.failed(Failure.UNKNOWN_TENANT, "no such tenant"));
+        node.returns.put("tenantsVersion", 1L);
+
+        assertThat(client.send(lookup(0)).read().body()).contains("unknown_tenant");
     }
 
     @ParameterizedTest
@@ -172,6 +226,11 @@ class LocalLookupTest {
         }
         assertThat(client.readToEnd()).isEmpty();
         sent.join();
+    }
+
+    private void revokeKeys() {
+        node.answer("cachedKey", _ -> null);
+        node.answer("key", _ -> ServiceException.failed(Failure.NOT_FOUND, "no such key"));
     }
 
     private static String lookup(long atLeast) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
-import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyEntry;
@@ -41,8 +40,6 @@ final class StandInNode implements AutoCloseable {
             completedFuture(TENANT),
             "fixedSpelling",
             "",
-            "resolveHere",
-            LocalOutcome.ELSEWHERE,
             "tenantsVersion",
             0L,
             "upgradesOf",
