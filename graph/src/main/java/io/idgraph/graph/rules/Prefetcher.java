@@ -119,7 +119,7 @@ final class Prefetcher {
                 askForProfile(one, probes.value(i));
             }
         }
-        probes.loadRecordsAndRoom();
+        probes.loadRecords();
     }
 
     private void fetchPlacesOfNewRecords() {
@@ -146,7 +146,7 @@ final class Prefetcher {
                 askForPairs(one);
             }
         }
-        probes.loadRecordsAndRoom();
+        probes.loadRecords();
     }
 
     private void ask(int place, Table table, long key) {

@@ -25,8 +25,7 @@ final class Cells {
         void moved(long from, long to);
     }
 
-    /** Where the last record went that outgrew this size, as a guess for the next. */
-    Cells successor = this;
+    
 
     private final int cellBytes;
     private final Memory memory;
@@ -59,13 +58,8 @@ final class Cells {
         return (firstWord & ((1 << USE_BITS) - 1)) != 0;
     }
 
-    /** Loads the cell that {@link #take} will give. */
-    int prefetchNext() {
-        long cell = holes > 0 ? firstHole : lastBlock + usedInLastBlock;
-        return cell == 0
-                ? 0
-                : Prefetch.twoLines(cell) + Prefetch.twoLines(cell + Math.min(cellBytes / 2, Prefetch.REACH_BYTES / 2));
-    }
+    
+    
 
     long take() {
         if (holes > 0) {

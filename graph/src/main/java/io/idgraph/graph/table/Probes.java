@@ -74,23 +74,7 @@ public final class Probes {
         loadRests(found);
     }
 
-    /** The same for records that are about to be made or to grow. It also loads the cells that they are likely to take. */
-    public void loadRecordsAndRoom() {
-        var sizes = new @Nullable Cells[count];
-        loadRecords();
-        for (int i = 0; i < sizes.length; i++) {
-            sizes[i] = recordTables[i].likelyCells(values[i]);
-        }
-        for (int i = 0; i < sizes.length; i++) {
-            Cells present = sizes[i];
-            sizes[i] = present != null && values[i] > 0 ? present.successor : present;
-        }
-        int loaded = 0;
-        for (Cells next : sizes) {
-            loaded += next == null ? 0 : next.prefetchNext();
-        }
-        sum = loaded;
-    }
+        
 
     /** For hashes of record tables that {@link RecordTable#hasHints}. The value of one that has a hint is 0. */
     public void loadHinted(Hints hints) {

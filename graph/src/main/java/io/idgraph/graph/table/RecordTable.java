@@ -58,7 +58,7 @@ public final class RecordTable implements Records {
     private long recentKey = NO_KEY;
     private long recentValue;
 
-    private @Nullable Cells cellsOfNewest;
+    
     private long cellBytes;
     private long heapBytes;
 
@@ -166,13 +166,7 @@ public final class RecordTable implements Records {
         }
         long old = valueOf(key);
         Cells cells = cellsFor(recordBytes);
-        Cells before = old > ON_HEAP ? cellsAt(cellOf(old)) : null;
-        boolean fits = cells.equals(before);
-        if (before == null) {
-            cellsOfNewest = cells;
-        } else if (!fits) {
-            before.successor = cells;
-        }
+        boolean fits = old > ON_HEAP && cells.equals(cellsAt(cellOf(old)));
         long cell = fits ? old << ALIGNMENT_BITS : cells.take();
         lock.beforeWrite();
         Native.putLong(cell, key << LENGTH_BITS | IN_USE | length);
@@ -232,17 +226,12 @@ public final class RecordTable implements Records {
     /** See {@link Prefetch}. */
     public long prefetch(int depth) {
         return depth == 0
-                ? hintNumber + Prefetch.of(cellsOfNewest)
+                ? hintNumber + Prefetch.of(cellsBySize)
                 : slots.size() + cellsBySize.length + lock.prefetch();
     }
 
-    /** Those of the record with this slot's value, or for an absent one those that it is likely to get. */
-    @Nullable
-    Cells likelyCells(long slotValue) {
-        return slotValue > ON_HEAP
-                ? cellsBySize[Cells.sizeClassOf(HEADER_BYTES + lengthAt(cellOf(slotValue)))]
-                : cellsOfNewest;
-    }
+    
+    
 
     static long cellOf(long slotValue) {
         return slotValue << ALIGNMENT_BITS;
