@@ -88,7 +88,7 @@ final class CommandRunner {
     }
 
     long prefetch() {
-        return shard + Prefetch.of(outcomes);
+        return shard + Prefetch.of(histories) + Prefetch.of(outcomes);
     }
 
     /** Returns whether the look-ahead has taken all the jobs from this one on, and has room for more. */

@@ -36,46 +36,47 @@ final class MixedBatchRunner {
 
     /** Reads a batch in place. A later copy changes nothing, and gets the results of the first. */
     CompletableFuture<byte[]> accept(ByteReader in, long logFreshAt) {
-        RequestId id = RequestId.read(in);
-        int count = in.count();
-        var replicas = new @Nullable TenantReplica[count];
-        int[] starts = new int[count];
-        int[] ends = new int[count];
-        for (int i = 0; i < count; i++) {
-            int tenant = in.smallVarint();
-            if (in.bool()) {
-                replicas[i] = tenants.apply(tenant);
-                starts[i] = in.position();
-                in.skip(in.count());
-                ends[i] = in.position();
-            }
-        }
-        beat.countWrites(count);
-        if (ledger.saved(id) != 0) {
-            return resultsOfEarlierCopy(id);
-        }
-        ledger.file(id, 1, null);
-        prefetchQueues(replicas);
-        var batch = new Batch(id, count);
-        running.put(id, batch.results);
-        for (int i = 0; i < count; i++) {
-            TenantReplica tenant = replicas[i];
-            if (tenant != null) {
-                var command = Command.of(Command.Kind.EVENTS, tenant.ref(), in.array(), starts[i], ends[i] - starts[i]);
-                tenant.accept(batch.new Part(i, command, logFreshAt));
-            }
-        }
-        batch.countDown();
-        return batch.results;
-    }
+RequestId id = RequestId.read(in);
+var parts = new Parts(in);
+beat.countWrites(parts.tenants.length);
+if (ledger.saved(id) != 0) {
+return resultsOfEarlierCopy(id);
+}
+ledger.file(id, 1, null);
+var batch = new Batch(id, parts.tenants.length);
+running.put(id, batch.results);
+handOut(parts, batch, logFreshAt);
+batch.countDown();
+return batch.results;
+}
 
-    private void prefetchQueues(@Nullable TenantReplica[] replicas) {
-        long loaded = 0;
-        for (TenantReplica tenant : replicas) {
-            loaded += tenant == null ? 0 : tenant.prefetchQueue();
-        }
-        prefetched = loaded;
-    }
+    private void handOut(Parts parts, Batch batch, long logFreshAt) {
+@Nullable TenantReplica[] replicas = find(parts.tenants);
+for (int i = 0; i < replicas.length; i++) {
+TenantReplica tenant = replicas[i];
+if (tenant != null && parts.lengths[i] > 0) {
+var command = Command.of(Command.Kind.EVENTS, tenant.ref(), parts.entry, parts.starts[i], parts.lengths[i]);
+tenant.accept(batch.new Part(i, command, logFreshAt));
+}
+}
+}
+
+/** In loops of its own, so that the cache misses overlap. */
+private @Nullable TenantReplica[] find(int[] ids) {
+var replicas = new @Nullable TenantReplica[ids.length];
+for (int i = 0; i < ids.length; i++) {
+replicas[i] = tenants.apply(ids[i]);
+}
+long loaded = 0;
+for (TenantReplica tenant : replicas) {
+loaded += tenant == null ? 0 : tenant.prefetch(0);
+}
+for (TenantReplica tenant : replicas) {
+loaded += tenant == null ? 0 : tenant.prefetchQueue();
+}
+prefetched = loaded;
+return replicas;
+}
 
     void stopSavingResults() {
         ledger.stopSavingResults();
@@ -98,7 +99,30 @@ final class MixedBatchRunner {
                 id, ServiceException.failed(Failure.CONFLICT, "the events may be saved, but their results were lost"));
     }
 
-    /** Its parts may end in any order, since some wait behind their tenants' other work. */
+    /** Where each part's events lie in the entry. One that the leader declined has no length. */
+private static final class Parts {
+final byte[] entry;
+final int[] tenants;
+final int[] starts;
+final int[] lengths;
+
+Parts(ByteReader in) {
+entry = in.array();
+tenants = new int[in.count()];
+starts = new int[tenants.length];
+lengths = new int[tenants.length];
+for (int i = 0; i < tenants.length; i++) {
+tenants[i] = in.smallVarint();
+if (in.bool()) {
+starts[i] = in.position();
+in.skip(in.count());
+lengths[i] = in.position() - starts[i];
+}
+}
+}
+}
+
+/** Its parts may end in any order, since some wait behind their tenants' other work. */
     private final class Batch {
         final CompletableFuture<byte[]> results = new CompletableFuture<>();
 

@@ -260,13 +260,13 @@ public final class TenantReplica extends WorkScheduler.Worker {
 
     /** Loads what {@link #accept} goes through. */
     long prefetchQueue() {
-        return jobs.prefetch(0) + uncountedWork + Prefetch.of(news);
+        return jobs.prefetch(0);
     }
 
     @Override
     long prefetch(int depth) {
         return switch (depth) {
-            case 0 -> uncountedWork + Prefetch.of(news);
+            case 0 -> uncountedWork + Prefetch.of(ref) + Prefetch.of(runner) + Prefetch.of(news);
             case 1 ->
                 jobs.prefetch(0)
                         + runner.prefetch()

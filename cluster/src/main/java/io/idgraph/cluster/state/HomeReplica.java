@@ -113,7 +113,7 @@ public final class HomeReplica {
     /** What every batch of events goes through. See {@link Prefetch}. */
     public long prefetch(int depth) {
         return depth == 0
-                ? unearnedPositions + Prefetch.of(shift)
+                ? unearnedPositions + Prefetch.of(idGap) + Prefetch.of(shift)
                 : rules.prefetch(depth - 1) + chain.prefetch() + idGap.prefetch();
     }
 

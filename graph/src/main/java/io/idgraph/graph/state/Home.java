@@ -126,7 +126,7 @@ public final class Home implements AutoCloseable {
     /** Loads what every event reads. See {@link Prefetch}. */
     public long prefetch(int depth) {
         return depth == 0
-                ? pairsUsed + Prefetch.of(paused) + Prefetch.of(edition)
+                ? pairsUsed + Prefetch.of(paused) + Prefetch.of(lookupCoverage) + Prefetch.of(edition)
                 : counters.position + counters.highestBar + counters.comingHandle(0);
     }
 

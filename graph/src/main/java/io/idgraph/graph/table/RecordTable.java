@@ -226,7 +226,7 @@ public final class RecordTable implements Records {
     /** See {@link Prefetch}. */
     public long prefetch(int depth) {
         return depth == 0
-                ? hintNumber + Prefetch.of(cellsBySize)
+                ? hintNumber + Prefetch.of(memory) + Prefetch.of(cellsBySize)
                 : slots.size() + cellsBySize.length + lock.prefetch();
     }
 
