@@ -96,6 +96,7 @@ public final class EventBatch {
     }
 
     /** Whether the two lie in the same place. */
+    @SuppressWarnings("ReferenceEquality")
     public boolean isSameAs(EventBatch other) {
         return bytes == other.bytes && offset == other.offset && length == other.length;
     }
