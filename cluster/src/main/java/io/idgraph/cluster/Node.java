@@ -60,6 +60,7 @@ import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
 import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import java.io.IOException;
 import java.util.List;
@@ -71,7 +72,7 @@ import java.util.function.Supplier;
 public final class Node {
     private final Control control;
     private final ReplicaHost replicas;
-    private final Memory memory = new Memory();
+    private final Memory memory;
     private final Shards shards;
     private final Capacity capacity;
     private final EpochCounts epochCounts = new EpochCounts();
@@ -85,6 +86,10 @@ public final class Node {
         Loop loop = platform.loop();
         platform.beat().start(settings.beat());
         var calls = new Calls(platform);
+        memory = new Memory(task -> Futures.detach(platform.disk().offLoop(() -> {
+            task.run();
+            return true;
+        })));
         var scratch = new ScratchFile(platform.disk());
         var scheduler =
                 new WorkScheduler(loop, scratch, memory, settings.shards().workPerTurn());

@@ -36,47 +36,48 @@ final class MixedBatchRunner {
 
     /** Reads a batch in place. A later copy changes nothing, and gets the results of the first. */
     CompletableFuture<byte[]> accept(ByteReader in, long logFreshAt) {
-RequestId id = RequestId.read(in);
-var parts = new Parts(in);
-beat.countWrites(parts.tenants.length);
-if (ledger.saved(id) != 0) {
-return resultsOfEarlierCopy(id);
-}
-ledger.file(id, 1, null);
-var batch = new Batch(id, parts.tenants.length);
-running.put(id, batch.results);
-handOut(parts, batch, logFreshAt);
-batch.countDown();
-return batch.results;
-}
+        RequestId id = RequestId.read(in);
+        var parts = new Parts(in);
+        beat.countWrites(parts.tenants.length);
+        if (ledger.saved(id) != 0) {
+            return resultsOfEarlierCopy(id);
+        }
+        ledger.file(id, 1, null);
+        var batch = new Batch(id, parts.tenants.length);
+        running.put(id, batch.results);
+        handOut(parts, batch, logFreshAt);
+        batch.countDown();
+        return batch.results;
+    }
 
     private void handOut(Parts parts, Batch batch, long logFreshAt) {
-@Nullable TenantReplica[] replicas = find(parts.tenants);
-for (int i = 0; i < replicas.length; i++) {
-TenantReplica tenant = replicas[i];
-if (tenant != null && parts.lengths[i] > 0) {
-var command = Command.of(Command.Kind.EVENTS, tenant.ref(), parts.entry, parts.starts[i], parts.lengths[i]);
-tenant.accept(batch.new Part(i, command, logFreshAt));
-}
-}
-}
+        @Nullable TenantReplica[] replicas = find(parts.tenants);
+        for (int i = 0; i < replicas.length; i++) {
+            TenantReplica tenant = replicas[i];
+            if (tenant != null && parts.lengths[i] > 0) {
+                var command =
+                        Command.of(Command.Kind.EVENTS, tenant.ref(), parts.entry, parts.starts[i], parts.lengths[i]);
+                tenant.accept(batch.new Part(i, command, logFreshAt));
+            }
+        }
+    }
 
-/** In loops of its own, so that the cache misses overlap. */
-private @Nullable TenantReplica[] find(int[] ids) {
-var replicas = new @Nullable TenantReplica[ids.length];
-for (int i = 0; i < ids.length; i++) {
-replicas[i] = tenants.apply(ids[i]);
-}
-long loaded = 0;
-for (TenantReplica tenant : replicas) {
-loaded += tenant == null ? 0 : tenant.prefetch(0);
-}
-for (TenantReplica tenant : replicas) {
-loaded += tenant == null ? 0 : tenant.prefetchQueue();
-}
-prefetched = loaded;
-return replicas;
-}
+    /** In loops of its own, so that the cache misses overlap. */
+    private @Nullable TenantReplica[] find(int[] ids) {
+        var replicas = new @Nullable TenantReplica[ids.length];
+        for (int i = 0; i < ids.length; i++) {
+            replicas[i] = tenants.apply(ids[i]);
+        }
+        long loaded = 0;
+        for (TenantReplica tenant : replicas) {
+            loaded += tenant == null ? 0 : tenant.prefetch(0);
+        }
+        for (TenantReplica tenant : replicas) {
+            loaded += tenant == null ? 0 : tenant.prefetchQueue();
+        }
+        prefetched = loaded;
+        return replicas;
+    }
 
     void stopSavingResults() {
         ledger.stopSavingResults();
@@ -100,29 +101,29 @@ return replicas;
     }
 
     /** Where each part's events lie in the entry. One that the leader declined has no length. */
-private static final class Parts {
-final byte[] entry;
-final int[] tenants;
-final int[] starts;
-final int[] lengths;
+    private static final class Parts {
+        final byte[] entry;
+        final int[] tenants;
+        final int[] starts;
+        final int[] lengths;
 
-Parts(ByteReader in) {
-entry = in.array();
-tenants = new int[in.count()];
-starts = new int[tenants.length];
-lengths = new int[tenants.length];
-for (int i = 0; i < tenants.length; i++) {
-tenants[i] = in.smallVarint();
-if (in.bool()) {
-starts[i] = in.position();
-in.skip(in.count());
-lengths[i] = in.position() - starts[i];
-}
-}
-}
-}
+        Parts(ByteReader in) {
+            entry = in.array();
+            tenants = new int[in.count()];
+            starts = new int[tenants.length];
+            lengths = new int[tenants.length];
+            for (int i = 0; i < tenants.length; i++) {
+                tenants[i] = in.smallVarint();
+                if (in.bool()) {
+                    starts[i] = in.position();
+                    in.skip(in.count());
+                    lengths[i] = in.position() - starts[i];
+                }
+            }
+        }
+    }
 
-/** Its parts may end in any order, since some wait behind their tenants' other work. */
+    /** Its parts may end in any order, since some wait behind their tenants' other work. */
     private final class Batch {
         final CompletableFuture<byte[]> results = new CompletableFuture<>();
 

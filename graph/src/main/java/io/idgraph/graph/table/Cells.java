@@ -25,8 +25,6 @@ final class Cells {
         void moved(long from, long to);
     }
 
-    
-
     private final int cellBytes;
     private final Memory memory;
     private final IntConsumer onResize;
@@ -57,9 +55,6 @@ final class Cells {
     static boolean isInUse(long firstWord) {
         return (firstWord & ((1 << USE_BITS) - 1)) != 0;
     }
-
-    
-    
 
     long take() {
         if (holes > 0) {

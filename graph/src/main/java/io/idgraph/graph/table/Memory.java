@@ -1,8 +1,8 @@
 package io.idgraph.graph.table;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.lang.ref.Cleaner;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -19,12 +19,8 @@ public final class Memory {
 
     static final int PAGE_BITS = Integer.numberOfTrailingZeros(PAGE_BYTES);
 
-    private static final int FIRST_CHUNK_BYTES = 64 << 10;
-    private static final int LARGEST_CHUNK_BYTES = 64 << 20;
     /** Well below the half of the heap at which writes are refused. */
     private static final int SPARE_BELOW_ONE_IN = 4;
-
-    private static final Cleaner CLEANER = Cleaner.create();
 
     final Prefetch prefetch = new Prefetch();
 
@@ -34,20 +30,28 @@ public final class Memory {
     private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
     private final Hints hints = new Hints(this);
     private final long spareBelowBytes;
-    private long nextPage;
-    private long chunkEnd;
-    private int nextChunkBytes = FIRST_CHUNK_BYTES;
+    private final FreshPages fresh;
     private long usedBytes;
     private long heapBytes;
     private long heapWrites;
     private final AtomicLong pooledBytes = new AtomicLong();
 
     public Memory() {
-        this(Runtime.getRuntime().maxMemory() / SPARE_BELOW_ONE_IN);
+        this(_ -> {});
+    }
+
+    /** @param background gets tasks that only spare this thread a wait. It may run them late, or never */
+    public Memory(Executor background) {
+        this(Runtime.getRuntime().maxMemory() / SPARE_BELOW_ONE_IN, background);
     }
 
     /** @param spareBelowBytes up to which {@link #heapBytes} there is heap to spare */
     public Memory(long spareBelowBytes) {
+        this(spareBelowBytes, _ -> {});
+    }
+
+    private Memory(long spareBelowBytes, Executor background) {
+        fresh = new FreshPages(background);
         this.spareBelowBytes = spareBelowBytes;
         Arrays.setAll(freeBlocks, _ -> new LongArrayList());
     }
@@ -123,15 +127,7 @@ public final class Memory {
     }
 
     private long newPage() {
-        if (nextPage + PAGE_BYTES + Prefetch.REACH_BYTES > chunkEnd) {
-            long chunk = Native.allocate(nextChunkBytes);
-            CLEANER.register(this, () -> Native.free(chunk));
-            nextPage = chunk;
-            chunkEnd = chunk + nextChunkBytes;
-            nextChunkBytes = Math.min(nextChunkBytes * 2, LARGEST_CHUNK_BYTES);
-        }
         pooledBytes.addAndGet(PAGE_BYTES);
-        nextPage += PAGE_BYTES;
-        return nextPage - PAGE_BYTES;
+        return fresh.take();
     }
 }

@@ -24,6 +24,7 @@ final class Native {
     static final int CACHE_LINE_BYTES = 64;
 
     private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_POPULATE_WRITE = 23;
     private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
     private static final MethodHandle ALIGNED_ALLOC =
             function("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
@@ -44,6 +45,11 @@ final class Native {
             call(MADVISE, address, bytes, MADV_HUGEPAGE); // Only advice: a system without huge pages declines it.
         }
         return address;
+    }
+
+    /** Changes no byte, so another thread may be using them. Linux before 5.14 declines. */
+    static void makeResident(long address, long bytes) {
+        call(MADVISE, address, bytes, MADV_POPULATE_WRITE);
     }
 
     static void free(long address) {

@@ -1,7 +1,6 @@
 package io.idgraph.graph.table;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up many keys at once, each in a table of its own, and leaves what they lead to in the processor's cache. Each
@@ -73,8 +72,6 @@ public final class Probes {
         loadStarts(cells, found);
         loadRests(found);
     }
-
-        
 
     /** For hashes of record tables that {@link RecordTable#hasHints}. The value of one that has a hint is 0. */
     public void loadHinted(Hints hints) {

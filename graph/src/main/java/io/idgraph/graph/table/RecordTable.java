@@ -58,7 +58,6 @@ public final class RecordTable implements Records {
     private long recentKey = NO_KEY;
     private long recentValue;
 
-    
     private long cellBytes;
     private long heapBytes;
 
@@ -229,9 +228,6 @@ public final class RecordTable implements Records {
                 ? hintNumber + Prefetch.of(memory) + Prefetch.of(cellsBySize)
                 : slots.size() + cellsBySize.length + lock.prefetch();
     }
-
-    
-    
 
     static long cellOf(long slotValue) {
         return slotValue << ALIGNMENT_BITS;
