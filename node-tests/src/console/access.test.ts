@@ -46,7 +46,7 @@ test("the list of tenants comes back after an outage, and gains new tenants", as
   await tab.sees("The tenants could not be listed");
   await tab.page.unroute("**/v1/tenants");
   await tab.sees("Busiest hubs");
-  await tab.navigate(() => tab.page.getByLabel("Tenant").selectOption("listed-2"));
+  await tab.navigate(() => tab.page.getByLabel("Tenant", { exact: true }).selectOption("listed-2"));
 });
 
 test("Refresh lists a tenant that was made since signing in", async (context) => {
@@ -55,7 +55,7 @@ test("Refresh lists a tenant that was made since signing in", async (context) =>
   await tab.sees("Busiest hubs");
   await cluster.newTenant("late");
   await tab.page.getByRole("button", { name: "Refresh" }).click();
-  await tab.navigate(() => tab.page.getByLabel("Tenant").selectOption("late"));
+  await tab.navigate(() => tab.page.getByLabel("Tenant", { exact: true }).selectOption("late"));
 });
 
 test("an action with a revoked key does not advise sending it again", async (context) => {

@@ -432,8 +432,8 @@ test("the cluster's admin picks a tenant, and sees nodes pause and go down", asy
   const { tenant } = await cluster.newTenant("zoo");
   await cluster.call(0, "POST", `${tenant}/events`, [{ ts: 1, identifiers: ["login:keeper"] }]);
   const tab = await Tab.signIn(context, browser, cluster.url(0), await cluster.adminKey());
-  await tab.page.getByLabel("Tenant").focus();
-  await tab.navigate(() => tab.page.getByLabel("Tenant").selectOption("zoo"));
+  await tab.page.getByLabel("Tenant", { exact: true }).focus();
+  await tab.navigate(() => tab.page.getByLabel("Tenant", { exact: true }).selectOption("zoo"));
   assert.equal(await tab.page.evaluate(() => document.activeElement?.ariaLabel), "Tenant");
   await tab.lookUp("login:keeper");
   assert.deepEqual(await tab.drawn(), ["login:keeper"]);
