@@ -33,6 +33,9 @@ public final class WorkScheduler {
     private static final long TURN_NANOS = 200_000;
     private static final int BUDGET_CUT_MAX = 8;
 
+    /** As long as a round of the loop's other tasks, so that many tenants' epochs get half of a saturated loop. */
+    private static final int UNFINISHED_TURNS_AT_ONCE = 5;
+
     private static final int ROW_MAX = 32;
     private static final int PREFETCH_DEPTHS = 5;
 
@@ -62,8 +65,8 @@ public final class WorkScheduler {
         this.loop = loop;
         this.workPerTurn = workPerTurn;
         budget = workPerTurn;
-        arrived = new Line(loop);
-        unfinished = new Line(task -> loop.schedule(0, task));
+        arrived = new Line(loop, 1);
+        unfinished = new Line(task -> loop.schedule(0, task), UNFINISHED_TURNS_AT_ONCE);
     }
 
     LookAhead lookAhead() {
@@ -201,9 +204,11 @@ public final class WorkScheduler {
         int prefetched;
 
         private final Executor turns;
-        private boolean scheduled;
+        private final int scheduledMax;
+        private int scheduled;
 
-        Line(Executor turns) {
+        Line(Executor turns, int scheduledMax) {
+            this.scheduledMax = scheduledMax;
             this.turns = turns;
         }
 
@@ -222,8 +227,8 @@ public final class WorkScheduler {
         }
 
         private void schedule() {
-            if (!scheduled && !workers.isEmpty()) {
-                scheduled = true;
+            while (scheduled < Math.min(scheduledMax, workers.size())) {
+                scheduled++;
                 turns.execute(this::takeTurnOnceWritten);
             }
         }
@@ -235,7 +240,7 @@ public final class WorkScheduler {
                 return;
             }
             takeTurn();
-            scheduled = false;
+            scheduled--;
             schedule();
         }
     }

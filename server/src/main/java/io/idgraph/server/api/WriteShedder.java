@@ -43,7 +43,9 @@ final class WriteShedder {
     /** Throws a 429 if the body is not even worth reading. */
     void checkHead(Call call) {
         if (isJudgedByHead(call) && call.caller() != null) {
+            call.request().setPatienceMillis(call.timeoutMillis() / 2);
             requireRoomToWait(call);
+            call.request().setPatienceMillis(0);
         }
     }
 

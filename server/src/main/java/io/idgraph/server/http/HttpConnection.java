@@ -446,7 +446,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         open.request.letGoOfBody();
         application.answered(open.request, response.status().code(), System.nanoTime() - open.startNanos);
         int status = response.status().code();
-        long delay = status == 429 || status == 413 ? worker.refusalDelayNanos(open.request.declaredLength()) : 0;
+        long delay = status == 429 || status == 413 ? worker.refusalDelayNanos(open.request) : 0;
         if (status == 429 && !hasAnswered) {
             delay = Math.max(delay, FIRST_REFUSAL_DELAY_NANOS);
         }

@@ -115,12 +115,15 @@ final class HttpWorker {
      * How long a 413 or 429 is held back. A few go at once, but clients that ignore {@code Retry-After} must not fill the
      * thread with their refusals, or with the bodies that it has to pass over.
      */
-    long refusalDelayNanos(long bodyBytes) {
+    long refusalDelayNanos(Request request) {
+        long bodyBytes = request.declaredLength();
         long now = System.nanoTime();
         long delay = Math.clamp(refusalsDueAt - now, -REFUSAL_CREDIT_NANOS, REFUSAL_DELAY_NANOS_MAX);
         refusalsDueAt =
                 now + delay + NANOS_PER_REFUSAL + NANOS_PER_REFUSED_BYTE * Math.min(bodyBytes, REFUSED_BYTES_MAX);
-        return delay;
+        return delay < REFUSAL_DELAY_NANOS_MAX
+                ? delay
+                : Math.max(delay, MILLISECONDS.toNanos(request.patienceMillis()));
     }
 
     /** Answers that are sent in a row wake a client once, and their requests are served from warm caches. */

@@ -22,6 +22,7 @@ public final class Request {
     private final Channel channel;
     private long waitingSinceNanos;
     private long unseenMillis;
+    private long patienceMillis;
     private @Nullable Parameters parameters;
     private @Nullable RequestBody body;
     private @Nullable IntConsumer answerListener;
@@ -175,6 +176,15 @@ public final class Request {
     /** For how long the node's loop has not been seen to run. Below a tenth of a second it means nothing. */
     public long loopStillMillis() {
         return connection.loopStillMillis();
+    }
+
+    /** Lets a refusal be held back for this long, should the thread be swamped with them. */
+    public void setPatienceMillis(long millis) {
+        patienceMillis = millis;
+    }
+
+    long patienceMillis() {
+        return patienceMillis;
     }
 
     public HttpLimits limits() {
