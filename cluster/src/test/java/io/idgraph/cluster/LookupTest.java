@@ -108,6 +108,27 @@ class LookupTest {
     }
 
     @Test
+    void noAnswerNamesAPositionThatOtherSlicesAreStillGetting() {
+        TenantEntry tenant = cluster.put("shop", 4);
+        long before = linkPeople(tenant);
+        cluster.world.runFor(10_000);
+        warmUp(tenant);
+
+        long position = cluster.write("n0", tenant, link(2, "login:1", "cookie:new")).position(0);
+        cluster.world.runFor(100);
+
+        Resolution prior = lookUp("n1", tenant, "login:1", before).resultNow();
+        assertThat(prior.asOf()).isLessThan(position);
+        assertThat(prior.profiles().getFirst().size()).isEqualTo(2);
+        assertThat(lookUp("n1", tenant, "cookie:new", before).resultNow().profiles()).containsOnlyNulls();
+        Resolution newest = lookUp("n1", tenant, "login:1", position).resultNow();
+        assertThat(newest.profiles().getFirst().size()).isEqualTo(3);
+
+        cluster.world.runFor(250);
+        assertThat(lookUp("n1", tenant, "cookie:new", before).resultNow()).isEqualTo(newest);
+    }
+
+    @Test
     void oneMessageRenewsAllOfANodesTenantsAndUnreadOnesCostNone() {
         List<TenantEntry> tenants =
                 IntStream.range(0, 5).mapToObj(n -> cluster.put("shop" + n, 4)).toList();

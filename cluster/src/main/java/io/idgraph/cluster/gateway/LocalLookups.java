@@ -72,6 +72,17 @@ final class LocalLookups {
      * lack of an entry from the start, unless the tenant removes identifiers. The answer is for the first position they share.
      */
     LocalOutcome inSlices(LookupBatch batch, ReadPoint point) {
+        return inSlicesAt(batch, point, Long.MAX_VALUE);
+    }
+
+    /** The same, but without the newest write sets where the lookup can do without them. */
+    LocalOutcome inPriorSlices(LookupBatch batch, ReadPoint point, long nowMillis) {
+        LocalOutcome outcome = inSlicesAt(batch, point, nowMillis);
+        // One slice may have shown an epoch that another still leaves out.
+        return outcome == LocalOutcome.ANSWERED || batch.count() == 1 ? outcome : inSlices(batch, point);
+    }
+
+    private LocalOutcome inSlicesAt(LookupBatch batch, ReadPoint point, long nowMillis) {
         View view = point.view();
         if (!point.publication().hasLookupTable()) {
             return LocalOutcome.ELSEWHERE;
@@ -87,19 +98,33 @@ final class LocalLookups {
                     || !slice.epochs().holdsAllItHadAt(view.epoch())) {
                 return LocalOutcome.ELSEWHERE;
             }
-            if (!slice.epochs().has(view.epochOf(shard))) {
+            long epoch = view.epochOf(shard);
+            if (!slice.epochs().has(epoch)) {
                 return LocalOutcome.BEHIND;
             }
             long exactAt = Math.max(view.position(), slice.position());
             reach = Math.min(reach, exactAt);
             Result result = batch.findInLookupTable(place, key, slice.records(), slice.stamp(), ids);
-            switch (result) {
-                case FOUND -> asOf = Math.max(asOf, batch.version(place));
-                case ABSENT -> asOf = Math.max(asOf, point.publication().mayRemove() ? exactAt : 0);
-                case CHANGED, ON_HEAP -> {
-                    return missed(result);
+            for (int i = 0; startOf(result, batch, place, point, exactAt) > asOf && i < slice.priors().size(); i++) {
+                ReadWindow.Prior prior = slice.priors().get(i);
+                long priorExactAt = Math.max(view.position(), prior.position());
+                if (prior.shownUntil() <= nowMillis || priorExactAt < asOf || !prior.epochs().has(epoch)) {
+                    break;
+                }
+                exactAt = priorExactAt;
+                int overwritten = prior.entries().indexOf(key.key());
+                if (overwritten >= 0) {
+                    result = batch.takeEntry(place, prior.entries().entry(overwritten, key.name()), ids);
+                }
+                // An identifier that came and went within an epoch has overwritten nothing.
+                if (overwritten >= 0 || result == Result.ABSENT) {
+                    reach = Math.min(reach, exactAt);
                 }
             }
+            if (result != Result.FOUND && result != Result.ABSENT) {
+                return missed(result);
+            }
+            asOf = Math.max(asOf, startOf(result, batch, place, point, exactAt));
         }
         batch.setAsOf(asOf);
         return asOf <= reach ? LocalOutcome.ANSWERED : LocalOutcome.BEHIND;
@@ -156,6 +181,15 @@ final class LocalLookups {
         Shard shard = shards.replicaIfAny(shardId);
         TenantReplica tenant = shard == null ? null : shard.tenant(tenantId);
         return tenant == null ? null : tenant.openWindow();
+    }
+
+    /** From which position on the result is true. */
+    private static long startOf(Result result, LookupBatch batch, int place, ReadPoint point, long exactAt) {
+        return switch (result) {
+            case FOUND -> batch.version(place);
+            case ABSENT -> point.publication().mayRemove() ? exactAt : 0;
+            case CHANGED, ON_HEAP -> 0;
+        };
     }
 
     private static LocalOutcome missed(Result result) {

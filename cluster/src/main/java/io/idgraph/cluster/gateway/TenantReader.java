@@ -87,7 +87,7 @@ final class TenantReader {
         if (atLeast == IdentityService.LATEST) {
             return views.furthest() == null ? lookUpWhole(identifiers, deadline) : lookUpSpread(identifiers, deadline);
         }
-        return hereOrElse(lookUpOnLoop(identifiers, atLeast), identifiers, query -> read(query, atLeast, deadline));
+        return lookUpOnLoop(identifiers, atLeast, deadline);
     }
 
     <R> CompletableFuture<R> read(Query<R> query, long atLeast, long deadline) {
@@ -121,7 +121,7 @@ final class TenantReader {
     }
 
     /** The first try sees just what another thread would. */
-    private @Nullable Resolution lookUpOnLoop(List<Identifier> identifiers, long atLeast) {
+    private CompletableFuture<Resolution> lookUpOnLoop(List<Identifier> identifiers, long atLeast, long deadline) {
         keepWindowsOpen();
         keepProofsComing();
         LookupBatch batch = context.loopsBatch().fill(identifiers);
@@ -130,10 +130,15 @@ final class TenantReader {
             openWindows();
             outcome = throughWindows(batch, atLeast);
         }
-        if (outcome == LocalOutcome.LARGE_PROFILE && views.furthest() == null) {
-            return local.withHeap(router.lastKnown(tenant).shard(), identifiers);
+        if (outcome == LocalOutcome.ANSWERED) {
+            return CompletableFuture.completedFuture(batch.toResolution());
         }
-        return outcome == LocalOutcome.ANSWERED ? batch.toResolution() : null;
+        Resolution onHeap = outcome == LocalOutcome.LARGE_PROFILE && views.furthest() == null
+                ? local.withHeap(router.lastKnown(tenant).shard(), identifiers)
+                : null;
+        // The first try would only ask the slice that has just proved to be behind.
+        int tries = outcome == LocalOutcome.BEHIND ? 2 : 1;
+        return hereOrElse(onHeap, identifiers, query -> attempt(query, atLeast, deadline, tries));
     }
 
     private @Nullable Resolution lookUpAt(Publication publication, List<Identifier> identifiers) {
@@ -148,11 +153,12 @@ final class TenantReader {
     }
 
     private LocalOutcome throughWindows(LookupBatch batch, long atLeast) {
+        long now = loop.millis();
         if (views.furthest() == null) {
-            return local.inHome(batch, atLeast, loop.millis());
+            return local.inHome(batch, atLeast, now);
         }
-        ReadPoint point = views.pointFor(atLeast, loop.millis());
-        return point == null ? LocalOutcome.ELSEWHERE : local.inSlices(batch, point);
+        ReadPoint point = views.pointFor(atLeast, now);
+        return point == null ? LocalOutcome.ELSEWHERE : local.inPriorSlices(batch, point, now);
     }
 
     private void openWindows() {

@@ -1,5 +1,9 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.platform.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import io.idgraph.graph.slice.OverwrittenLookups;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.SliceEpochs;
 import io.idgraph.cluster.state.SliceReplica;
@@ -15,6 +19,11 @@ public final class ReadWindow {
     private static final AtomicReferenceFieldUpdater<ReadWindow, State> STATE =
             AtomicReferenceFieldUpdater.newUpdater(ReadWindow.class, State.class, "state");
 
+    /** Longer than a delivery takes on a busy cluster. */
+    private static final long PRIOR_MILLIS = 250;
+
+    private static final int PRIORS_MAX = 8;
+
     /** The tables at a moment when they showed one prefix of the log. */
     public sealed interface State {}
 
@@ -22,11 +31,24 @@ public final class ReadWindow {
     public record Whole(Slice records, long stamp, long position) implements State {}
 
     /** Any other slice. The stamp is that of the lookup table. */
-    public record Part(Slice records, long stamp, long position, SliceEpochs epochs) implements State {}
+    public record Part(Slice records, long stamp, long position, SliceEpochs epochs, List<Prior> priors) implements State {}
 
+    /**
+     * The slice as it was before a recent write set, as a replica that lags would still show it. The newest comes first.
+     *
+     * <p>An epoch reaches its slices at different times. If the first showed a profile that the epoch changed, its client would
+     * pass that {@code as_of} to all the others, and each lookup there would wait for the delivery.
+     */
+    public record Prior(long position, SliceEpochs epochs, OverwrittenLookups entries, long shownUntil) {}
+
+    private final Loop loop;
     private volatile @Nullable State state;
     private volatile long freshAt = Long.MIN_VALUE;
     private boolean isOpen;
+
+    ReadWindow(Loop loop) {
+        this.loop = loop;
+    }
 
     /** Null while the replica may not be read. */
     public @Nullable State state() {
@@ -40,6 +62,9 @@ public final class ReadWindow {
 
     /** It then costs writes nothing, until it is opened again. */
     public void shut() {
+        if (state instanceof Part part) {
+            var _ = part.records().takeOverwrittenLookups(false);
+        }
         isOpen = false;
         state = null;
     }
@@ -59,7 +84,24 @@ public final class ReadWindow {
                 home != null && home.isWhole()
                         ? new Whole(
                                 records, records.stampProfiles(), home.rules().position())
-                        : new Part(records, records.stampLookupTable(), slice.position(), slice.epochs()));
+                        : new Part(records, records.stampLookupTable(), slice.position(), slice.epochs(), priors(slice, loop.millis())));
+    }
+
+    private List<Prior> priors(SliceReplica slice, long now) {
+        OverwrittenLookups entries = slice.records().takeOverwrittenLookups(true);
+        if (entries == null || !(state instanceof Part before) || !slice.epochs().continues(before.epochs())) {
+            return List.of();
+        }
+        List<Prior> priors = new ArrayList<>();
+        if (!slice.epochs().equals(before.epochs()) || slice.records().stampLookupTable() != before.stamp()) {
+            priors.add(new Prior(before.position(), before.epochs(), entries, now + PRIOR_MILLIS));
+        }
+        for (Prior older : before.priors()) {
+            if (older.shownUntil() > now && priors.size() < PRIORS_MAX) {
+                priors.add(older);
+            }
+        }
+        return priors;
     }
 
     /** Must follow the {@link #show} that it speaks of. */

@@ -54,7 +54,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
 
     private final TenantSizes.Share size;
     private final Waiters waiters;
-    private final ReadWindow window = new ReadWindow();
+    private final ReadWindow window;
     private final JobQueue jobs;
     private final @Nullable FailedCommand failedBeforeReload;
     private @Nullable String whySetAside;
@@ -82,6 +82,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
         Optional.ofNullable(shard.leap()).ifPresent(ownership::owe);
 
         runner = new CommandRunner(shard.id(), ref.id(), slice, ownership, shard.histories(), shard.digests(), context);
+        window = new ReadWindow(context.loop());
         waiters = new Waiters(context.loop());
         size = shard.tally().sizesOnNode.open(this);
     }

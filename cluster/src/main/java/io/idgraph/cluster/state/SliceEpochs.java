@@ -15,6 +15,11 @@ public record SliceEpochs(long last, long leapFrom, long leapTo, long lostRange)
         return lostRange <= viewEpoch;
     }
 
+    /** Whether only ordinary epochs have come since. */
+    public boolean continues(SliceEpochs earlier) {
+        return last >= earlier.last && leapTo == earlier.leapTo && lostRange == earlier.lostRange;
+    }
+
     boolean leaptOver(long epoch) {
         return leapFrom < epoch && epoch < leapTo;
     }

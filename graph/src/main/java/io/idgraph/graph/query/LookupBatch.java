@@ -104,10 +104,16 @@ public final class LookupBatch {
         read.begin(stamp);
         set(place, 0, 0, 0);
         Result result = slice.readLookupEntryShared(key.key(), key.name(), read);
-        if (result != Result.FOUND) {
-            return result;
+        return result == Result.FOUND ? takeEntry(place, read.record(), ids) : result;
+    }
+
+    /** The same for an entry that is at hand, or the lack of one. */
+    public Result takeEntry(int place, @Nullable ByteReader entry, ProfileIds ids) {
+        if (entry == null) {
+            set(place, 0, 0, 0);
+            return Result.ABSENT;
         }
-        if (!(LookupEntry.read(read.record()) instanceof LookupEntry.Copy copy)) {
+        if (!(LookupEntry.read(entry) instanceof LookupEntry.Copy copy)) {
             return Result.ON_HEAP;
         }
         set(place, ids.scrambled(copy.id()), copy.version(), copy.size());

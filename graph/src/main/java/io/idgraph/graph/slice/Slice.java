@@ -223,6 +223,13 @@ public class Slice implements AutoCloseable {
         return store.lookupTableLock.stamp();
     }
 
+    /** What the lookup table has lost since the last call, or null if that is not known. */
+    public @Nullable OverwrittenLookups takeOverwrittenLookups(boolean goesOnKeeping) {
+        OverwrittenLookups taken = store.overwrittenLookups;
+        store.overwrittenLookups = goesOnKeeping ? new OverwrittenLookups() : null;
+        return taken;
+    }
+
     /** {@link #indexEntries} for any thread. False if the stamp no longer holds. */
     public boolean indexEntriesShared(long key, LongArrayList handles, SharedRead read) {
         return store.index.getAllShared(key, handles, read);

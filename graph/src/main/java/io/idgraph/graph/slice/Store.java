@@ -45,6 +45,9 @@ final class Store {
 
     boolean keepsBigProfilesLive;
 
+    @Nullable
+    OverwrittenLookups overwrittenLookups;
+
     Store(Keys keys, Memory memory) {
         this.keys = keys;
         index = new SlotTable(memory, profilesLock);
@@ -241,6 +244,9 @@ final class Store {
     }
 
     void beforeWrite(Table table, long key) {
+        if (table == Table.LOOKUP && overwrittenLookups != null && !overwrittenLookups.add(key, read(table, key))) {
+            overwrittenLookups = null;
+        }
         for (int i = watchers.length - 1; i >= 0; i--) { // Backwards, so that a watcher may remove itself.
             watchers[i].beforeWrite(table, key);
         }
