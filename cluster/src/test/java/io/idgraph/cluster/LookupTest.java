@@ -114,13 +114,15 @@ class LookupTest {
         cluster.world.runFor(10_000);
         warmUp(tenant);
 
-        long position = cluster.write("n0", tenant, link(2, "login:1", "cookie:new")).position(0);
+        long position =
+                cluster.write("n0", tenant, link(2, "login:1", "cookie:new")).position(0);
         cluster.world.runFor(100);
 
         Resolution prior = lookUp("n1", tenant, "login:1", before).resultNow();
         assertThat(prior.asOf()).isLessThan(position);
         assertThat(prior.profiles().getFirst().size()).isEqualTo(2);
-        assertThat(lookUp("n1", tenant, "cookie:new", before).resultNow().profiles()).containsOnlyNulls();
+        assertThat(lookUp("n1", tenant, "cookie:new", before).resultNow().profiles())
+                .containsOnlyNulls();
         Resolution newest = lookUp("n1", tenant, "login:1", position).resultNow();
         assertThat(newest.profiles().getFirst().size()).isEqualTo(3);
 

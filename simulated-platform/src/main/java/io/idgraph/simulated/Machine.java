@@ -1,6 +1,9 @@
 package io.idgraph.simulated;
 
 import io.idgraph.platform.Platform;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A disk and clocks, and at most one process at a time. Faults may be injected from inside that process's tasks. */
@@ -14,6 +17,7 @@ public final class Machine {
     private final Drive drive;
     private long wallOffsetMillis;
     private double clockRate = 1;
+    private final List<BooleanSupplier> afterTasks = new ArrayList<>();
     private int taskMicros = USUAL_TASK_MICROS;
     private boolean powered = true;
     private boolean seesStores = true;
@@ -115,6 +119,15 @@ public final class Machine {
     /** How long each task on the loop takes. */
     public void setTaskMicros(int micros) {
         taskMicros = micros;
+    }
+
+    /** Runs the step after each of the loop's tasks, as another thread might, until it returns false. */
+    public void afterEachTask(BooleanSupplier step) {
+        afterTasks.add(step);
+    }
+
+    void taskEnded() {
+        afterTasks.removeIf(step -> !step.getAsBoolean());
     }
 
     public int taskMicros() {

@@ -99,6 +99,7 @@ final class SimulatedLoop implements Loop {
     private void takeTurn() {
         if (!paused && !ready.isEmpty()) {
             world.runOn(machine, ready.remove());
+            machine.taskEnded();
         }
         turnScheduled = false;
         scheduleTurn();

@@ -105,10 +105,15 @@ final class LocalLookups {
             long exactAt = Math.max(view.position(), slice.position());
             reach = Math.min(reach, exactAt);
             Result result = batch.findInLookupTable(place, key, slice.records(), slice.stamp(), ids);
-            for (int i = 0; startOf(result, batch, place, point, exactAt) > asOf && i < slice.priors().size(); i++) {
+            for (int i = 0;
+                    startOf(result, batch, place, point, exactAt) > asOf
+                            && i < slice.priors().size();
+                    i++) {
                 ReadWindow.Prior prior = slice.priors().get(i);
                 long priorExactAt = Math.max(view.position(), prior.position());
-                if (prior.shownUntil() <= nowMillis || priorExactAt < asOf || !prior.epochs().has(epoch)) {
+                if (prior.shownUntil() <= nowMillis
+                        || priorExactAt < asOf
+                        || !prior.epochs().has(epoch)) {
                     break;
                 }
                 exactAt = priorExactAt;

@@ -1,13 +1,13 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.platform.Loop;
-import java.util.ArrayList;
-import java.util.List;
-import io.idgraph.graph.slice.OverwrittenLookups;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.SliceEpochs;
 import io.idgraph.cluster.state.SliceReplica;
+import io.idgraph.graph.slice.OverwrittenLookups;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.platform.Loop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,8 @@ public final class ReadWindow {
     public record Whole(Slice records, long stamp, long position) implements State {}
 
     /** Any other slice. The stamp is that of the lookup table. */
-    public record Part(Slice records, long stamp, long position, SliceEpochs epochs, List<Prior> priors) implements State {}
+    public record Part(Slice records, long stamp, long position, SliceEpochs epochs, List<Prior> priors)
+            implements State {}
 
     /**
      * The slice as it was before a recent write set, as a replica that lags would still show it. The newest comes first.
@@ -84,12 +85,19 @@ public final class ReadWindow {
                 home != null && home.isWhole()
                         ? new Whole(
                                 records, records.stampProfiles(), home.rules().position())
-                        : new Part(records, records.stampLookupTable(), slice.position(), slice.epochs(), priors(slice, loop.millis())));
+                        : new Part(
+                                records,
+                                records.stampLookupTable(),
+                                slice.position(),
+                                slice.epochs(),
+                                priors(slice, loop.millis())));
     }
 
     private List<Prior> priors(SliceReplica slice, long now) {
         OverwrittenLookups entries = slice.records().takeOverwrittenLookups(true);
-        if (entries == null || !(state instanceof Part before) || !slice.epochs().continues(before.epochs())) {
+        if (entries == null
+                || !(state instanceof Part before)
+                || !slice.epochs().continues(before.epochs())) {
             return List.of();
         }
         List<Prior> priors = new ArrayList<>();

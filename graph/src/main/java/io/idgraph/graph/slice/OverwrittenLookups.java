@@ -31,7 +31,8 @@ public final class OverwrittenLookups {
     /** Returns false if it is full, and so of no use. */
     boolean add(long key, ByteReader bucket) {
         keys.add(key);
-        ends.add(buckets.raw(bucket.array(), bucket.position(), bucket.remaining()).size());
+        ends.add(buckets.raw(bucket.array(), bucket.position(), bucket.remaining())
+                .size());
         return keys.size() <= KEYS_MAX;
     }
 }

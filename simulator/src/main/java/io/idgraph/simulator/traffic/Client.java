@@ -102,6 +102,9 @@ public final class Client {
         boolean resends = !unanswered.isEmpty();
         List<Event> batch = resends ? unanswered : newEvents(1 + random.nextInt(world.chance(0.1) ? 30 : 4));
         unanswered = List.of();
+        if (world.chance(0.2)) {
+            tenant.watch(via, world.pick(world.pick(batch).identifiers()));
+        }
         return tenant.write(via, batch, isCollected).thenApply(answered -> {
             if (!answered && world.chance(0.7)) {
                 unanswered = batch;

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes each kind of call for one tenant and records it in the history. A future says whether it was answered. */
 public final class Tenant {
     private static final String EXPORT_PAGE = "export page";
+    private static final long WATCH_MILLIS = 100;
 
     /** What the HTTP layer turns into 429 or 503. */
     private static final Set<Failure> MAY_PASS = EnumSet.of(Failure.UNAVAILABLE, Failure.OVERLOADED, Failure.OVERTAKEN);
@@ -181,11 +182,30 @@ public final class Tenant {
     public CompletableFuture<Boolean> resolve(SimulatedNode via, List<String> texts, boolean members, long atLeast) {
         Request<Resolution> request = (service, entry) ->
                 service.resolve(entry, Translation.identifiers(texts, plan.spelling()), members, least(atLeast));
-        return ask(via, described("resolve", atLeast), request, (span, found) -> {
-            List<@Nullable ProfileView> profiles = new ArrayList<>();
-            found.profiles().forEach(profile -> profiles.add(profile == null ? null : seen(profile)));
-            record(span, atLeast, found.asOf(), new Read.Resolved(texts, profiles));
+        return ask(via, described("resolve", atLeast), request, (span, found) -> resolved(span, texts, atLeast, found));
+    }
+
+    /** For a while, looks the identifier up after every task of the node. */
+    void watch(SimulatedNode node, String text) {
+        List<String> texts = List.of(text);
+        var thread = new LookupThread(plan, Translation.identifiers(texts, plan.spelling()));
+        long endMillis = world.millis() + WATCH_MILLIS;
+        node.machine().afterEachTask(() -> {
+            if (world.millis() > endMillis) {
+                return false;
+            }
+            node.peek(thread::nextAnswer).flatMap(answer -> answer).ifPresent(found -> {
+                observer.count("answers between two tasks", 1);
+                resolved(new Span(calls++, world.nanos(), world.nanos()), texts, 0, found);
+            });
+            return true;
         });
+    }
+
+    private void resolved(Span span, List<String> texts, long atLeast, Resolution found) {
+        List<@Nullable ProfileView> profiles = new ArrayList<>();
+        found.profiles().forEach(profile -> profiles.add(profile == null ? null : seen(profile)));
+        record(span, atLeast, found.asOf(), new Read.Resolved(texts, profiles));
     }
 
     public CompletableFuture<Boolean> profile(SimulatedNode via, String id, long atLeast) {
