@@ -45,12 +45,14 @@ class LauncherTest {
     @ParameterizedTest
     @CsvSource({
         "6g, '', UseSerialGC, 1024",
-        "8g, '', UseZGC, 1286",
+        "8g, '', UseSerialGC, 2060",
+        "8g, -XX:+UseZGC, UseZGC, 1286",
+        "12g, '', UseZGC, 2048",
         "64g, '', UseZGC, 2048",
         "8g, -Xmx3g, UseSerialGC, 3072",
         "8g, -Xmx3g -XX:+UseZGC, UseZGC, 3072"
     })
-    void aNodeGetsZgcIfItsHeapCostsTheTablesNoRoom(String memory, String javaOptions, String collector, long heap)
+    void aNodeGetsZgcIfARoomyHeapCostsTheTablesNoRoom(String memory, String javaOptions, String collector, long heap)
             throws IOException {
         String flags = flagsOf("node --memory " + memory, javaOptions);
 

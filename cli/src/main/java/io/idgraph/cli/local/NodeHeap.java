@@ -10,8 +10,13 @@ final class NodeHeap {
     static final String SERIAL = "-XX:+UseSerialGC";
     static final String ZGC = "-XX:+UseZGC";
 
-    /** Below this the tables leave ZGC too small a heap. A machine that is sold with 8 GiB shows a little less. */
-    private static final long ZGC_FROM_MEBIBYTES = 7 << 10;
+    /** ZGC costs CPU, and more with a tight heap, so it is for nodes that have this much to spare. */
+    private static final long ZGC_HEAP_MEBIBYTES = 2048;
+
+    /** Enough that a full collection is rare. */
+    private static final long ROOMY_OLD_MEBIBYTES = 512;
+
+    private static final long YOUNG_MEBIBYTES_MAX = 1024;
 
     private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
     private static final Pattern SIZE = Pattern.compile("-Xm[xsn].*|-XX:\\w*(Heap|New)Size=.*");
@@ -23,23 +28,48 @@ final class NodeHeap {
         boolean isChosen = overrides.stream().anyMatch(COLLECTOR.asMatchPredicate());
         // ZGC fills whatever heap it is given, so one that was raised for large profiles would cost the tables room.
         boolean isSized = overrides.stream().anyMatch(SIZE.asMatchPredicate());
-        if (overrides.contains(ZGC) || (!isChosen && !isSized && memoryMebibytes >= ZGC_FROM_MEBIBYTES)) {
-            long heap = JvmMemory.heapBesideFullTables(memoryMebibytes << 20) >> 20;
-            return List.of(ZGC, "-Xms128m", "-Xmx" + Math.clamp(heap, 1024, 2048) + "m");
+        long spare = JvmMemory.heapBesideFullTables(memoryMebibytes << 20) >> 20;
+        if (overrides.contains(ZGC) || (!isChosen && !isSized && spare >= ZGC_HEAP_MEBIBYTES)) {
+            return List.of(ZGC, "-Xms128m", "-Xmx" + Math.clamp(spare, 1024, ZGC_HEAP_MEBIBYTES) + "m");
         }
-        // Left alone, the JVM sizes its heap by the machine's memory, and never shrinks it below that first size.
-        long mebibytes = Math.clamp(memoryMebibytes, 1024, 8192);
-        List<String> options = new ArrayList<>(List.of(
-                "-Xmx1g", "-XX:MaxRAM=" + mebibytes + "m", "-XX:MaxNewSize=" + Math.min(256, mebibytes / 16) + "m"));
-        // The young generation has its full size from the start, so that a wide tenant's epochs die in it.
-        options.addAll(List.of("-XX:InitialRAMPercentage=12.5", "-XX:NewRatio=1"));
-        // What outlives two collections mostly lives for minutes, and would be copied in fifteen.
-        options.add("-XX:MaxTenuringThreshold=2");
+        boolean isRoomy = !isSized && spare >= 2 * ROOMY_OLD_MEBIBYTES;
+        List<String> options = new ArrayList<>(isRoomy ? roomy(spare) : tight(memoryMebibytes));
         // A full collection gives the garbage's room back at once, so that one is enough to stay within --memory.
-        options.addAll(List.of("-XX:-ShrinkHeapInSteps", "-XX:MinHeapFreeRatio=10", "-XX:MaxHeapFreeRatio=15"));
+        options.add("-XX:-ShrinkHeapInSteps");
         if (!isChosen) {
             options.add(SERIAL);
         }
         return options;
+    }
+
+    /** A pause takes about as long whatever the young generation's size, so a large one makes pauses rare. */
+    private static List<String> roomy(long spareMebibytes) {
+        long young = Math.min(spareMebibytes - ROOMY_OLD_MEBIBYTES, YOUNG_MEBIBYTES_MAX);
+        return List.of(
+                "-Xmn" + young + "m",
+                "-Xms" + (young + ROOMY_OLD_MEBIBYTES) + "m",
+                // Large profiles may take half of this, which must leave the old generation room for all else.
+                "-Xmx" + (2 * young + ROOMY_OLD_MEBIBYTES) + "m",
+                "-XX:SurvivorRatio=16",
+                "-XX:TargetSurvivorRatio=90",
+                "-XX:MaxTenuringThreshold=4",
+                "-XX:MinHeapFreeRatio=25",
+                "-XX:MaxHeapFreeRatio=30");
+    }
+
+    /** Left alone, the JVM sizes its heap by the machine's memory, and never shrinks it below that first size. */
+    private static List<String> tight(long memoryMebibytes) {
+        long mebibytes = Math.clamp(memoryMebibytes, 1024, 8192);
+        return List.of(
+                "-Xmx1g",
+                "-XX:MaxRAM=" + mebibytes + "m",
+                // The young generation has its full size from the start, so that a wide tenant's epochs die in it.
+                "-XX:MaxNewSize=" + Math.min(256, mebibytes / 16) + "m",
+                "-XX:InitialRAMPercentage=12.5",
+                "-XX:NewRatio=1",
+                // What outlives two collections mostly lives for minutes, and would be copied in fifteen.
+                "-XX:MaxTenuringThreshold=2",
+                "-XX:MinHeapFreeRatio=10",
+                "-XX:MaxHeapFreeRatio=15");
     }
 }
