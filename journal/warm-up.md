@@ -76,3 +76,23 @@ Three of the runs with ZGC and Shenandoah had their backfill cut off by a time l
   paused for 5 ms, and one of 900 MiB gave a p99 of 10.8 ms beside 9.9 and 12.3, in single runs.
 
 Not timed by themselves: `Tier4InvocationThreshold`, `CICompilerCount`, and the options that bound memory.
+
+## After the flat paths
+
+With less work for each event, calls that are not inlined matter more. Nodes of one cluster had different limits, on a crowded machine:
+
+| `FreqInlineSize`, `InlineSmallCode`, bimorphic | Optimising in the first minute, CPU-seconds | Rules and parser, when warm |
+|---|---|---|
+| 80, 600, off | 6 to 8 | 1 |
+| The same, but bimorphic, and the tables' accessors always inlined | 6 | 0.9 to 1.05 |
+| **150, 1,200, on** | 14 | 0.8 to 0.9 |
+| The JVM's own | 31 | 0.9 |
+
+On six idle nodes at 240,000 events a second, in seconds 50 to 70, the third row took 1.0 and 0.9 µs an event off the loop in two
+pairs of runs, and 0.6 off the other threads. The compiler took 1.0 and 0.8 more, which passes. We kept it.
+
+The AOT cache saved about 5% of the optimising in one run with ZGC, after 30 seconds of training. JDK 25 stores profiles and no code, so
+training longer is no cure. ZGC cannot use Serial's cache, so `train` makes two.
+
+**The aim of no refusals at half of the warm rate was not shown.** Three nodes with ZGC were restarted one after another, and at once given 100,000 events
+a second. In the first 26 seconds 6% failed, and in the next 26 none. The driver was cold too, and 0.6 seconds late, so the compiler's part in that is unknown.

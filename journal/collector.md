@@ -1,0 +1,44 @@
+# Which collector
+
+## Problem
+
+Young pauses took about 2% of a busy node's time, and so set the lookups' p99. Nodes of `idgraph up` also had a quarter of
+production's young generation, since the launcher and `NodeJvm` each chose options. Now the launcher asks `NodeJvm`.
+
+## On a crowded machine
+
+The three nodes of one cluster each had another setting, at 120,000 to 130,000 events a second of field traffic. An event made 3 to 5 KB of garbage, from
+hundreds of places.
+
+| Setting | Median pause, ms | Share of the time |
+|---|---|---|
+| Serial, young generation of 40 MiB | 7 | 3% |
+| 256 MiB | 19 to 25 | 2.0 to 2.4% |
+| 768 MiB | 25 to 34 | 0.8 to 1.3% |
+| The same, tenuring after one collection | 32 | 0.8% |
+| Parallel, 768 MiB, two threads | 42 | 0.7% |
+
+Against Serial beside them, the rules and the parser took 12 to 19% more CPU with ZGC, and 0 to 12% more with generational Shenandoah. Each
+collector's threads took 2.5% of a core. ZGC has longer pointers, and by Linux's default no huge pages. Offered four times what it could
+take, a cluster with ZGC in 1,286 MiB stalled one allocation. While a profile of 250,000 shattered, Serial paused for 120 to 205 ms: the neighbours'
+lookups had a p99 of 128 ms, and 16 with ZGC.
+
+From this we gave ZGC to all nodes of 7 GiB or more. That was a wrong guess: the crowding had made Serial's pauses several times as long.
+
+## On an idle machine
+
+Six nodes of two cores and 8 GiB, at 240,000 events a second. Two figures are for the old and the new [inlining](warm-up.md). The drivers were 2.1 ms late at p99.
+
+| | µs an event | Lookup p99, ms | Ack p99, ms |
+|---|---|---|---|
+| Serial, 768 MiB | 20.4, 19.7 | 3.6, 3.6 | 165, 167 |
+| Generational Shenandoah, 1,286 MiB | 22.7, 21.9 | 3.6, 3.5 | 177, 171 |
+| ZGC, 1,286 MiB. One run, on a machine that had just started | 27.3 | 37 | 1,373 |
+
+## Choice
+
+The heap gets what full tables leave free, a fifth of the memory less 352 MiB, so no node holds less than before.
+From 7 GiB that buys a young generation large enough to keep pauses under the p99. From 12 GiB it buys ZGC a roomy heap, and short waits
+in storms too. Shenandoah is missing from some JDKs, and its generational mode is new.
+
+Huge pages and the tenuring thresholds were not timed alone. The tables already had huge pages.
