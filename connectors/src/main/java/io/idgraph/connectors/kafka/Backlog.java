@@ -145,7 +145,7 @@ final class Backlog {
         return result.join();
     }
 
-    private static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
+    static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
         long headerBytes = 0;
         for (Header header : record.headers()) {
             byte[] value = header.value();
@@ -154,7 +154,7 @@ final class Backlog {
         // However many headers a record has, there is room for it in the end.
         return Math.min(headerBytes, PAUSE_BYTES)
                 + RECORD_OVERHEAD_BYTES
-                + record.value().length
+                + (record.value() == null ? 0 : record.value().length)
                 + Math.max(0, record.serializedKeySize());
     }
 }

@@ -56,6 +56,7 @@ final class Feed implements ConsumerRebalanceListener {
     private final int recordsPerPoll;
     private final InstantSource clock;
     private final UnfinishedFetches unfinished = new UnfinishedFetches();
+    private final JoinedPolls polls = new JoinedPolls();
 
     Feed(
             Consumer<byte[], byte[]> consumer,
@@ -89,7 +90,7 @@ final class Feed implements ConsumerRebalanceListener {
             asMember(positions::check);
             positions.takeStarts().forEach(backlog::readTo);
             pauseThoseThatMustWait();
-            asMember(() -> send(poll(), results));
+            asMember(() -> pollAndSend(results));
         } while (goesOnAfter(results.subList(before, results.size()), began) && !backlog.isLong());
         CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> true)
@@ -115,6 +116,7 @@ final class Feed implements ConsumerRebalanceListener {
 
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+        polls.revoke(partitions);
         backlog.revoke(partitions);
         positions.revoked(partitions);
     }
@@ -147,16 +149,29 @@ final class Feed implements ConsumerRebalanceListener {
         Membership.forThoseAssigned(waiting, consumer::pause);
     }
 
-    private ConsumerRecords<byte[], byte[]> poll() {
+    private void pollAndSend(List<CompletableFuture<Result>> results) {
+        ConsumerRecords<byte[], byte[]> last = ConsumerRecords.empty();
+        InvalidOffsetException invalid = null;
         try {
-            return consumer.poll(POLL_TIMEOUT);
+            last = consumer.poll(POLL_TIMEOUT);
+            while (polls.add(last)) {
+                last = consumer.poll(Duration.ZERO);
+            }
         } catch (InvalidOffsetException e) {
-            positions.reset(e);
-            return ConsumerRecords.empty();
+            invalid = e;
+        } finally {
+            // The consumer has moved past the earlier polls' records, even if a later poll has failed.
+            send(polls.take(), last.count() >= recordsPerPoll ? last.partitions() : Set.of(), results);
+        }
+        if (invalid != null) {
+            positions.reset(invalid);
         }
     }
 
-    private void send(ConsumerRecords<byte[], byte[]> records, List<CompletableFuture<Result>> results) {
+    private void send(
+            ConsumerRecords<byte[], byte[]> records,
+            Set<TopicPartition> ofFullPoll,
+            List<CompletableFuture<Result>> results) {
         int partitions = consumer.assignment().size();
         // Offsets can advance without records, and an interceptor can pass on records without offsets.
         Map<TopicPartition, OffsetAndMetadata> nextOffsets = records.nextOffsets();
@@ -170,7 +185,7 @@ final class Feed implements ConsumerRebalanceListener {
                 cutShort.add(partition);
             }
         }
-        unfinished.afterPoll(records.count() >= recordsPerPoll ? records.partitions() : Set.of(), cutShort);
+        unfinished.afterPoll(ofFullPoll, cutShort);
         nextOffsets.forEach((partition, next) -> {
             if (!cutShort.contains(partition)) {
                 backlog.readTo(partition, positions.reach(partition, next.offset(), next.leaderEpoch()));

@@ -3,6 +3,7 @@ package io.idgraph.connectors.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -56,6 +58,10 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     long bytesOfLargestFetch;
     boolean isFenced;
     boolean describesTopics = true;
+    int descriptions;
+
+    /** Each poll first runs the next of these. */
+    final Queue<Runnable> inPolls = new ArrayDeque<>();
 
     /** Whether a poll's records are counted over all partitions, and the rest of each fetch is kept, as Kafka does. */
     boolean keepsFetches;
@@ -155,6 +161,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
 
     @Override
     public Map<String, String> of(Set<String> topics) {
+        descriptions++;
         return topics.stream()
                 .filter(topic -> describesTopics && ids.containsKey(topic))
                 .collect(Collectors.toMap(topic -> topic, ids::get));
@@ -162,6 +169,9 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
 
     @Override
     public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+        if (!inPolls.isEmpty()) {
+            inPolls.remove().run();
+        }
         requireMember();
         requireAccess(
                 super.assignment().stream().filter(it -> !paused().contains(it)).toList());

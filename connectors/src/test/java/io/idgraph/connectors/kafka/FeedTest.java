@@ -13,6 +13,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedTest extends FeedFixture {
     @Test
@@ -29,6 +31,31 @@ class FeedTest extends FeedFixture {
 
         assertThat(waiting).hasSize(100);
         assertThat(List.of(kafka.committed(well), kafka.committed(down))).containsExactly(1L, 0L);
+    }
+
+    @Test
+    void smallRecordsOfManyPollsShareOneQuestionAboutTheirTopic() {
+        steps(1);
+        kafka.produce(well, 5_000, "flows");
+        kafka.descriptions = 0;
+        steps(1);
+
+        assertThat(kafka.committed(well)).isEqualTo(5_000);
+        assertThat(kafka.descriptions).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noRecordIsLostOrRepeatedIfALaterPollRebalancesOrFails(boolean fails) {
+        steps(1);
+        kafka.produce(well, 2_000, "flows");
+        kafka.inPolls.add(() -> {});
+        kafka.inPolls.add(fails ? () -> kafka.denied.add("down") : kafka::rebalanceEagerly);
+        steps(5);
+
+        assertThat(saved)
+                .isEqualTo(IntStream.range(0, 2_000).mapToObj(i -> "flows" + i).toList());
+        assertThat(kafka.committed(well)).isEqualTo(2_000);
     }
 
     @Test
