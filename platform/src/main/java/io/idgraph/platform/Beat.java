@@ -21,8 +21,8 @@ public final class Beat {
 
     private static final int CALM_WRITES_PER_COLLECTORS_CALL = 50;
 
-    /** Such a message fills its packets by itself. */
-    private static final int LARGE_MESSAGE_BYTES = 256 << 10;
+    /** Such a message has been gathered already. Holding it again saved no CPU, and cost a write 10 ms. */
+    private static final int LARGE_MESSAGE_BYTES = 512;
 
     private static final Step[] STEPS = Step.values();
 
@@ -118,7 +118,7 @@ public final class Beat {
         }
     }
 
-    /** Like {@link Network#send}, at the end of the coming beat. */
+    /** Like {@link Network#send}, at the end of the coming beat unless the message is large. */
     public void send(String node, Network.Lane lane, Parcel message) {
         peers.add(node);
         if (!joinsBeat()) {
