@@ -9,6 +9,9 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.platform.Network;
+import io.idgraph.replication.model.Envelope;
+import io.idgraph.replication.model.Message;
 import io.idgraph.rpc.Method;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,6 +81,38 @@ class WriteCallTest {
         requirePositionsFrom(before, spread, results.getLast());
     }
 
+    @Test
+    void aSlowPartDelaysTheOthersByLessThanTheWriteWindowAllows() {
+        List<CompletableFuture<Outcomes>> results = send(4 * MANY_EPOCHS, CALL_MILLIS, whole, spread);
+
+        cluster.world.runFor(350);
+        assertThat(results.getFirst()).isCompleted();
+        assertThat(results.getLast()).isNotDone();
+    }
+
+    @Test
+    void manyCollectorsShareEntriesButALoneWriteDoesNotWait() {
+        sendTenAMillisecondFor(1_000);
+        List<Integer> appends = new ArrayList<>();
+        cluster.world.network().setFilter(sent -> {
+            if (sent.lane() == Network.Lane.REPLICATION
+                    && sent.to().equals(gateway)
+                    && Envelope.decode(sent.bytes()).group() == whole.home()
+                    && Envelope.decode(sent.bytes()).message() instanceof Message.Append append) {
+                appends.add(append.entries().size());
+            }
+            return true;
+        });
+        sendTenAMillisecondFor(1_000);
+        // There are 200 beats and 42 ticks. A call that comes in the very millisecond of a tick gets a second entry.
+        assertThat(appends.stream().mapToInt(entries -> entries).sum()).isBetween(41, 2 * 42);
+
+        cluster.world.runFor(5_000);
+        CompletableFuture<Outcomes> lone = send(1, CALL_MILLIS, whole).getFirst();
+        cluster.world.runFor(10);
+        assertThat(lone).isCompleted();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 2, 5, 10, 20, 50, 200})
     void eachIsSavedOnceWheneverTheLeaderDies(int millis) {
@@ -102,6 +137,13 @@ class WriteCallTest {
     void partsFollowHomesThatHaveMovedUnseen() {
         moveBoth();
         requireSavedOnce(3, () -> {});
+    }
+
+    private void sendTenAMillisecondFor(int millis) {
+        for (int i = 0; i < millis; i++) {
+            IntStream.range(0, 10).forEach(_ -> send(1, CALL_MILLIS, whole));
+            cluster.world.runFor(1);
+        }
     }
 
     private void moveBoth() {

@@ -57,8 +57,11 @@ public final class Gateway {
 
     private static final long ROUNDING_MILLIS = 2;
 
-    /** A part that is asked for by itself costs a call, so this is longer than a busy cluster takes. */
-    private static final long PATIENCE_MILLIS_MAX = 1_000;
+    /**
+     * Longer than a busy cluster takes, since a part that is asked for by itself costs a call. Shorter than the write
+     * window's target, or one slow tenant's neighbours would pass for an overloaded cluster.
+     */
+    private static final long PATIENCE_MILLIS_MAX = 300;
 
     private final Loop loop;
     private final Beat beat;

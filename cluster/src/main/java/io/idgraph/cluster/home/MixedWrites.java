@@ -28,6 +28,10 @@ final class MixedWrites {
 
     /** Even if every part is declined it is logged, since only the log can rule out that another copy is saved. */
     CompletableFuture<byte[]> propose(Shard shard, WriteCall call) {
+        CompletableFuture<byte[]> earlier = shard.resultsIfLogged(call);
+        if (earlier != null) {
+            return earlier;
+        }
         context.capacity().requireDiskFor(shard.id());
         int offeredBytes = 0;
         for (int part = 0; part < call.parts(); part++) {

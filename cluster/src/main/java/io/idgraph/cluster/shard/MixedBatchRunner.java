@@ -79,6 +79,12 @@ final class MixedBatchRunner {
         return replicas;
     }
 
+    /** Null unless a copy of the call is in the log. */
+    @Nullable
+    CompletableFuture<byte[]> resultsIfLogged(RequestId id) {
+        return ledger.saved(id) == 0 ? null : resultsOfEarlierCopy(id);
+    }
+
     void stopSavingResults() {
         ledger.stopSavingResults();
     }

@@ -212,6 +212,11 @@ public final class Shard implements StateMachine {
                 .thenAccept(_ -> {});
     }
 
+    /** What {@link #propose(WriteCall, BitSet)} gave an earlier copy of the call, or null if none is known to be logged. */
+    public @Nullable CompletableFuture<byte[]> resultsIfLogged(WriteCall call) {
+        return mixedBatches.resultsIfLogged(call.id());
+    }
+
     /** Logs a call's shared parts. Completes once they have run here, with a {@link MixedBatch.Fate} for each. */
     public CompletableFuture<byte[]> propose(WriteCall call, BitSet admitted) {
         return leading().propose(call, admitted);
