@@ -7,6 +7,6 @@ import org.jspecify.annotations.Nullable;
 public interface WriteProgress {
     WriteProgress UNHEARD = (_, _) -> {};
 
-    /** @param failure null if they are saved */
+    /** The failure is null if they are saved. */
     void ended(int events, @Nullable Failure failure);
 }
