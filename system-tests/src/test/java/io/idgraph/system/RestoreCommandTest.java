@@ -42,6 +42,7 @@ class RestoreCommandTest {
                 "restore", url, "-t", "restored-source", "--as", "restored-copy", "--partitions", "2");
 
         assertThat(copy.succeeded().out()).contains("restored-copy: restored through position " + position);
+        assertThat(copy.err()).contains("Send again any erasures");
         assertThat(profiles(SharedCluster.client().tenant("restored-copy"))).isEqualTo(profiles(shop));
         JsonNode shown = Run.onSharedCluster("tenant", "show", "restored-copy").json();
         assertThat(shown.get("shards")).hasSize(2);
