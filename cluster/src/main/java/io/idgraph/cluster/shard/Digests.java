@@ -40,7 +40,7 @@ public final class Digests {
         HomeReplica home = tenant.ownership().active();
         return home == null
                 ? end
-                : Math.min(end, RangeDigest.endOfRange(home.rules().giants(), from, 1));
+                : Math.min(end, RangeDigest.endOfGiantsRange(home.rules().giants(), from, RECORDS_PER_RANGE));
     }
 
     public static Command command(TenantReplica tenant, long round, long from, long to) {

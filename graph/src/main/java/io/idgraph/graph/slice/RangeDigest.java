@@ -8,6 +8,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /**
  * A checksum of a range of keys that depends only on the records, and not on how a replica's tables have laid them out.
@@ -27,10 +28,20 @@ public final class RangeDigest {
 
     /** Where a range from this key must end to have about so many records of each table. */
     public static long endOfRange(Slice slice, long from, int recordsEach) {
+        return endOfRange(slice, from, table -> SMALL.contains(table) ? SMALL_PER_RECORD * recordsEach : recordsEach);
+    }
+
+    /** A range has about one giant. The pairs of their slice are floors, which are small. */
+    public static long endOfGiantsRange(Slice giants, long from, int floors) {
+        return endOfRange(
+                giants, from, table -> table == Table.PAIRS ? floors : SMALL.contains(table) ? SMALL_PER_RECORD : 1);
+    }
+
+    private static long endOfRange(Slice slice, long from, ToIntFunction<Table> records) {
         long end = Keys.END;
         var entries = new Entries();
         for (Table table : Table.values()) {
-            int wanted = SMALL.contains(table) ? SMALL_PER_RECORD * recordsEach : recordsEach;
+            int wanted = records.applyAsInt(table);
             long cursor = from;
             // Each step reads a whole segment, so a range that is half full is not topped up.
             for (entries.clear(); cursor < end && 2 * entries.size() < wanted; ) {

@@ -36,7 +36,7 @@ public record Bars(Horizons horizons, List<Floor> floors) {
         for (Floor floor : latest.values()) {
             Floor own = erasures.floorOf(floor.of());
             boolean isSuppressed = own != null && own.state() == Floor.State.SUPPRESSED;
-            boolean suppresses = own == null || floor.changedAt() > keptThrough
+            boolean suppresses = (own == null || floor.changedAt() > keptThrough)
                     ? floor.state() == Floor.State.SUPPRESSED
                     : isSuppressed;
             List<Identifier> named = List.of(floor.of().asIdentifier());
