@@ -270,7 +270,7 @@ public final class EpochRun implements AutoCloseable {
                 horizons = horizons.raised(Objects.requireNonNull(event.id()), event.ts());
             }
         }
-        return 1 + batch.count() / RAISES_PER_WORK;
+        return 1L + batch.count() / RAISES_PER_WORK;
     }
 
     private ByteWriter streamOf(long key) {

@@ -16,7 +16,9 @@ import io.idgraph.graph.result.Counts;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.result.Status;
+import io.idgraph.graph.slice.RangeDigest;
 import io.idgraph.graph.table.Fingerprint;
+import io.idgraph.graph.table.Keys;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -61,6 +63,15 @@ class ErasureTest {
         assertThat(erase(Flags.NONE, ADA))
                 .isEqualTo(new Erasure(1, List.of(identifier("login:ada"), identifier("phone:+14155550100")), false));
         assertThat(tenant.remainsOf(List.of(ADA))).isEmpty();
+    }
+
+    @Test
+    void replicasCompareManyFloorsInOneRange() {
+        for (int i = 0; i < 100; i++) {
+            erase(Flags.NONE, "login:user" + i);
+        }
+
+        assertThat(RangeDigest.endOfGiantsRange(tenant.home.giants(), 0, 512)).isEqualTo(Keys.END);
     }
 
     @Test

@@ -12,7 +12,6 @@ import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,7 +134,9 @@ class SliceTest {
             }
         }
         ByteWriter effects = new ByteWriter();
-        scratch.writeSetSteps(key -> effects).forEach(LongSupplier::getAsLong);
+        scratch.writeSetSteps(key -> effects).forEach(step -> {
+            var _ = step.getAsLong();
+        });
         slice.apply(effects.toBytes());
 
         assertThat(SliceContent.of(slice)).isEqualTo(SliceContent.of(direct));
@@ -150,7 +151,9 @@ class SliceTest {
             scratch.moveInIndex(1, handle, handle + 1);
         }
         ByteWriter effects = new ByteWriter();
-        scratch.writeSetSteps(key -> effects).forEach(LongSupplier::getAsLong);
+        scratch.writeSetSteps(key -> effects).forEach(step -> {
+            var _ = step.getAsLong();
+        });
         slice.apply(effects.toBytes());
 
         assertThat(slice.size(Table.INDEX)).isOne();
