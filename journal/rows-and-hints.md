@@ -41,6 +41,7 @@ readers and containment, and under load it would have spilled into the slow one.
 | Windows of 64 events, against 128 (256 was 7% worse) | 1,447 to 1,815 | 1,431 to 1,749 |
 | Finding a batch's tenants in loops of their own | 1,390 to 1,572 | 1,364 to 1,539 |
 | Fetching the middles of objects too, under ZGC | 1,766 to 2,150 | 1,632 to 2,066 |
+| Windows that end with their turn, under ZGC, in full batches of new links. `full` gained nothing | 3,391 to 4,636 | 3,173 to 4,442 |
 
 Garbage fell from 750 bytes an event to 370. Part of that, and of the first two rows, is due to the cheaper tenants' log, which came in between.
 

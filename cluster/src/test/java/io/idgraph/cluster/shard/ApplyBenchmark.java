@@ -40,7 +40,7 @@ final class ApplyBenchmark {
 
     private record Visit(int tenant, List<Identifier> identifiers) {}
 
-    private final LoneShard shard = new LoneShard(ShardSettings.defaults());
+    private final LoneShard shard = new LoneShard(ShardSettings.defaults(), System::nanoTime);
     private final SplittableRandom random = new SplittableRandom(1);
     private final Normaliser normaliser = Normaliser.of(Policy.DEFAULT.spelling());
     private final List<byte[]> committed = new ArrayList<>();

@@ -22,6 +22,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** A follower's replica of a shard with no group around it. Its caller commits entries, and gives it turns. */
@@ -31,9 +32,16 @@ final class LoneShard {
 
     private final World world = new World(1);
     private final Deque<Runnable> turns = new ArrayDeque<>();
+    private final LongSupplier nanoClock;
     private long requests;
 
     LoneShard(ShardSettings settings) {
+        this(settings, () -> 0);
+    }
+
+    /** The scheduler fits its turns to the clock. */
+    LoneShard(ShardSettings settings, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         Platform platform = world.addMachine("n0").start();
         try {
             var scratch = new ScratchFile(platform.disk());
@@ -130,7 +138,7 @@ final class LoneShard {
 
         @Override
         public long nanoTime() {
-            return world.nanos();
+            return nanoClock.getAsLong();
         }
 
         @Override

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LookAhead {
     static final int EVENTS_MAX = 64;
+    private static final int EVENTS_MIN = 16;
+
+    /** What a new link costs. A window that outlasts its turn has to be fetched again. */
+    private static final int WORK_PER_EVENT = 5;
 
     /** Events that the rules are about to be given. */
     record Part(
@@ -38,6 +42,7 @@ public final class LookAhead {
     private int expectedEvents;
     private int nextPart;
     private int next;
+    private int windowEnd;
     private int mostScouted;
 
     /** Hints are for slices that keep their profiles in tables, which an epoch's does not. */
@@ -59,6 +64,7 @@ public final class LookAhead {
 
     /** Must come after the last {@link #expect}, and before the rules run. If a flaw in a batch makes it throw, {@link #clear} it. */
     public void fetch() {
+        windowEnd = EVENTS_MAX;
         int count = 0;
         for (; count < parts.size() && starts[count] < EVENTS_MAX; count++) {
             Part part = parts.get(count);
@@ -81,7 +87,7 @@ public final class LookAhead {
     }
 
     /** Makes {@link #nextEvent} give these events, whether or not they were expected. */
-    void begin(Home home, Slice slice, EventBatch batch, int firstEvent, @Nullable BitSet settled) {
+    void begin(Home home, Slice slice, EventBatch batch, int firstEvent, @Nullable BitSet settled, long workLeft) {
         while (nextPart < parts.size()) {
             next = starts[nextPart];
             Part part = parts.get(nextPart++);
@@ -89,14 +95,15 @@ public final class LookAhead {
                 return;
             }
         }
-        beginAlone(new Part(home, slice, batch, firstEvent, settled), batch.start(window[0].event, firstEvent));
+        beginAlone(
+                new Part(home, slice, batch, firstEvent, settled), batch.start(window[0].event, firstEvent), workLeft);
     }
 
     /** Null after the last event. */
     @Nullable
-    Scouted nextEvent() {
-        if (next == EVENTS_MAX) {
-            beginAlone(parts.get(nextPart - 1), window[EVENTS_MAX - 1].event);
+    Scouted nextEvent(long workLeft) {
+        if (next == windowEnd) {
+            beginAlone(parts.get(nextPart - 1), window[windowEnd - 1].event, workLeft);
         }
         return next < starts[nextPart] ? window[next++] : null;
     }
@@ -106,7 +113,8 @@ public final class LookAhead {
         window[next - 1] = new Scouted();
     }
 
-    private void beginAlone(Part part, EventCursor before) {
+    private void beginAlone(Part part, EventCursor before, long workLeft) {
+        windowEnd = Math.clamp(workLeft / WORK_PER_EVENT, EVENTS_MIN, EVENTS_MAX);
         parts.clear();
         parts.add(part);
         nextPart = 1;
@@ -118,7 +126,7 @@ public final class LookAhead {
     /** Returns the place after the part's last event. */
     private int scout(Part part, EventCursor before, int firstPlace) {
         int place = firstPlace;
-        for (EventCursor last = before; place < EVENTS_MAX && window[place].event.nextAfter(last); place++) {
+        for (EventCursor last = before; place < windowEnd && window[place].event.nextAfter(last); place++) {
             last = window[place].event;
             window[place].enter(part);
         }

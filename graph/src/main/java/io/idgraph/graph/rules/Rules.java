@@ -89,7 +89,7 @@ public final class Rules {
         Rules rules = new Rules(home, slice);
         LookAhead lookAhead = rules.buffers.lookAhead();
         try {
-            lookAhead.begin(home, slice, batch, firstEvent, settledRepeats);
+            lookAhead.begin(home, slice, batch, firstEvent, settledRepeats, workBudget);
             return rules.run(lookAhead, batch, workBudget);
         } finally {
             lookAhead.clear();
@@ -103,7 +103,7 @@ public final class Rules {
         if (paused != null) {
             return paused.resume(workBudget);
         }
-        lookAhead.begin(home, slice, batch, firstEvent, null);
+        lookAhead.begin(home, slice, batch, firstEvent, null, workBudget);
         return new Rules(home, slice).run(lookAhead, batch, workBudget);
     }
 
@@ -124,7 +124,9 @@ public final class Rules {
     private Decided run(LookAhead lookAhead, EventBatch batch, long workBudget) {
         outcomes.start(firstPosition);
         Hints hints = lookAhead.hints;
-        for (Scouted next = lookAhead.nextEvent(); next != null; next = lookAhead.nextEvent()) {
+        for (Scouted next = lookAhead.nextEvent(workBudget - work.units());
+                next != null;
+                next = lookAhead.nextEvent(workBudget - work.units())) {
             home.counters().position++;
             leftOut = home.leftOutOf(next.event);
             if (next.settled && leftOut != 0) {
