@@ -18,3 +18,5 @@ It is what remained of [the directory's save](bug-directory-saved-on-the-loop.md
   It also writes the scratch file itself once 32 MiB are waiting, since nothing else bounds their memory. That takes work that cannot wait: loading a
   checkpoint, or a backlog of 48 MiB of commands. Keeping every connection off the loop would cost small requests [18 to 43%](http-cost.md) more CPU.
   `LateAnswersTest.aConnectionOnTheLoopKeepsToItsLimitsWhileTheLoopWaitsForADisk` is expected to fail.
+
+Single lookups no longer go to the loop, so [their connections](lookup-thread.md) keep their limits. Writes, and batches of lookups that must wait, still do not.
