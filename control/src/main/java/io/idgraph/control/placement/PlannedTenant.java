@@ -78,9 +78,14 @@ final class PlannedTenant {
     }
 
     Weight sliceWeight(int sliceCount) {
-        double work = (sliceCount == 1 ? rate : SLICE_WORK * rate) + lookupWork / ShardEntry.REPLICAS;
+        double work = writeWork(sliceCount) + lookupWork / ShardEntry.REPLICAS;
         Weight size = sliceCount == 1 ? slicesSize.plus(homeSize) : slicesSize.times(growthWhenSpread());
         return new Weight(size.bytes() / sliceCount, size.heap() / sliceCount, work / sliceCount, 1);
+    }
+
+    /** On a replica of one slice. Writes and lookups each have a thread. */
+    double workOfBusiestThread() {
+        return Math.max(writeWork(slices.size()), lookupWork / ShardEntry.REPLICAS) / slices.size();
     }
 
     /** One copy of all its parts. */
@@ -154,6 +159,10 @@ final class PlannedTenant {
 
     Part ordering() {
         return new Part(this, homeSize.plus(new Weight(0, rate, 0)), true, false);
+    }
+
+    private double writeWork(int sliceCount) {
+        return sliceCount == 1 ? rate : SLICE_WORK * rate;
     }
 
     private double growthWhenSpread() {

@@ -166,7 +166,7 @@ final class TenantPlacement {
     /** Only as far as there are other nodes to take the work. */
     private int slicesForLoad(PlannedTenant tenant) {
         double core = (double) layout.settings.eventsPerCore();
-        if (tenant.sliceWeight(tenant.slices.size()).work() <= SLICE_SHARE_MAX * core) {
+        if (tenant.workOfBusiestThread() <= SLICE_SHARE_MAX * core) {
             return 1;
         }
         int wanted = Math.max(SLICES_FOR_LOAD_MIN, 2 * tenant.slices.size());

@@ -216,6 +216,20 @@ class PlannerTest {
     }
 
     @Test
+    void aTenantStaysWholeWhileOneThreadTakesItsWritesAndAnotherItsLookups() {
+        cluster.addNodes(18, 1).settle();
+        cluster.addTenants(1);
+        cluster.tenantRates.put("t0", 300_000.0);
+        cluster.tenantLookups.put("t0", 40_000.0);
+        cluster.settle();
+        assertThat(cluster.tenant("t0").wantedShards()).hasSize(1);
+
+        cluster.tenantLookups.put("t0", 100_000.0);
+        cluster.settle();
+        assertThat(cluster.tenant("t0").wantedShards()).hasSize(4);
+    }
+
+    @Test
     void smallTenantsLeaveAHotShardAndTheHotOneStays() {
         cluster.addNodes(8, 1).settle();
         cluster.addTenants(40);
