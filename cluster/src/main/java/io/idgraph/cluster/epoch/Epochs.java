@@ -110,11 +110,10 @@ public final class Epochs {
         }
     }
 
-    /** What has gathered for a tick goes in one epoch. Under a rush smaller ones keep every stage at work. */
+    /** What has gathered for a tick had best go in one epoch, but no round of its draft may hold the loop for long. */
     private List<Write.Part> take(HomeReplica home, boolean isRushed) {
-        int slices = home.view().placement().shards().size();
-        int events = pace.gathers() && !isRushed ? eventsMax : Math.min(eventsMax, EVENTS_PER_SLICE * slices);
-        return queue.take(events, BYTES_MAX, WEIGHT_MAX, home.spelling());
+        int events = (pace.gathers() && !isRushed ? 2 : 1) * EVENTS_PER_SLICE * home.view().placement().shards().size();
+        return queue.take(Math.min(eventsMax, events), BYTES_MAX, WEIGHT_MAX, home.spelling());
     }
 
     private void draft(HomeReplica home, List<Write.Part> parts, boolean isRushed) {
