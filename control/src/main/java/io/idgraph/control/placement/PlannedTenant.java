@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A tenant, while a plan is being made. It weighs on the shards where it is wanted, even before it has got there. */
 final class PlannedTenant {
-    /** An event of a spread tenant costs about three of a whole one: this much at the slices, and one at the home. */
-    private static final double SLICE_WORK = 2;
+    /** An event of a spread tenant costs about two of a large whole one: this much at the slices, and one at the home. */
+    private static final double SLICE_WORK = 1;
 
     /** A lookup costs as much as some 15 events do on one replica. */
     private static final double LOOKUP_WORK = 15;
