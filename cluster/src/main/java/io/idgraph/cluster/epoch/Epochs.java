@@ -112,7 +112,9 @@ public final class Epochs {
 
     /** What has gathered for a tick had best go in one epoch, but no round of its draft may hold the loop for long. */
     private List<Write.Part> take(HomeReplica home, boolean isRushed) {
-        int events = (pace.gathers() && !isRushed ? 2 : 1) * EVENTS_PER_SLICE * home.view().placement().shards().size();
+        int events = (pace.gathers() && !isRushed ? 2 : 1)
+                * EVENTS_PER_SLICE
+                * home.view().placement().shards().size();
         return queue.take(Math.min(eventsMax, events), BYTES_MAX, WEIGHT_MAX, home.spelling());
     }
 
