@@ -24,6 +24,24 @@ An `unsure` link now gives its full time as the seen time, so that the floor cov
 - Directories from before an earlier restore brought people back, since their erasures were under the later cluster's folder. The drills found it. Removals now come from those folders too.
 - The planner left out the held partners' pages, so whole and spread tenants dropped pairs in different orders.
 - A restore to an earlier position queued every split for repair again. If a removal had made room since, the second repair merged two profiles. The first record after a repair now says how far repairs had come.
+- Replicas compared one floor in each range, as if it were a giant. After 70,000 erasures a comparison took minutes and cost a shard its leader. Only the benchmark showed it.
+
+## Measured
+
+Three nodes of two cores, on a machine whose other cores were overloaded, took field traffic for 2,400 tenants, 24 of them spread. A script made people of five identifiers in those tenants and erased them two seconds later.
+Each row is one run. The first is of an earlier build, with Serial where the others had ZGC, so they compare only roughly.
+
+| Field events a second | Beside them | Protocol thread, µs an event | p99 to acknowledge and to look up, ms |
+|---|---|---|---|
+| 100,000 | Nothing | 9.4 | 107, 6 |
+| 50,000 | 1,000 erasures and 4,000 new links a second | 29.4 | 269, 5 |
+| 100,000 | The same | 21.3 | 578, 14 |
+| 100,000 | Those floors, and one tenant with 15,000 cookies a second that fall due after 4 seconds | 20.7 | 592, 13 |
+
+In the last two the driver fell behind. No request failed, and the replicas compared equal, but the aims of 250 and 10 ms were missed. Of 910,000 cookies at most 204,000 identifiers were held, and that was still rising slowly.
+
+Without erasures, a quarter of a percent of the profile's samples were in code for floors, horizons and sweeps. That leaves out the raising of seen times.
+With floors, a link whose time is not above the tenant's highest floor looks up each identifier in their table, and misses the cache. That took 2.6 µs an event, and goes on after the erasures. Prefetching those slots is the next step.
 
 ## Tests that changed
 
