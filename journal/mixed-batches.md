@@ -89,3 +89,5 @@ for each event.
 | Followers run their commands a second late, in longer runs for each tenant | By estimate 6%, and lookups are read from followers |
 | Only the leader runs an epoch, and sends the write sets | By estimate 4%, and a new leader needs them |
 | Relays between gateways and shards | The frames are a fifth of the cost, and a relay adds a hop to waits that are already at their limit |
+
+Since 0.5.0 a declined part is queued at the leader, and spread tenants' parts share the call: see [One flat call for each shard](one-write-call.md).

@@ -1,0 +1,41 @@
+# What each way in costs
+
+## Method
+
+Three nodes of two cores had been warmed with field traffic. Senders on two other cores then sent as fast as they were answered, with nine
+repeats in ten, for 7 seconds and then 4 timed ones, with a profiler on one node. Each figure is from one run on a busy virtual machine, without the compilers' CPU.
+
+| Way | Events a second | Nodes, µs an event | Sender, µs |
+|---|---|---|---|
+| Batches of 500, nine connections and tenants | 493,000 | 4.6 | |
+| Segment batches of 100, 18 connections | 264,000 | 8.2 | |
+| One event a request, 72 connections | 8,700 | 92 | |
+| The Java client's writer, a whole tenant | 328,000 | 3.5 | 1.7 |
+| The same, a spread tenant | 222,000 | 6.3 | 1.6 |
+| Its writer for many tenants, field traffic | 199,000 | 5.4 | 3.8 |
+| Four collectors that wait for each answer, 1,000 events a request | 83,000 | 5.9 | |
+| `import` of a million JSON lines, with its start and its compiler | 144,000 | 4.2 | 11 |
+
+- Segment events take 1.9 µs to parse, against 0.5. They are twice as long, and the envelope is scanned first.
+- A single event's cost is about half HTTP and its system calls. Most of the rest is syncs and messages, shared by only a dozen events.
+- The four collectors each get one answer an epoch. On six nodes epochs are twice as far apart, so expect half that rate.
+- `import` has no one hot spot in JSON. In CSV, two fifths of its reading thread parse ISO times. That was left.
+
+## The Kafka source was the worst
+
+It took about half of what its own writer does, though on busier cores. We guessed at its steps, each of which waits for all its results before the next is read.
+A wall-clock profile gave that only a fifth of its time. Two fifths went into asking a broker for the topic's ID after every poll of 500 records,
+which guards against a topic that was made anew.
+
+Polls must stay small, since only their count of records bounds what is unpacked. So full polls are now joined, up to 4 MiB, and confirmed together.
+
+Here a real broker, the source and three nodes shared 16 cores with other work. Each variant ran twice, and was timed over the last three quarters
+of a topic with six partitions.
+
+| Events a second | Many tenants | One tenant | The source's µs an event |
+|---|---|---|---|
+| Before | 99,000 and 89,000 | 144,000 and 185,000 | 10.6 to 11.7 |
+| **Joined polls** | 134,000 and 150,000 | 192,000 and 207,000 | 7.1 to 9.4 |
+| and waiting only for half of a step | 146,000 and 156,000 | 176,000 and 238,000 | 6.7 to 9.2 |
+
+The last was within the noise, and adds a state to the step. It is in `experiments/kafka-read-ahead`.
