@@ -247,6 +247,14 @@ class CallFuzzTest {
                         .varint(3)
                         .varint(4));
         add(Method.AWAIT_REWRITES, new ByteWriter().varint(tenant.home()).varint(0));
+        add(
+                Method.WAVE_ENDED,
+                new ByteWriter()
+                        .varint(tenant.home())
+                        .varint(1)
+                        .varint(907)
+                        .varint(3)
+                        .varint(4));
         add(Method.ASK_REWRITES, new ByteWriter().varint(tenant.home()));
         add(
                 Method.ARCHIVE_PRUNED,

@@ -85,6 +85,22 @@ class PurgeTest extends PurgeFixture {
     }
 
     @Test
+    void itEndsThoughTheHomeKeepsChangingLeaders() {
+        TenantEntry shop = tenantWithAda(1);
+        long erasure = erase(shop, 0);
+
+        for (int round = 0; round < 60; round++) {
+            String leader = cluster.leaderOfHome(shop);
+            String next = "n" + (Integer.parseInt(leader.substring(1)) + 1) % 3;
+            cluster.node(leader).replicas().group(shop.home()).transferLeadership(next);
+            cluster.world.runFor(1_300);
+        }
+
+        assertThat(fixture.describe(shop).purgedTo()).isEqualTo(erasure);
+        assertThat(ada.onNodes()).isEmpty();
+    }
+
+    @Test
     void aDiskThatGoesBackIsPurgedAgain() {
         TenantEntry shop = tenantWithAda(1);
         Machine machine = cluster.world.machine("n2");

@@ -68,6 +68,7 @@ public enum Method {
     PURGE_SHARD,
     AWAIT_REWRITES,
     ASK_REWRITES,
+    WAVE_ENDED,
     ARCHIVE_PRUNED,
     /** As {@link #CONTROL}, for a change that an operator has asked for. */
     CONTROL_CHANGE;

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -56,15 +57,14 @@ public final class Purger {
     /** The oldest, and perhaps the newest. */
     private final List<Wave> waves = new ArrayList<>();
 
-    // By tenant, the stages of a purge: due, ready for a wave, and done but for being noted at the home.
+    // By tenant, the stages of a purge: due, and ready for a wave.
     private final Map<Integer, Due> due = new HashMap<>();
     private final SortedMap<Integer, Purges.Reach> ready = new TreeMap<>();
-    private final Map<Integer, Purges.Reach> rewritten = new TreeMap<>();
-    /** By tenant, when it last had a kept copy. Only a later wave counts for it. */
-    private final Map<Integer, Long> copySeenAt = new TreeMap<>();
-
+    private final Set<Integer> heldByCopy = new TreeSet<>();
+    private IntSet shardsLed = IntSet.of();
     private IntSet watched = IntSet.of();
     private long ticks;
+    private long quietTicks;
     private boolean needsWave;
 
     public Purger(LeaderContext context, Shards shards, Sequencers sequencers) {
@@ -78,6 +78,8 @@ public final class Purger {
                 Method.ARCHIVE_PRUNED,
                 (_, in) -> archivePruned(
                         shards.leader(in.smallVarint()), in.zigzag(), Set.copyOf(in.list(ByteReader::smallVarint))));
+        calls.serve(
+                Method.WAVE_ENDED, (_, in) -> waveEnded(shards.leader(in.smallVarint()), in.list(Wave.Order::read)));
         context.loop().every(TICK_MILLIS, this::tick);
     }
 
@@ -91,7 +93,7 @@ public final class Purger {
                 .filter(wave -> wave.ageMillis() > OVERDUE_MILLIS)
                 .limit(1)
                 .map(wave -> "a purge has waited over an hour for the replicas of shards " + wave.awaitedShards());
-        Stream<String> kept = copySeenAt.keySet().stream()
+        Stream<String> kept = heldByCopy.stream()
                 .flatMap(tenant -> keptCopyOf(tenant).stream())
                 .map(copy -> "erased values are still in the kept copy %s. Run: idgraph tenant delete %s --confirm %s"
                         .formatted(copy, copy, copy));
@@ -101,15 +103,12 @@ public final class Purger {
     }
 
     private void tick() {
-        for (Wave wave : waves) {
-            if (wave.isDone()) {
-                wave.orders().stream()
-                        .filter(order -> copySeenAt.getOrDefault(order.tenant(), Long.MIN_VALUE) < wave.begunAt())
-                        .forEach(order -> rewritten.put(order.tenant(), order.reach()));
-            }
-        }
+        waves.stream().filter(Wave::isDone).forEach(Wave::tellHomes);
         waves.removeIf(Wave::isDone);
         lookAtHomes();
+        // The news of a wave's end is lost if it meets a home that is moving.
+        quietTicks = waves.isEmpty() && !heldByCopy.containsAll(ready.keySet()) ? quietTicks + 1 : 0;
+        needsWave |= quietTicks * TICK_MILLIS > NEXT_WAVE_MILLIS;
         if (needsWave && (waves.isEmpty() || waves.getLast().ageMillis() >= NEXT_WAVE_MILLIS)) {
             needsWave = false;
             waves.subList(Math.min(1, waves.size()), waves.size()).clear();
@@ -127,15 +126,21 @@ public final class Purger {
         try {
             now = context.directory().nowMillis();
         } catch (ServiceException clocksDisagree) {
+            ready.clear();
             return; // One fast clock must not drop a week of history.
         }
         ticks++;
         IntSet led = new IntOpenHashSet();
+        IntSet shardsLedNow = new IntOpenHashSet();
         for (Shard shard : List.copyOf(shards.all())) {
             if (shard.equals(shards.replicaIfAny(shard.id())) && shard.group().isLeader()) {
+                shardsLedNow.add(shard.id());
                 for (int id : shard.tenantIds()) {
-                    TenantReplica tenant =
-                            watched.contains(id) || (id + ticks) % TICKS_PER_SEARCH == 0 ? shard.tenant(id) : null;
+                    TenantReplica tenant = watched.contains(id)
+                                    || !shardsLed.contains(shard.id())
+                                    || (id + ticks) % TICKS_PER_SEARCH == 0
+                            ? shard.tenant(id)
+                            : null;
                     if (tenant != null && hasErasures(tenant)) {
                         led.add(id);
                         Futures.detach(Futures.attempt(() -> look(shard, tenant, now)));
@@ -143,9 +148,10 @@ public final class Purger {
                 }
             }
         }
-        Stream.of(due, ready, rewritten, copySeenAt)
-                .forEach(stage -> stage.keySet().retainAll(led));
+        Stream.of(due, ready).forEach(stage -> stage.keySet().retainAll(led));
+        heldByCopy.retainAll(led);
         watched = led;
+        shardsLed = shardsLedNow;
     }
 
     private boolean hasErasures(TenantReplica tenant) {
@@ -163,9 +169,7 @@ public final class Purger {
         Purges purges = home.purges();
         Erasures erasures = home.rules().erasures();
         int hours = home.rules().policy().purgeAfterHours();
-        Stream.of(ready, rewritten)
-                .forEach(stage -> stage.computeIfPresent(
-                        id, (_, reach) -> reach.last() > purges.done().last() ? reach : null));
+        ready.computeIfPresent(id, (_, reach) -> reach.last() > purges.done().last() ? reach : null);
         purges.due(now, hours, erasures.concealedThrough())
                 .filter(reach -> !reach.equals(ready.get(id)))
                 .ifPresent(reach -> due.putIfAbsent(
@@ -173,11 +177,9 @@ public final class Purger {
         prepare(shard, tenant, home);
         watchKeptCopy(id);
 
-        Purges.Reach done = rewritten.get(id);
-        Purges next = done != null ? purges.purged(done, now) : purges;
-        if (next.equals(purges) && !context.directory().backups().setting().hasArchive()) {
-            next = purges.archivePrunedBefore(Long.MAX_VALUE);
-        }
+        Purges next = context.directory().backups().setting().hasArchive()
+                ? purges
+                : purges.archivePrunedBefore(Long.MAX_VALUE);
         if (next.equals(purges)) {
             next = purges.seeing(new Purges.Reach(erasures.latest(), erasures.lastMention()), now, hours);
         }
@@ -205,13 +207,10 @@ public final class Purger {
 
     /** Such a copy may be all that is left of some events, so only an operator may end it. */
     private void watchKeptCopy(int tenant) {
-        Long seenAt = copySeenAt.get(tenant);
-        if (!ready.containsKey(tenant) || rewritten.containsKey(tenant)) {
-            copySeenAt.remove(tenant);
-        } else if (keptCopyOf(tenant).isPresent()) {
-            copySeenAt.put(tenant, context.loop().millis());
-        } else if (seenAt != null) {
-            needsWave |= waves.stream().allMatch(wave -> wave.begunAt() <= seenAt);
+        if (ready.containsKey(tenant) && keptCopyOf(tenant).isPresent()) {
+            heldByCopy.add(tenant);
+        } else {
+            needsWave |= heldByCopy.remove(tenant);
         }
     }
 
@@ -219,6 +218,26 @@ public final class Purger {
         return context.directory().deletions().keptCopiesOf(tenant).stream()
                 .map(TenantEntry::name)
                 .findFirst();
+    }
+
+    /** If it fails, the caller tries the next leader. */
+    private CompletableFuture<ByteWriter> waveEnded(Shard shard, List<Wave.Order> orders) {
+        long now = context.directory().nowMillis();
+        return Futures.all(orders.stream()
+                        .map(order -> shard.latestEvenIfSetAside(order.tenant()).thenCompose(_ -> {
+                            TenantReplica tenant = shard.tenant(order.tenant());
+                            return tenant == null || tenant.ownership().active() == null
+                                    ? CompletableFuture.<Void>completedFuture(null)
+                                    : note(
+                                            shard,
+                                            tenant,
+                                            tenant.ownership()
+                                                    .require()
+                                                    .purges()
+                                                    .purged(order.reach(), now));
+                        }))
+                        .toList())
+                .thenApply(_ -> new ByteWriter());
     }
 
     private static CompletableFuture<ByteWriter> archivePruned(Shard shard, long beforeMillis, Set<Integer> except) {

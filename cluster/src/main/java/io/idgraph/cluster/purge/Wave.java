@@ -2,16 +2,20 @@ package io.idgraph.cluster.purge;
 
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.state.Purges;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -29,6 +33,9 @@ final class Wave {
 
     private final LeaderContext context;
     private final List<Order> orders;
+    /** Those of the tenants that had no kept copy at the start. */
+    private final List<Order> complete;
+
     private final long begunAt;
     private final TreeSet<Integer> awaited;
     /** By shard, the number that its replicas must reach. */
@@ -39,17 +46,28 @@ final class Wave {
     Wave(LeaderContext context, List<Order> orders) {
         this.context = context;
         this.orders = orders;
+        complete = orders.stream()
+                .filter(order -> context.directory()
+                        .deletions()
+                        .keptCopiesOf(order.tenant())
+                        .isEmpty())
+                .toList();
         begunAt = context.loop().millis();
         nextAt = begunAt;
         awaited = new TreeSet<>(context.directory().shards());
     }
 
-    List<Order> orders() {
-        return orders;
-    }
-
-    long begunAt() {
-        return begunAt;
+    /** They may have other leaders by now, which would else begin again, and perhaps never end. */
+    void tellHomes() {
+        SortedMap<Integer, List<Order>> byHome = new TreeMap<>();
+        for (Order order : complete) {
+            TenantEntry tenant = context.directory().cachedTenant(order.tenant());
+            if (tenant != null) {
+                byHome.computeIfAbsent(tenant.home(), _ -> new ArrayList<>()).add(order);
+            }
+        }
+        byHome.forEach((home, ofHome) -> Futures.detach(
+                call(home, Method.WAVE_ENDED, new ByteWriter().varint(home).list(ofHome, Order::writeTo))));
     }
 
     long ageMillis() {
