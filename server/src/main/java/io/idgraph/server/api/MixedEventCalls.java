@@ -48,10 +48,7 @@ final class MixedEventCalls {
                         .thenCompose(mixed -> {
                             body.replaceWith(mixed.bytes());
                             return new MixedRequest(tenants, intake, call, source, now)
-                                    .save(
-                                            mixed,
-                                            ticket.sending(mixed.pileOfEvent().size()),
-                                            timeoutMillis);
+                                    .save(mixed, ticket, timeoutMillis);
                         }));
     }
 

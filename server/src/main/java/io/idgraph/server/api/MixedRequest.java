@@ -50,8 +50,9 @@ final class MixedRequest {
         turn = WriteOrder.turnOf(call);
     }
 
-    CompletableFuture<Response> save(MixedSubmission mixed, WriteProgress progress, long timeoutMillis) {
+    CompletableFuture<Response> save(MixedSubmission mixed, WriteTicket ticket, long timeoutMillis) {
         List<ShardWrite> writes = mixed.parts().writes();
+        WriteProgress progress = ticket.sending(mixed.pileOfEvent().size());
         writes.forEach(write -> write.reportTo(progress));
         List<LateTenant> late = mixed.unparsed().stream().map(LateTenant::new).toList();
         List<CompletableFuture<?>> underWay = new ArrayList<>();
@@ -59,6 +60,7 @@ final class MixedRequest {
         late.forEach(tenant -> underWay.add(tenant.outcomes.handle((_, _) -> true)));
         underWay.add(call.onLoop(() -> send(writes)));
         CompletableFuture<?> all = Futures.all(underWay);
+        ticket.lastUntil(all);
         return call.request().within(timeoutMillis, all.copy()).handle((_, _) -> {
             isAnswered = true;
             List<EventResults.Part> results = new ArrayList<>();

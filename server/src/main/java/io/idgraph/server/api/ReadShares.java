@@ -123,6 +123,6 @@ final class ReadShares {
     }
 
     private static Turns turns(int weightMax) {
-        return new Turns((own, _, _) -> own < weightMax, COUNTS_FOR_MILLIS);
+        return new Turns((_, own, _, _) -> own < weightMax, COUNTS_FOR_MILLIS);
     }
 }

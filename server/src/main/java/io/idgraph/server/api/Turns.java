@@ -43,7 +43,7 @@ final class Turns {
 
     /** Says whether an account may begin more work, given the weights that count now. */
     interface Bound {
-        boolean allows(long ownWeight, long weightOfAll, int accounts);
+        boolean allows(String account, long ownWeight, long weightOfAll, int accounts);
     }
 
     /** Work that is under way. */
@@ -55,6 +55,10 @@ final class Turns {
         private Turn(Line line, long beganAt) {
             this.line = line;
             this.beganAt = beganAt;
+        }
+
+        String account() {
+            return line.account;
         }
 
         long beganAt() {
@@ -106,7 +110,9 @@ final class Turns {
     synchronized boolean isFree(String account) {
         dropOld();
         Line line = lines.get(account);
-        return line == null ? bound.allows(0, weightOfAll, lines.size() + 1) : line.waiters.isEmpty() && hasRoom(line);
+        return line == null
+                ? bound.allows(account, 0, weightOfAll, lines.size() + 1)
+                : line.waiters.isEmpty() && hasRoom(line);
     }
 
     /** The weight must be positive. */
@@ -233,7 +239,7 @@ final class Turns {
     }
 
     private boolean hasRoom(Line line) {
-        return bound.allows(line.weight, weightOfAll, lines.size());
+        return bound.allows(line.account, line.weight, weightOfAll, lines.size());
     }
 
     private void dropOld() {

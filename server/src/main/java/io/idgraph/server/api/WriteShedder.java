@@ -26,7 +26,7 @@ final class WriteShedder {
     private static final long UNFINISHED_BYTES_MAX = WriteWindow.BYTES_MAX;
 
     private final Map<String, Long> unfinishedByTenant = new ConcurrentHashMap<>();
-    private final WriteWindow window = new WriteWindow();
+    private final WriteWindow window = new WriteWindow(System.nanoTime() / 1_000_000);
     private final Turns turns = new Turns(window, WriteWindow.STALLED_MILLIS);
     private final Authenticator authenticator;
 
@@ -67,12 +67,11 @@ final class WriteShedder {
 
     private CompletableFuture<Response> run(
             Call call, Turns.Turn turn, long bytes, Function<WriteTicket, CompletableFuture<Response>> write) {
-        window.noteRequest(bytes);
         var ticket = new WriteTicket(turns, turn, window, bytes);
         countUnfinished(call, bytes);
         return Futures.attempt(() -> write.apply(ticket)).whenComplete((_, thrown) -> {
             countUnfinished(call, -bytes);
-            ticket.close(thrown);
+            ticket.answered(thrown);
         });
     }
 

@@ -3,6 +3,7 @@ package io.idgraph.server.api;
 import io.idgraph.cluster.api.WriteProgress;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +18,15 @@ final class WriteTicket implements WriteProgress {
     private long bytesLeft;
     private int eventsLeft = 1;
     private boolean hasSent;
+    private volatile boolean outlivesAnswer;
 
     WriteTicket(Turns turns, Turns.Turn turn, WriteWindow window, long bytes) {
         this.turns = turns;
         this.turn = turn;
         this.window = window;
         bytesLeft = bytes;
+        window.noteRequest(bytes, turns.nowMillis());
+        window.noteUnfinished(turn.account(), 0, bytes);
     }
 
     /** Says how many events go to the cluster. Until then the request says nothing of the cluster's speed. */
@@ -40,8 +44,20 @@ final class WriteTicket implements WriteProgress {
         }
     }
 
+    /** For writes that may go on after a short {@code timeout} has ended their request. */
+    void lastUntil(CompletableFuture<?> writes) {
+        outlivesAnswer = true;
+        var _ = writes.whenComplete((_, thrown) -> close(thrown));
+    }
+
+    void answered(@Nullable Throwable thrown) {
+        if (!outlivesAnswer) {
+            close(thrown);
+        }
+    }
+
     /** Ends the events that {@link #ended} has not heard of. */
-    void close(@Nullable Throwable thrown) {
+    private void close(@Nullable Throwable thrown) {
         Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
         if (cause instanceof ServiceException error && error.failure() == Failure.OVERLOADED) {
             turns.noteRefusal(turn, error.getMessage());
@@ -55,6 +71,7 @@ final class WriteTicket implements WriteProgress {
     private synchronized long settle(int events, @Nullable Failure failure) {
         long bytes = events >= eventsLeft ? bytesLeft : bytesLeft * events / eventsLeft;
         eventsLeft -= Math.min(events, eventsLeft);
+        window.noteUnfinished(turn.account(), bytesLeft, bytesLeft - bytes);
         bytesLeft -= bytes;
         if (failure == Failure.OVERLOADED) {
             window.noteRefused(bytes, turns.nowMillis());

@@ -1,11 +1,15 @@
 package io.idgraph.server.api;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
 /**
  * How many bytes of writes a node lets into the cluster at once. While they take longer than a target it is what the
  * cluster saves in that time, which by Little's law keeps the cluster busy and its queues that short.
  *
- * <p>A slow or dead shard must not pass for an overloaded cluster. So each part of a request is timed by itself, one
- * without an answer says nothing, and most must be late for the mean to pass the target.
+ * <p>A slow or dead shard must not pass for an overloaded cluster. So each part of a request is timed by itself, and a
+ * stalled one leaves the window. But only other parts that are quick show that it is not the whole cluster which has
+ * stalled, so an account may have many stalled writes only while there are such.
  */
 final class WriteWindow implements Turns.Bound {
     /** A write that takes longer stops counting, and is timed as no slower. */
@@ -14,6 +18,15 @@ final class WriteWindow implements Turns.Bound {
     static final long BYTES_MAX = 16 << 20;
     private static final long BYTES_MIN = 256 << 10;
 
+    /** What a node risks without knowing the cluster's speed, in the window and again in stalled writes. */
+    private static final long UNPROVEN_BYTES = 3 << 20;
+
+    /** The window grows to what has lately been saved in this time. */
+    private static final long PROVEN_MILLIS = 2_000;
+
+    /** So four parts in five may stall until their time is up. */
+    private static final long STALLED_PER_QUICK_MILLIS = 4 * Call.TIMEOUT_MILLIS_MAX;
+
     /** With fewer, the parser, the disks and the rules would each wait for the others. */
     private static final int REQUESTS_MIN = 3;
 
@@ -21,15 +34,31 @@ final class WriteWindow implements Turns.Bound {
     private static final long TARGET_MILLIS = 400;
 
     private static final long PERIOD_MILLIS = 200;
-    private static final double SMOOTHING = 0.3;
+    private static final double RATES_LAST_MILLIS = 600;
 
-    private volatile long bytes = BYTES_MAX;
+    private final Map<String, Long> unfinishedByAccount = new ConcurrentHashMap<>();
+    private volatile long bytes = UNPROVEN_BYTES;
+    private volatile long stalledBytesMax = UNPROVEN_BYTES;
     private long largestRequestBytes;
-    private long periodBeganAt;
     private double savedBytesPerMilli;
-    private long savedBytes;
-    private long answeredBytes;
-    private long byteMillis;
+    private double quickBytesPerMilli;
+    private Period period;
+
+    private static final class Period {
+        final long beganAt;
+        long answeredBytes;
+        long savedBytes;
+        long quickBytes;
+        long byteMillis;
+
+        Period(long beganAt) {
+            this.beganAt = beganAt;
+        }
+    }
+
+    WriteWindow(long now) {
+        period = new Period(now);
+    }
 
     long bytes() {
         return bytes;
@@ -37,17 +66,29 @@ final class WriteWindow implements Turns.Bound {
 
     /** An account that has less than its equal share may overdraw the window, so it never waits for another's flood. */
     @Override
-    public boolean allows(long ownBytes, long bytesOfAll, int accounts) {
-        return bytesOfAll < bytes || (ownBytes * accounts < bytes && bytesOfAll < 2 * BYTES_MAX);
+    public boolean allows(String account, long ownBytes, long bytesOfAll, int accounts) {
+        return (bytesOfAll < bytes || (ownBytes * accounts < bytes && bytesOfAll < 2 * BYTES_MAX))
+                && unfinishedByAccount.getOrDefault(account, 0L) < bytes + stalledBytesMax;
     }
 
-    synchronized void noteRequest(long requestBytes) {
+    /** For one request's bytes, before and after. However large they are, a few requests may be unfinished. */
+    void noteUnfinished(String account, long before, long after) {
+        long most = UNPROVEN_BYTES / REQUESTS_MIN;
+        long change = Math.min(most, after) - Math.min(most, before);
+        if (change != 0) {
+            unfinishedByAccount.merge(account, change, (held, more) -> held + more == 0 ? null : held + more);
+        }
+    }
+
+    synchronized void noteRequest(long requestBytes, long now) {
+        resizeIfDue(now);
         largestRequestBytes = Math.max(largestRequestBytes, requestBytes);
     }
 
     synchronized void noteSaved(long partBytes, long beganAt, long now) {
         noteAnswer(partBytes, Math.min(STALLED_MILLIS, now - beganAt), now);
-        savedBytes += partBytes;
+        period.savedBytes += partBytes;
+        period.quickBytes += now - beganAt < STALLED_MILLIS ? partBytes : 0;
     }
 
     synchronized void noteRefused(long partBytes, long now) {
@@ -55,25 +96,31 @@ final class WriteWindow implements Turns.Bound {
     }
 
     private void noteAnswer(long partBytes, long tookMillis, long now) {
-        if (answeredBytes > 0 && now - periodBeganAt >= PERIOD_MILLIS) {
-            resize(now - periodBeganAt);
-        }
-        if (answeredBytes == 0) {
-            periodBeganAt = now;
-        }
-        answeredBytes += partBytes;
-        byteMillis += partBytes * tookMillis;
+        resizeIfDue(now);
+        period.answeredBytes += partBytes;
+        period.byteMillis += partBytes * tookMillis;
     }
 
-    private void resize(long periodMillis) {
-        savedBytesPerMilli += SMOOTHING * ((double) savedBytes / periodMillis - savedBytesPerMilli);
-        double lateness = (double) byteMillis / answeredBytes / TARGET_MILLIS;
-        double wanted =
-                lateness > 1 ? Math.min(bytes, savedBytesPerMilli * TARGET_MILLIS) : bytes * (1.5 - lateness / 2);
+    private void resizeIfDue(long now) {
+        long millis = now - period.beganAt;
+        if (millis < PERIOD_MILLIS) {
+            return;
+        }
+        double weight = 1 - Math.exp(-millis / RATES_LAST_MILLIS);
+        savedBytesPerMilli += weight * ((double) period.savedBytes / millis - savedBytesPerMilli);
+        quickBytesPerMilli += weight * ((double) period.quickBytes / millis - quickBytesPerMilli);
+        double wanted = Math.min(bytesByWaits(), Math.max(UNPROVEN_BYTES, savedBytesPerMilli * PROVEN_MILLIS));
         bytes = Math.clamp(Math.max((long) wanted, (REQUESTS_MIN - 1) * largestRequestBytes + 1), BYTES_MIN, BYTES_MAX);
+        stalledBytesMax = UNPROVEN_BYTES + (long) (quickBytesPerMilli * STALLED_PER_QUICK_MILLIS);
         largestRequestBytes /= 2;
-        savedBytes = 0;
-        answeredBytes = 0;
-        byteMillis = 0;
+        period = new Period(now);
+    }
+
+    private double bytesByWaits() {
+        double lateness =
+                period.answeredBytes == 0 ? 1 : (double) period.byteMillis / period.answeredBytes / TARGET_MILLIS;
+        return lateness > 1
+                ? Math.min((double) bytes, savedBytesPerMilli * TARGET_MILLIS)
+                : bytes * (1.5 - lateness / 2);
     }
 }

@@ -26,8 +26,8 @@ final class HttpWorker {
 
     private static final long NANOS_PER_REFUSAL = 300_000;
 
-    /** About 20 times what it takes to pass over one. */
-    private static final long NANOS_PER_REFUSED_BYTE = 20;
+    /** About 40 times what it takes to pass over one. */
+    private static final long NANOS_PER_REFUSED_BYTE = 40;
 
     private static final long REFUSED_BYTES_MAX = 8 << 20;
     private static final long REFUSAL_CREDIT_NANOS = 20_000_000;

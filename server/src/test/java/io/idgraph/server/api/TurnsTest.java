@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class TurnsTest {
     private final Queue<Runnable> timers = new ArrayDeque<>();
     private long now;
-    private final Turns turns = new Turns((own, _, _) -> own < 2, 100, () -> now, timers::add);
+    private final Turns turns = new Turns((_, own, _, _) -> own < 2, 100, () -> now, timers::add);
 
     @Test
     void anAccountWaitsOnlyForItsOwnWork() {
@@ -60,7 +60,7 @@ class TurnsTest {
 
     @Test
     void accountsThatShareOneBoundAreServedInARing() {
-        var shared = new Turns((_, all, _) -> all < 1, 100, () -> now, timers::add);
+        var shared = new Turns((_, _, all, _) -> all < 1, 100, () -> now, timers::add);
         Turns.Turn first = shared.begin("a", 1);
         List<String> served = new ArrayList<>();
         for (String account : List.of("a", "a", "a", "b", "b", "c")) {

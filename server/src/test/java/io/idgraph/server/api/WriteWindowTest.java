@@ -21,7 +21,7 @@ class WriteWindowTest {
 
     private final Map<Long, List<Runnable>> timers = new HashMap<>();
     private long now;
-    private final WriteWindow window = new WriteWindow();
+    private final WriteWindow window = new WriteWindow(0);
     private final Turns turns =
             new Turns(window, WriteWindow.STALLED_MILLIS, () -> now, task -> after(Turns.CHECK_MILLIS, task));
     private final long[] delayMillis = {50, 50, 50, 80, 80, 80};
@@ -63,6 +63,7 @@ class WriteWindowTest {
 
     @Test
     void aClusterThatIsSlowWithEmptyQueuesKeepsItsRate() {
+        offer(45, 3);
         Arrays.fill(delayMillis, 300);
         offer(45, 20);
         assertThat(refused).isZero();
@@ -70,7 +71,16 @@ class WriteWindowTest {
     }
 
     @Test
+    void aClusterFarSlowerThanItsFloodFinishesAllThatIsLetIn() {
+        bodiesPerSecond = 4;
+        offer(200, 20);
+        assertThat(longestInCluster).isLessThan(TIME_LIMIT_MILLIS);
+        assertThat(savedParts / SHARDS).isGreaterThanOrEqualTo(76);
+    }
+
+    @Test
     void deadShardsDelayNoOthers() {
+        offer(35, 3);
         Arrays.fill(delayMillis, 0, 3, TIME_LIMIT_MILLIS);
         offer(35, 20);
         assertThat(refused).isZero();
@@ -79,6 +89,7 @@ class WriteWindowTest {
 
     @Test
     void slowShardsDelayNoOthers() {
+        offer(35, 3);
         Arrays.fill(delayMillis, 0, 3, 2_000);
         offer(35, 20);
         assertThat(refused).isZero();
@@ -143,7 +154,6 @@ class WriteWindowTest {
 
     private void send(WriteTicket ticket) {
         parsed++;
-        window.noteRequest(BODY_BYTES);
         ticket.sending(SHARDS);
         for (int shard = 0; shard < refusingShards; shard++) {
             after(2, () -> ticket.ended(1, Failure.OVERLOADED));
