@@ -48,6 +48,18 @@ Garbage fell from 750 bytes an event to 370. Part of that, and of the first two 
 Hints lose where a link is seldom repeated soon, since a miss pays for the hint and for the index. They stay on there, because real visits do repeat
 their links, and the loss is about 0.3 µs over three replicas. A backfill did not get cheaper: 2,000 to 2,700 against 1,800 to 2,200, in single runs.
 
+## Full batches on three nodes
+
+`idgraph bench` with 200,000 people, on three nodes of two cores of the busy machine, with its lookups, and sampled links read back. Runs followed one another on the
+same nodes, so the first include the compiler. Valkey was not run beside them.
+
+| Traffic | µs of server CPU an event |
+|---|---|
+| `steady`, 4 million events | 10.7, 8.1, 7.3 |
+| `backfill`, 740,000 events | 16.4, 15.0 |
+
+The aim for `steady` was 6, and **is missed**. In a profile of an earlier run, which includes its backfill, the rules and their look-ahead took over 40%, and new links most of that.
+
 ## Why a hint is safe
 
 A hint only has to be the address of a live record of the right table. An identifier is in one profile, so any such record in which the link

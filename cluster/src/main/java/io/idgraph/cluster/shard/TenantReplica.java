@@ -319,7 +319,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
             return false;
         }
         HomeReplica home = ownership.active();
-        if (home != null && home.isWhole() ? runner.isMidChange() : runner.isChangingSlice()) {
+        if ((home != null && home.isWhole()) ? runner.isMidChange() : runner.isChangingSlice()) {
             return false;
         }
         window.show(slice, home);
