@@ -85,6 +85,10 @@ On six nodes of two cores, overloaded at 400,000 a second, the leader's admissio
 `WriteCallTest` and `CollectorRequestTest` are new. A third of the simulator's writes are now collectors' calls, and it catches the planted bugs
 `part-sent-again-under-new-id` and `shared-part-queued-as-well`. The promise check with hundreds of tenants demands that each node made such calls.
 
+That check ran twice. It passed in full before the last two changes, to the beat and to the leader's wait. After them it kept every promise but timing: one write
+took 8,001 ms, and one lookup with a short timeout 1,141. Both began within half a second of their node's start, with the machine's load at about 60 on 32 cores.
+A cold node on starved cores is the likely cause, but that was not shown.
+
 | Changed test | How |
 |---|---|
 | `MixedWritesTest` | No longer demands that no `WRITE_EVENTS` is sent, since that is now the only method. It still allows one call for each shard at most |
