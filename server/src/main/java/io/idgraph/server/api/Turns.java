@@ -73,6 +73,7 @@ final class Turns {
         final Deque<Waiter> waiters = new ArrayDeque<>(0);
         long weight;
         long waitingWeight;
+        long excessWeight;
         long floodedUntil = Long.MIN_VALUE;
         long refusedUntil = Long.MIN_VALUE;
         String reason = "more is being sent than this node can take just now; nothing was saved";
@@ -125,7 +126,7 @@ final class Turns {
 
     /**
      * Throws a 429 unless more of the account's work may wait. A burst may form a long line. Once that has overflowed it
-     * is a flood, for which a long line would only add to every wait.
+     * is a flood, for which a long line would only add to every wait and burden the collector, so its oldest are turned away.
      */
     synchronized void requireRoomToWait(String account, long burstWeight, long floodWeight) {
         dropOld();
@@ -134,8 +135,12 @@ final class Turns {
             return;
         }
         long now = nowMillis();
-        if (line.waitingWeight >= (now < line.floodedUntil ? floodWeight : burstWeight)
-                || (now < line.refusedUntil && !hasRoom(line))) {
+        if (line.waitingWeight >= (now < line.floodedUntil ? floodWeight : burstWeight)) {
+            line.excessWeight =
+                    line.waitingWeight >= burstWeight ? line.waitingWeight - floodWeight : line.excessWeight;
+            throw turnAway(line);
+        }
+        if (now < line.refusedUntil && !hasRoom(line)) {
             throw turnAway(line);
         }
     }
@@ -222,14 +227,17 @@ final class Turns {
 
     private void turnAwayLate(Line line, List<Runnable> news) {
         long now = nowMillis();
-        List<Waiter> late =
-                line.waiters.stream().filter(waiter -> waiter.until < now).toList();
-        line.waiters.removeIf(waiter -> waiter.until < now);
-        for (Waiter waiter : late) {
-            countWaiting(line, -waiter.weight);
-            HttpError refusal = turnAway(line);
-            news.add(() -> waiter.granted.completeExceptionally(refusal));
-        }
+        line.waiters.removeIf(waiter -> {
+            boolean goes = waiter.until < now || line.excessWeight > 0;
+            if (goes) {
+                line.excessWeight = Math.max(0, line.excessWeight - waiter.weight);
+                countWaiting(line, -waiter.weight);
+                HttpError refusal = turnAway(line);
+                news.add(() -> waiter.granted.completeExceptionally(refusal));
+            }
+            return goes;
+        });
+        line.excessWeight = 0;
         settle(line);
     }
 

@@ -33,6 +33,16 @@ final class WriteWindow implements Turns.Bound {
     /** Well above what a busy cluster takes with empty queues, since no window could bring the wait below that. */
     private static final long TARGET_MILLIS = 400;
 
+    /**
+     * One saturated node or home shows only as a minority that is refused, or later than this. So does a slow disk, so the
+     * window then shrinks only to a size that carries all ordinary load.
+     */
+    private static final long BACKED_UP_MILLIS = 700;
+
+    private static final int BACKED_UP_ONE_IN = 20;
+    private static final long BACKED_UP_TARGET_MILLIS = 200;
+    private static final long BACKED_UP_BYTES_MIN = 5 << 20;
+
     private static final long PERIOD_MILLIS = 200;
     private static final double RATES_LAST_MILLIS = 600;
 
@@ -49,6 +59,7 @@ final class WriteWindow implements Turns.Bound {
         long answeredBytes;
         long savedBytes;
         long quickBytes;
+        long backedUpBytes;
         long byteMillis;
 
         Period(long beganAt) {
@@ -88,11 +99,13 @@ final class WriteWindow implements Turns.Bound {
     synchronized void noteSaved(long partBytes, long beganAt, long now) {
         noteAnswer(partBytes, Math.min(STALLED_MILLIS, now - beganAt), now);
         period.savedBytes += partBytes;
+        period.backedUpBytes += now - beganAt > BACKED_UP_MILLIS ? partBytes : 0;
         period.quickBytes += now - beganAt < STALLED_MILLIS ? partBytes : 0;
     }
 
     synchronized void noteRefused(long partBytes, long now) {
         noteAnswer(partBytes, STALLED_MILLIS, now);
+        period.backedUpBytes += partBytes;
     }
 
     private void noteAnswer(long partBytes, long tookMillis, long now) {
@@ -110,6 +123,9 @@ final class WriteWindow implements Turns.Bound {
         savedBytesPerMilli += weight * ((double) period.savedBytes / millis - savedBytesPerMilli);
         quickBytesPerMilli += weight * ((double) period.quickBytes / millis - quickBytesPerMilli);
         double wanted = Math.min(bytesByWaits(), Math.max(UNPROVEN_BYTES, savedBytesPerMilli * PROVEN_MILLIS));
+        if (period.backedUpBytes > period.answeredBytes / BACKED_UP_ONE_IN) {
+            wanted = Math.min(wanted, Math.max(BACKED_UP_BYTES_MIN, savedBytesPerMilli * BACKED_UP_TARGET_MILLIS));
+        }
         bytes = Math.clamp(Math.max((long) wanted, (REQUESTS_MIN - 1) * largestRequestBytes + 1), BYTES_MIN, BYTES_MAX);
         stalledBytesMax = UNPROVEN_BYTES + (long) (quickBytesPerMilli * STALLED_PER_QUICK_MILLIS);
         largestRequestBytes /= 2;

@@ -80,10 +80,14 @@ class TurnsTest {
             turns.await("a", 2, 10_000);
         }
         assertThatThrownBy(() -> turns.requireRoomToWait("a", 98, 10)).isInstanceOf(HttpError.class);
-        pass(1_000);
+        pass(20);
+        assertThat(turns.waitingWeight()).isEqualTo(10);
         assertThatThrownBy(() -> turns.requireRoomToWait("a", 98, 10)).isInstanceOf(HttpError.class);
         turns.requireRoomToWait("b", 98, 10);
 
+        for (int i = 0; i < 30; i++) {
+            turns.await("a", 2, 10_000);
+        }
         pass(2_000);
         assertThat(turns.waitingWeight()).isGreaterThan(10);
         turns.requireRoomToWait("a", 98, 10);

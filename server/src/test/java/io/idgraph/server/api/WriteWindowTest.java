@@ -97,6 +97,15 @@ class WriteWindowTest {
     }
 
     @Test
+    void aMinorityThatIsVeryLateNarrowsTheWindow() {
+        offer(35, 5);
+        assertThat(window.bytes()).isEqualTo(WriteWindow.BYTES_MAX);
+        delayMillis[0] = 1_000;
+        offer(35, 5);
+        assertThat(window.bytes()).isEqualTo(5 << 20);
+    }
+
+    @Test
     void aFullShardDelaysNoOthers() {
         refusingShards = 1;
         offer(35, 20);
