@@ -87,7 +87,7 @@ final class CommandRunner {
         partBytes = Math.ceilDiv(context.settings().chunkBytes(), PARTS_PER_CHUNK);
     }
 
-    long prefetch() {
+    int prefetch() {
         return shard + Prefetch.of(histories) + Prefetch.of(outcomes);
     }
 
