@@ -23,7 +23,7 @@ collector's threads took 2.5% of a core. ZGC has longer pointers, and by Linux's
 take, a cluster with ZGC in 1,286 MiB stalled one allocation. While a profile of 250,000 shattered, Serial paused for 120 to 205 ms: the neighbours'
 lookups had a p99 of 128 ms, and 16 with ZGC.
 
-From this we gave ZGC to all nodes of 7 GiB or more. That was a wrong guess: the crowding had made Serial's pauses several times as long.
+From this we gave ZGC to all nodes of 7 GiB or more. That was a wrong guess: the crowding had made Serial's pauses about twice as long.
 
 ## On an idle machine
 
@@ -34,6 +34,17 @@ Six nodes of two cores and 8 GiB, at 240,000 events a second. Two figures are fo
 | Serial, 768 MiB | 20.4, 19.7 | 3.6, 3.6 | 165, 167 |
 | Generational Shenandoah, 1,286 MiB | 22.7, 21.9 | 3.6, 3.5 | 177, 171 |
 | ZGC, 1,286 MiB. One run, on a machine that had just started | 27.3 | 37 | 1,373 |
+
+Then three alternating runs at 340,000 a second. The host took CPU from some.
+
+| | Saved, thousands a second | µs an event | Lookup p99, ms | CPU-seconds taken by the host |
+|---|---|---|---|---|
+| Serial, 774 MiB | 341, 340, 116 | 18.4, 17.1, 58.3 | 7.3, 6.2, 10,251 | 32, 1, 445 |
+| ZGC, 1,286 MiB | 163, 332, 339 | 43.4, 25.4, 17.4 | 1,946, 71, 7.5 | 163, 7, 9 |
+
+While it kept up, Serial paused for 11 to 21 ms every 4 seconds. In its collapse that was 100 to 130 ms, with two full collections among the six nodes.
+ZGC's one good run was as cheap as Serial's, and its p99 no better. So the evidence against ZGC is weak, and none speaks for it at this size.
+In each bad run the messages between nodes rose three to six times. We did not find out why.
 
 ## Choice
 
