@@ -32,7 +32,8 @@ test("a read key sees profiles, times and paths, and is offered no action", asyn
   const times = await tab.page.locator(".graph .label:visible").allTextContents();
   assert.deepEqual(times.sort(), ["2026-01-01 00:00", "2026-01-01 01:00", "2026-01-01 02:00"]);
   assert.match((await tab.rows("Held pairs of this identifier")).join(), /login:bob.*too many of one type/s);
-  assert.deepEqual(await tab.page.getByRole("main").getByRole("button").allInnerTexts(), ["Refresh"]);
+  const buttons = await tab.page.getByRole("main").getByRole("button").allInnerTexts();
+  assert.deepEqual(buttons, ["Refresh", "Download this person's data"]);
 
   await tab.open("Path");
   await tab.page.getByLabel("From").fill("email:ada@example.com");

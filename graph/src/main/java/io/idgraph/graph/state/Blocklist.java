@@ -214,6 +214,7 @@ public final class Blocklist {
         if (number == IdentifierList.ABSENT) {
             return null;
         }
+        suspected.clear(number); // The pairs that made it a suspect go with it.
         ByteWriter entry = new ByteWriter();
         writeEntry(number, entry);
         int address = addresses.indexOf(identifier);
@@ -221,7 +222,7 @@ public final class Blocklist {
             addresses.remove(address);
         }
         identifiers.remove(number);
-        Stream.of(blocked, everUnblocked, suspected, mayBeACustomers).forEach(set -> set.clear(number));
+        Stream.of(blocked, everUnblocked, mayBeACustomers).forEach(set -> set.clear(number));
         blockPositions.set(number, 0);
         blockTimes.set(number, 0);
         return entry.toBytes();

@@ -57,6 +57,18 @@ class ErasureTest {
     }
 
     @Test
+    void aHubThatWasErasedBeforeItsBlockReturnsWithoutSuspicion() {
+        IntStream.range(0, 30).forEach(i -> tenant.apply(link(NOW - 100 + i, "login:u" + i, "cookie:kiosk")));
+        assertThat(tenant.home.blocklist().suspects(1)).hasSize(1);
+        erase(Flags.NONE, "cookie:kiosk");
+
+        tenant.apply(link(NOW + DAY, "login:ada", "cookie:kiosk"));
+
+        assertThat(tenant.repair()).noneMatch(event -> event.op() == Op.BLOCK);
+        assertThat(tenant.together("login:ada", "cookie:kiosk")).isTrue();
+    }
+
+    @Test
     void aBlockedEmailNamesThePersonWhomItLeaves() {
         tenant.apply(link(NOW, "login:ada", ADA, "phone:+14155550100"), event(Op.BLOCK, "b", NOW, ADA));
 
