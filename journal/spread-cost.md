@@ -71,6 +71,11 @@ With all repeats of earlier epochs left out of the traffic, the stages took 1.6 
 | The entry has offsets and times, so that a run never walks repeats | 0.2, by estimate | A second stored form of a plan |
 | The draft works out lookup slots once | 0.15, by estimate | Replicas of the home need most of the work for their own slice anyway |
 
+## The result is a miss
+
+With all of this, 200,000 events a second cost 10.9 µs an event, and 8.1 with no tenant spread, in one run of 30 seconds each. So a spread event costs about **13.5 µs** there, against a budget of 8 at twice that rate.
+The four stages are about 5.5 of it. The rest is what whole tenants pay too, and the messages and log bytes of questions and write sets.
+
 ## Placement
 
 One loop of six was 86% busy while the average was 59%, and we suspected the largest tenant's home. Split by node, the profile showed the work of writes even within 5%. That loop was serving lookups.
