@@ -19,7 +19,7 @@ rewrites of the writers were under way, and a forgotten call would have given wr
 before it changes. After a turn of work the replica publishes an immutable state with a new stamp. Forgetting that only sends lookups to the
 loop. A repeat changes only marks, so it publishes a new position under the old stamp, and disturbs no reader.
 
-A slice's lookup table has a lock of its own, since a spread tenant's lookups read nothing else. Under field traffic 0.03 to 0.08% of
+A slice's lookup table has a lock of its own, since a spread tenant's lookups read nothing else. Under field traffic 0.03 to 0.2% of
 lookups met a write. They ask the loop, which is the simplest way to wait for it. We did not build the planned retry by timer.
 
 The slot table's directory and shift change apart. A reader works the shift out from the directory's length, so nothing has to be
@@ -88,6 +88,27 @@ So a default lookup costs about 26 µs more in all, and the loop, which limits a
 We guessed that they mostly waited for their tenant's turn in a burst of writes. Running such tenants first
 (`experiments/lookup-cost/awaited-first.patch`, for `4ba40f58`) gave a p99 of 10.8 ms against 12.0 in one run, and 23.7 against 20.0 in another. Timing each stage showed
 why: nine in ten never wait for a turn. The leader's proof took 1.3 ms at the median and 5 at p99, and the rest of the tail was the collector's, on any of three nodes.
+
+## Six nodes
+
+An idle machine of 32 cores had six nodes of two, and six drivers that offered 400,000 events and 53,000 lookups a second. The variants took turns within each of three runs.
+In the first the cluster was overloaded, with writes waiting 11 seconds, and 7% of one node's lookups went to the loop. The drivers were 4.4, 2.4 and 2.6 ms late at p99.
+
+| With `at_least` | Lookup thread, µs | Median, ms | p99, ms |
+|---|---|---|---|
+| No pace | 40.0, 45.5, 44.8 | 0.77, 0.25, 0.24 | 305, 9.0, 9.8 |
+| **1 ms** | 32.1, 32.1, 30.2 | 1.21, 0.99, 0.99 | 255, 6.7, 6.8 |
+| 1 ms, without the short time slice | 31.2, 31.5, 30.8 | 1.48, 1.03, 1.03 | 243, 7.7, 6.7 |
+| 2 ms | 29.2, 29.5, 28.9 | 2.29, 1.74, 1.72 | 277, 7.4, 7.5 |
+
+The aim of 4 ms is missed. The short slice shows only at p90: 1.7 and 1.9 ms, against 2.3 and 2.1. Lookups of a position that had just been acknowledged took 1.4 to 1.8 ms at
+the median, and 270, 12 and 13 at p99.
+
+**Default lookups miss their 10 ms by far at this rate.** Writes alone keep a loop 60% busy, and with the rounds the busiest reached 87 to 95%. The three runs saved 354,000, 363,000 and 290,000 events a second,
+with a lookup p99 of 2.8, 1.8 and 10 seconds. In the last, the host took cores away, and 14,902 lookups were given up. No answer was wrong.
+
+Each such lookup still has its own futures on the loop, and each spread tenant its own call. The next design should have the lookup thread ask once a poll for all its tenants'
+positions, in one message to each node, and read the tables itself. Lookups that find a slice behind should share their question to the home in the same way: nothing sheds them, and they may be what keeps an overloaded cluster so.
 
 ## Tests
 
