@@ -230,7 +230,6 @@
       <id>experiments</id>
       <modules>
         <module>experiments/cross-shard</module>
-        <module>experiments/rocksdb</module>
       </modules>
     </profile>
     <!-- Error Prone on all code and NullAway on the source. Any warning fails the build. -->
