@@ -45,8 +45,8 @@ final class Overload {
 
     private long findCapacity() throws IOException {
         var measurement = new Measurement();
-        scene.driver(SENDERS_AT_CAPACITY)
-                .run(new Load(traffic, order, 0, 0, scene.strength().calm()), measurement);
+        scene.keepingLog(() -> scene.driver(SENDERS_AT_CAPACITY)
+                .run(new Load(traffic, order, 0, 0, scene.strength().calm()), measurement));
         return measurement.eventsPerSecond();
     }
 

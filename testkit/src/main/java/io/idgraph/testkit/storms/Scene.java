@@ -135,6 +135,19 @@ final class Scene {
 
     /** Runs the storm itself, and reports what it did to the neighbours and to the shards' leaders. */
     void rage(Workers.Task storm) throws IOException {
+        keepingLog(() -> {
+            ClusterView before = ClusterView.of(api.require(Request.cluster()));
+            neighbours.during(storm, violations).forEach(figures);
+            ClusterView after = ClusterView.of(api.require(Request.cluster()));
+            long changed = before.shards().keySet().stream()
+                    .filter(shard -> !Objects.equals(leader(before, shard), leader(after, shard)))
+                    .count();
+            report(Figure.of("shards_with_a_new_leader", changed));
+        });
+    }
+
+    /** For traffic that would push the system's own events out of the log before the checker has read them. */
+    void keepingLog(Workers.Task traffic) throws IOException {
         var over = new AtomicBoolean();
         var watch = new Workers();
         watch.start(() -> {
@@ -144,13 +157,7 @@ final class Scene {
             }
         });
         try {
-            ClusterView before = ClusterView.of(api.require(Request.cluster()));
-            neighbours.during(storm, violations).forEach(figures);
-            ClusterView after = ClusterView.of(api.require(Request.cluster()));
-            long changed = before.shards().keySet().stream()
-                    .filter(shard -> !Objects.equals(leader(before, shard), leader(after, shard)))
-                    .count();
-            report(Figure.of("shards_with_a_new_leader", changed));
+            traffic.run();
         } finally {
             over.set(true);
             watch.join();

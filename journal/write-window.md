@@ -1,0 +1,43 @@
+# One window for writes
+
+## The problem
+
+Offered more than it could save, a cluster saved less than its best rate. Each key could have 16 MiB under way at each node, however slow the cluster was. That
+bound shrank only when a whole request was refused, which a request for many tenants never is. On three nodes offered 400,000 events a second, 571,000
+events were parsed and then refused in one short run, and the collector took a fifth of the busiest node.
+
+A prototype of the flat write path acknowledged nothing at all. Run again under a flood, its tenants' positions kept rising while every answer was 429 or 503. It
+had no bound at the gateway, so the leaders' queues, which are bounded in bytes, grew longer than the time limit. One shard's failure failed the whole request,
+and the sender then repeated what the other shards had saved.
+
+## The design
+
+A node has one window for all writes, and `WriteWindow` gives its rules. The excess waits in `Turns`, the queue that reads already used, which replaces the
+windows for each tenant. The parser's thread now uses the HTTP threads' `FairQueue`. `WriteLimits` derives the leaders' bounds from one figure.
+`ReadMeter` and `WorkScheduler` stay apart: they run on simulated time, and share the loop by rests and by counted work.
+
+## What was tried
+
+Three nodes of two cores took a replay of field traffic from a cheap sender, while `idgraph bench` made 15,000 lookups a second and checked its own
+writes. The machine was busy, the rest of the code changed between runs, and each row is one run. So only large differences mean anything.
+
+| Rule | Saved of offered, thousands a second | Refused after parsing | Lookup p99, ms | Verdict |
+|---|---|---|---|---|
+| Aim at a mean of 150 ms | | | | In a queueing model one full shard shut the window: a smaller one did not lower the mean |
+| 200 ms while the node's own loop is busy, else 400 | 185 to 290 of 500 | Next to none | 23 to 239 | Six nodes saved 149,000 to 223,000 of 400,000, which is about its floor. Costs that are paid each second keep a loop busy at any rate |
+| 400 ms, while epochs got a sixth of a saturated loop; ZGC | 147 to 299 of 700 | 20,000 a second | 24 to 48 | The scheduler was [at fault](giants-in-steps.md) |
+| 400 ms, or 250 while a twentieth take over 700; ZGC | 232 to 296 of 700 | None | 13 to 28 | Slow shards with half of the writes would shut it |
+| 400 ms alone | 308 to 419 of 700 | 80,000 to 210,000 a second | 23 to 293 | One saturated home hardly moves the mean |
+ROWS
+
+A stalled write first left the window after 500 ms without condition. Cold nodes on starved cores then took in 800,000 events before any answer, and
+nearly all ran out of time. So the window starts small, and stalled writes may pile up only while others are quick.
+
+New nodes that were offered 100,000 a second, about 30% of their warm rate, saved half of that for four seconds and had caught up within twelve. No request got 429, but
+their homes refused 2,500 to 7,200 events. At 160,000, on a busier machine, the backlog passed the 3.5 seconds that a request may wait.
+
+## What a refusal costs
+
+Refusing a body of 550 KB takes 0.5 to 0.7 ms of an HTTP thread. Reading and dropping the body is two fifths of that. Closing an admin key's connection, which keeps
+pipelined writes in order, and accepting the next were about 0.7 of the 2.4 µs an event that those threads took on six overloaded nodes. Neither can be made much cheaper, so refusals
+are made fewer: they are paced by their bytes, and a swamped thread holds each for half of its request's time limit.
