@@ -150,6 +150,10 @@ public final class ShardWrite {
         partListener = listener;
     }
 
+    public void nodeIsBehind() {
+        progress.nodeIsBehind();
+    }
+
     public void reportTo(WriteProgress listener) {
         progress = listener;
     }

@@ -9,4 +9,7 @@ public interface WriteProgress {
 
     /** The failure is null if they are saved. */
     void ended(int events, @Nullable Failure failure);
+
+    /** A node that has answered cannot keep up with what is committed. */
+    default void nodeIsBehind() {}
 }

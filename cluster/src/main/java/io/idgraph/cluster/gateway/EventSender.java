@@ -145,6 +145,9 @@ final class EventSender {
                     settleQueued(part, reply, wasInDoubt);
                 }
             }
+            if (reply.hasMore() && reply.u8() == WriteReply.NODE_IS_BEHIND) {
+                write.nodeIsBehind();
+            }
             return isSettled;
         }
 

@@ -167,7 +167,7 @@ public final class EventWrites {
                 declined.forEach(part -> WriteReply.writeEnd(part, Outcomes::writeTo, out));
             }
             queued.forEach(part -> WriteReply.writeEnd(part, Outcomes::writeTo, out));
-            reply.complete(out);
+            reply.complete(shards.isBehind() ? out.u8(WriteReply.NODE_IS_BEHIND) : out);
         }
 
         private @Nullable CompletableFuture<?> soleWork() {

@@ -98,6 +98,11 @@ public final class Shards {
         return Objects.requireNonNull(shard);
     }
 
+    /** Whether this node runs committed work, as a leader or a follower, more slowly than it comes. */
+    public boolean isBehind() {
+        return context.scheduler().isBehind();
+    }
+
     public long bytes() {
         return running.values().stream().mapToLong(Shard::bytes).sum();
     }

@@ -32,6 +32,8 @@ public final class WorkScheduler {
     private static final long MILLIS_OWED_MAX = 100;
     private static final long TURN_NANOS = 200_000;
     private static final int BUDGET_CUT_MAX = 8;
+    private static final int BEHIND_FROM_WORKERS = 6;
+    private static final long BEHIND_FROM_MILLIS = 300;
 
     /** As long as a round of the loop's other tasks, so that many tenants' epochs get half of a saturated loop. */
     private static final int UNFINISHED_TURNS_AT_ONCE = 5;
@@ -52,6 +54,8 @@ public final class WorkScheduler {
     /** When each tenant will have made up for its overruns. */
     private final Map<Worker, Long> paidUpAt = new HashMap<>();
 
+    private long crowdedSince;
+    private boolean isCrowded;
     private long backlogBytes;
     /** What one tenant may do at a time. It follows what units cost, which is more while tables grow or code is cold. */
     private long budget;
@@ -91,6 +95,19 @@ public final class WorkScheduler {
     /** Asks only those whom a turn has left with work. */
     boolean hasUnfinished(Predicate<Worker> test) {
         return Stream.concat(unfinished.workers.stream(), resting.stream()).anyMatch(test);
+    }
+
+    /** Whether several tenants have been waiting without a break, which one tenant's long work does not cause. */
+    boolean isBehind() {
+        return isCrowded && loop.millis() - crowdedSince > BEHIND_FROM_MILLIS;
+    }
+
+    private void noteCrowd() {
+        boolean wasCrowded = isCrowded;
+        isCrowded = arrived.workers.size() + unfinished.workers.size() >= BEHIND_FROM_WORKERS;
+        if (isCrowded && !wasCrowded) {
+            crowdedSince = loop.millis();
+        }
     }
 
     void changeBacklog(int bytes) {
@@ -240,6 +257,7 @@ public final class WorkScheduler {
                 return;
             }
             takeTurn();
+            noteCrowd();
             scheduled--;
             schedule();
         }

@@ -44,6 +44,11 @@ final class WriteTicket implements WriteProgress {
         }
     }
 
+    @Override
+    public void nodeIsBehind() {
+        window.noteNodeBehind();
+    }
+
     /** For writes that may go on after a short {@code timeout} has ended their request. */
     void lastUntil(CompletableFuture<?> writes) {
         outlivesAnswer = true;

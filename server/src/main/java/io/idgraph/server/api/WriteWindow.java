@@ -43,6 +43,10 @@ final class WriteWindow implements Turns.Bound {
     private static final long BACKED_UP_TARGET_MILLIS = 200;
     private static final long BACKED_UP_BYTES_MIN = 5 << 20;
 
+    /** While a node is behind, each period keeps this much of what was under way. One slow node must not stop the rest. */
+    private static final double BEHIND_KEEPS = 0.85;
+
+    private static final long BEHIND_BYTES_MIN = 2 << 20;
     private static final long PERIOD_MILLIS = 200;
     private static final double RATES_LAST_MILLIS = 600;
 
@@ -61,6 +65,7 @@ final class WriteWindow implements Turns.Bound {
         long quickBytes;
         long backedUpBytes;
         long byteMillis;
+        boolean hasNodeBehind;
 
         Period(long beganAt) {
             this.beganAt = beganAt;
@@ -108,6 +113,10 @@ final class WriteWindow implements Turns.Bound {
         period.backedUpBytes += partBytes;
     }
 
+    synchronized void noteNodeBehind() {
+        period.hasNodeBehind = true;
+    }
+
     private void noteAnswer(long partBytes, long tookMillis, long now) {
         resizeIfDue(now);
         period.answeredBytes += partBytes;
@@ -125,6 +134,9 @@ final class WriteWindow implements Turns.Bound {
         double wanted = Math.min(bytesByWaits(), Math.max(UNPROVEN_BYTES, savedBytesPerMilli * PROVEN_MILLIS));
         if (period.backedUpBytes > period.answeredBytes / BACKED_UP_ONE_IN) {
             wanted = Math.min(wanted, Math.max(BACKED_UP_BYTES_MIN, savedBytesPerMilli * BACKED_UP_TARGET_MILLIS));
+        }
+        if (period.hasNodeBehind) {
+            wanted = Math.min(wanted, Math.max(BEHIND_BYTES_MIN, BEHIND_KEEPS * period.byteMillis / millis));
         }
         bytes = Math.clamp(Math.max((long) wanted, (REQUESTS_MIN - 1) * largestRequestBytes + 1), BYTES_MIN, BYTES_MAX);
         stalledBytesMax = UNPROVEN_BYTES + (long) (quickBytesPerMilli * STALLED_PER_QUICK_MILLIS);

@@ -106,6 +106,21 @@ class WriteWindowTest {
     }
 
     @Test
+    void aNodeThatIsBehindSlowsWritesWithoutStoppingThem() {
+        bodiesPerSecond = 1_000;
+        offer(200, 3);
+        for (int millis = 1; millis < 5_000; millis += 50) {
+            after(millis, window::noteNodeBehind);
+        }
+        offer(200, 4);
+        offer(200, 1);
+        assertThat(parsed).isBetween(80, 130);
+
+        offer(200, 5);
+        assertThat(window.bytes()).isEqualTo(WriteWindow.BYTES_MAX);
+    }
+
+    @Test
     void aFullShardDelaysNoOthers() {
         refusingShards = 1;
         offer(35, 20);
