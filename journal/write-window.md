@@ -28,7 +28,21 @@ writes. The machine was busy, the rest of the code changed between runs, and eac
 | 400 ms, while epochs got a sixth of a saturated loop; ZGC | 147 to 299 of 700 | 20,000 a second | 24 to 48 | The scheduler was [at fault](giants-in-steps.md) |
 | 400 ms, or 250 while a twentieth take over 700; ZGC | 232 to 296 of 700 | None | 13 to 28 | Slow shards with half of the writes would shut it |
 | 400 ms alone | 308 to 419 of 700 | 80,000 to 210,000 a second | 23 to 293 | One saturated home hardly moves the mean |
-ROWS
+| 400 ms, or 5 MiB while a twentieth are very late | 234 to 355 of 700 | Up to 36,000 a second | 23 to 288 | Kept. The floor is what lets others past a slow shard |
+
+A follower that falls behind delays no acknowledgment, but its lookups go to other nodes. So a node where several tenants' committed work has waited for 300 ms
+says so in its answers to writes, and the windows shrink, to 2 MiB at the least. A node that leads nothing is not heard. On six nodes that held 500,000 events a
+second, and were then to be offered 1.4 million:
+
+| | Saved, thousands a second | Refused after parsing | Lookup p99, ms | Bodies waiting at a node |
+|---|---|---|---|---|
+| Without that sign | 485, from 372 to 592 | 80,000 a second | About 200 | About 30 MiB |
+| With it | 511, from 381 to 582 | 40,000 a second | 81 to 131 | About 4 MiB |
+
+Without the sign no request got 429, so the sender cannot have kept its rate. In both runs the writes' waits were back in the second four seconds after the flood.
+
+The aim of 25 ms for lookups is missed. Under a flood the serial collector paused for 25 to 270 ms. With ZGC three nodes about met it. Nor has refusing after the parse ended.
+The next step would be to turn a backed-up tenant's events away at the gateway, before they are normalised.
 
 A stalled write first left the window after 500 ms without condition. Cold nodes on starved cores then took in 800,000 events before any answer, and
 nearly all ran out of time. So the window starts small, and stalled writes may pile up only while others are quick.
@@ -41,3 +55,8 @@ their homes refused 2,500 to 7,200 events. At 160,000, on a busier machine, the 
 Refusing a body of 550 KB takes 0.5 to 0.7 ms of an HTTP thread. Reading and dropping the body is two fifths of that. Closing an admin key's connection, which keeps
 pipelined writes in order, and accepting the next were about 0.7 of the 2.4 µs an event that those threads took on six overloaded nodes. Neither can be made much cheaper, so refusals
 are made fewer: they are paced by their bytes, and a swamped thread holds each for half of its request's time limit.
+
+## Tests
+
+`WriteWindowsTest` went with its class. `WriteWindowTest` runs floods, cold starts, and dead, slow and full shards against a queueing model, and `TurnsTest` covers the line.
+The first rules are in the history of `WriteWindow`.
