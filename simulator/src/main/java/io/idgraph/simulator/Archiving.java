@@ -74,6 +74,14 @@ final class Archiving {
         operator.insist("backup set", Archiving::set);
         long end = source.history().logEnd();
         long oldest = oldestOnceArchived(source.plan().name(), end);
+        if (oldest > end) {
+            // The archive has only just begun, and a new leader's sweep came before its first snapshot.
+            recovery.finish(source, 0);
+            if (source.history().logEnd() < oldest) {
+                throw new AssertionError("a promise was broken: the archive begins past the log's end, at " + oldest);
+            }
+            return restoreCopyOf(source, expires);
+        }
         List<Long> positions = source.history().log().stream()
                 .map(LogEntry::position)
                 .filter(position -> position >= oldest)
