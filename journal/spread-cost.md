@@ -66,7 +66,7 @@ With all repeats of earlier epochs left out of the traffic, the stages took 1.6 
 
 | Design | Saves, µs of a spread event | Why it was not kept |
 |---|---|---|
-| [The leader remembers the slices' answers](../experiments/known-repeats). It knew 73% of events | 0.12, 0.27, 0.29, 0.34 | That is about 1% of field traffic's cost. It saves no message, and it needs tables and a proof for pair records and days |
+| The leader remembers the slices' answers (`experiments/known-repeats`). It knew 73% of events | 0.12, 0.27, 0.29, 0.34 | That is about 1% of field traffic's cost. It saves no message, and it needs tables and a proof for pair records and days |
 | Marks wait in a replicated table at the home | 1.2, by estimate | Slices would no longer hold a prefix of the log. After the loss of a home, a recovery from them would have low marks, and a redelivered link could undo a later unlink. `links`, `subject`, sweeps and snapshots would all need the table too |
 | The entry has offsets and times, so that a run never walks repeats | 0.2, by estimate | A second stored form of a plan |
 | The draft works out lookup slots once | 0.15, by estimate | Replicas of the home need most of the work for their own slice anyway |
