@@ -3,8 +3,6 @@ package io.idgraph.cluster.history;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -17,19 +15,18 @@ final class Block {
     private static final int BYTES_WANTED = ScratchFile.BUFFER_BYTES;
 
     private final ScratchFile scratch;
-    private final Int2LongOpenHashMap lastPositions;
-    private final Int2LongOpenHashMap weights;
+    private final TenantTotals totals;
+
     /**
-     * Three numbers for each record that the maps lack: its tenant, last position and weight. Between two appends the
-     * rules push the maps out of the cache, so they are brought up to date only when asked.
+     * Two longs for each record that the totals lack: its tenant and weight, and its last position. Between two appends the
+     * rules push the totals out of the cache, so they are brought up to date only when asked.
      */
-    private final LongArrayList unindexed;
+    private LongArrayList unindexed = new LongArrayList(0);
 
     private @Nullable ByteWriter inMemory;
     private ScratchFile.@Nullable Extent onDisk;
     private long weight;
     private int bytes;
-    private int records;
     private boolean isFull;
 
     /** See {@link ArchiveHold#hasAllOf}. */
@@ -38,14 +35,15 @@ final class Block {
     /** Its history, and each read or snapshot under way. */
     private int users = 1;
 
-    /** A block is likely to be like the one before it. */
+    /** A block is likely to be like the one before it, which must take no more records. */
     Block(ScratchFile scratch, @Nullable Block previous) {
         this.scratch = scratch;
         inMemory = previous == null ? new ByteWriter() : scratch.borrowBuffer();
-        int tenants = previous == null ? 2 : previous.weights().size();
-        lastPositions = new Int2LongOpenHashMap(tenants);
-        weights = new Int2LongOpenHashMap(tenants);
-        unindexed = new LongArrayList(previous == null ? 0 : 4 * previous.records);
+        totals = new TenantTotals(previous == null ? 2 : previous.totals().size());
+        if (previous != null) {
+            unindexed = previous.unindexed;
+            previous.unindexed = new LongArrayList(0);
+        }
     }
 
     boolean hasRoomFor(int contentBytes) {
@@ -54,46 +52,43 @@ final class Block {
 
     /** The caller writes the content to the result. */
     ByteWriter add(int tenant, long lastPosition, int recordWeight, ChainLink link, int contentBytes) {
-        unindexed.add(tenant);
+        ByteWriter out = enter(tenant, lastPosition, recordWeight, contentBytes);
+        return HistoryRecord.writeHead(out, tenant, lastPosition, recordWeight, link, contentBytes);
+    }
+
+    void copy(RecordCursor record) {
+        record.copyTo(enter(record.tenant(), record.lastPosition(), record.weight(), record.contentBytes()));
+    }
+
+    private ByteWriter enter(int tenant, long lastPosition, int recordWeight, int contentBytes) {
+        unindexed.add((long) tenant << Integer.SIZE | recordWeight);
         unindexed.add(lastPosition);
-        unindexed.add(recordWeight);
-        records++;
         weight += recordWeight;
         bytes += contentBytes;
         archivedSinceReset = -1;
-        return HistoryRecord.writeHead(
-                Objects.requireNonNull(inMemory), tenant, lastPosition, recordWeight, link, contentBytes);
+        return Objects.requireNonNull(inMemory);
     }
 
-    /** The newest position of each tenant with a record here, and 0 for the others. */
-    Int2LongMap lastPositions() {
+    TenantTotals totals() {
         index();
-        return lastPositions;
+        return totals;
     }
 
     private void index() {
-        for (int i = 0; i < unindexed.size(); i += 3) {
-            int tenant = (int) unindexed.getLong(i);
-            lastPositions.put(tenant, unindexed.getLong(i + 1));
-            weights.addTo(tenant, unindexed.getLong(i + 2));
+        for (int i = 0; i < unindexed.size(); i += 2) {
+            long tenantAndWeight = unindexed.getLong(i);
+            totals.add((int) (tenantAndWeight >> Integer.SIZE), unindexed.getLong(i + 1), tenantAndWeight & Integer.MAX_VALUE);
         }
         unindexed.clear();
     }
 
     boolean hasRecordPast(IntToLongFunction positionOfTenant) {
-        return lastPositions().int2LongEntrySet().stream()
-                .anyMatch(last -> last.getLongValue() > positionOfTenant.applyAsLong(last.getIntKey()));
+        return totals().anyPlace(place -> totals.lastPositionAt(place) > positionOfTenant.applyAsLong(totals.tenantAt(place)));
     }
 
     /** Of its records' contents. */
     int bytes() {
         return bytes;
-    }
-
-    /** By tenant. */
-    Int2LongMap weights() {
-        index();
-        return weights;
     }
 
     boolean takesRecords() {

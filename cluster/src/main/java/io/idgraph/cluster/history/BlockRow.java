@@ -1,8 +1,6 @@
 package io.idgraph.cluster.history;
 
 import io.idgraph.wire.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2LongMaps;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,12 +11,11 @@ import org.jspecify.annotations.Nullable;
 final class BlockRow {
     private final ScratchFile scratch;
     private final List<Block> blocks = new ArrayList<>();
-    /** The last block, which takes the records. The two maps leave it out. */
+    /** The last block, which takes the records. The totals leave it out. */
     private @Nullable Block open;
 
-    private final Int2LongOpenHashMap weights = new Int2LongOpenHashMap();
-    /** Also for the blocks that have been removed. */
-    private final Int2LongOpenHashMap lastPositions = new Int2LongOpenHashMap();
+    /** Tenants and their last positions stay when their blocks are removed. */
+    private final TenantTotals totals = new TenantTotals(0);
 
     private long weight;
     private long bytes;
@@ -54,23 +51,23 @@ final class BlockRow {
     }
 
     long weightOf(int tenant) {
-        return weights.get(tenant) + (open == null ? 0 : open.weights().get(tenant));
+        return totals.weightOf(tenant) + (open == null ? 0 : open.totals().weightOf(tenant));
     }
 
     /** Of all the records that it has ever had. */
     long lastPositionOf(int tenant) {
         return Math.max(
-                lastPositions.get(tenant),
-                open == null ? 0 : open.lastPositions().get(tenant));
+                totals.lastPositionOf(tenant),
+                open == null ? 0 : open.totals().lastPositionOf(tenant));
     }
 
     /** Those that have ever had a record in a full block. */
     int tenantCount() {
-        return lastPositions.size();
+        return totals.size();
     }
 
     IntStream tenants() {
-        return lastPositions.keySet().intStream();
+        return IntStream.range(0, totals.size()).map(totals::tenantAt);
     }
 
     void add(HistoryRecord record) {
@@ -79,19 +76,27 @@ final class BlockRow {
 
     /** The caller writes the content to the result. */
     ByteWriter add(int tenant, long lastPosition, int recordWeight, ChainLink link, int contentBytes) {
+        return blockFor(recordWeight, contentBytes).add(tenant, lastPosition, recordWeight, link, contentBytes);
+    }
+
+    void copy(RecordCursor record) {
+        blockFor(record.weight(), record.contentBytes()).copy(record);
+    }
+
+    private Block blockFor(int recordWeight, int contentBytes) {
         Block last = open != null && open.hasRoomFor(contentBytes) ? open : beginBlock();
         weight += recordWeight;
         bytes += contentBytes;
-        return last.add(tenant, lastPosition, recordWeight, link, contentBytes);
+        return last;
     }
 
     private Block beginBlock() {
-        if (open != null) {
-            weigh(open, 1);
-            lastPositions.putAll(open.lastPositions());
-            open.moveToDisk();
+        Block full = open;
+        open = new Block(scratch, full);
+        if (full != null) {
+            totals.addAll(full.totals());
+            full.moveToDisk();
         }
-        open = new Block(scratch, open);
         blocks.add(open);
         return open;
     }
@@ -130,7 +135,7 @@ final class BlockRow {
     }
 
     private void weigh(Block block, int sign) {
-        Int2LongMaps.fastForEach(block.weights(), own -> weights.addTo(own.getIntKey(), sign * own.getLongValue()));
+        totals.weigh(block.totals(), sign);
     }
 
     void clear() {

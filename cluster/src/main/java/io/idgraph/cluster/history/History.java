@@ -5,7 +5,6 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,7 +107,7 @@ public final class History {
     /** The history may change while a block is read, so each next one is looked for anew, and may have expired. */
     private CompletableFuture<Void> fill(int tenant, PageWriter page, Executor steps) {
         Block next = allBlocks()
-                .filter(block -> block.lastPositions().get(tenant) > page.reached())
+                .filter(block -> block.totals().lastPositionOf(tenant) > page.reached())
                 .findFirst()
                 .orElse(null);
         if (next == null) {
@@ -261,47 +260,51 @@ public final class History {
     }
 
     private boolean mayKeepAnyOfFirst(BlockRow row) {
-        return row.first().weights().int2LongEntrySet().stream()
-                .anyMatch(own -> shareLeft(row, own.getIntKey()) + own.getLongValue() > 0);
+        TenantTotals own = row.first().totals();
+        return own.anyPlace(place -> shareLeft(row, own.tenantAt(place)) + own.weightAt(place) > 0);
     }
 
     /** Frees the row's first block, after passing on as many of its records as lie within their tenants' shares. */
     private void siftFirst(BlockRow row, ByteReader records) {
         boolean wasSpared = row.equals(spared);
         Block block = row.first();
-        var sharesLeft = new Int2LongOpenHashMap(block.weights().size());
-        Int2LongMaps.fastForEach(block.weights(), own -> {
-            long left = shareLeft(row, own.getIntKey());
-            if (left + own.getLongValue() > 0) {
-                sharesLeft.put(own.getIntKey(), left);
-            } else {
-                dropThrough(own.getIntKey(), block.lastPositions().get(own.getIntKey()));
-            }
-        });
+        TenantTotals own = block.totals();
+        long[] sharesLeft = new long[own.size()];
+        long[] dropped = new long[own.size()];
+        for (int place = 0; place < dropped.length; place++) {
+            sharesLeft[place] = shareLeft(row, own.tenantAt(place));
+            boolean keepsAny = sharesLeft[place] + own.weightAt(place) > 0;
+            dropped[place] = keepsAny ? droppedThrough.get(own.tenantAt(place)) : own.lastPositionAt(place);
+        }
         row.removeFirst();
-        while (records.hasMore()) {
-            var record = HistoryRecord.read(records);
-            if (sharesLeft.containsKey(record.tenant())) {
-                long left = sharesLeft.addTo(record.tenant(), record.weight()) + record.weight();
-                passOn(record, left, wasSpared ? sifted : spared);
+        for (var record = new RecordCursor(records); record.next(); ) {
+            int place = own.placeOf(record.tenant());
+            sharesLeft[place] += record.weight();
+            if (record.lastPosition() > dropped[place]) {
+                dropped[place] = Math.max(dropped[place], passOn(record, sharesLeft[place], wasSpared ? sifted : spared));
+            }
+        }
+        for (int place = 0; place < dropped.length; place++) {
+            if (dropped[place] > 0) {
+                dropThrough(own.tenantAt(place), dropped[place]);
             }
         }
         block.release();
         planSifting(wasSpared, block.weight());
     }
 
-    private void passOn(HistoryRecord record, long shareLeft, BlockRow kept) {
-        int tenant = record.tenant();
-        boolean isServed = record.lastPosition() > droppedThrough.get(tenant);
-        if (isServed && record.weight() <= shareLeft) {
-            kept.add(record);
-            return;
+    /** Returns the last of the record's positions that it leaves out, or 0. */
+    private long passOn(RecordCursor record, long shareLeft, BlockRow kept) {
+        if (record.weight() <= shareLeft) {
+            kept.copy(record);
+            return 0;
         }
-        Cut cut = isServed && shareLeft > 0 ? cutter.cut(record, (int) shareLeft) : null;
-        dropThrough(tenant, cut == null ? record.lastPosition() : cut.droppedThrough());
-        if (cut != null) {
-            kept.add(cut.rest());
+        Cut cut = shareLeft > 0 ? cutter.cut(record.record(), (int) shareLeft) : null;
+        if (cut == null) {
+            return record.lastPosition();
         }
+        kept.add(cut.rest());
+        return cut.droppedThrough();
     }
 
     /** Sifting copies all that stays, so a large row waits until half of it can go. */

@@ -10,15 +10,16 @@ import io.idgraph.wire.ByteWriter;
  */
 public record HistoryRecord(int tenant, long lastPosition, int weight, ChainLink link, ByteReader content) {
     /** In place of a tenant's number, says that a link comes first. Since version 5. */
-    private static final int LINKED = 0;
+    static final int LINKED = 0;
 
     public HistoryRecord(int tenant, long lastPosition, int weight, ByteReader content) {
         this(tenant, lastPosition, weight, ChainLink.NONE, content);
     }
 
     public static HistoryRecord read(ByteReader in) {
-        ChainLink link = in.skipIf(LINKED) ? ChainLink.read(in) : ChainLink.NONE;
-        return new HistoryRecord(in.smallVarint(), in.varint(), in.smallVarint(), link, in.nested());
+        var cursor = new RecordCursor(in);
+        cursor.advance();
+        return cursor.record();
     }
 
     public void writeTo(ByteWriter out) {

@@ -36,8 +36,7 @@ final class PageWriter {
     }
 
     void addFrom(ByteReader block) {
-        while (!isFull && block.hasMore()) {
-            var record = HistoryRecord.read(block);
+        for (var record = new RecordCursor(block); !isFull && record.next(); ) {
             if (record.tenant() == tenant && record.lastPosition() > reached) {
                 add(record);
             }
@@ -45,12 +44,12 @@ final class PageWriter {
         blocksLeft--;
     }
 
-    private void add(HistoryRecord record) {
+    private void add(RecordCursor record) {
         if (record.lastPosition() > through) {
             isFull = true;
             return;
         }
-        record.writeTo(out);
+        record.copyTo(out);
         weightLeft -= reached == after ? 0 : record.weight();
         reached = record.lastPosition();
         isFull = weightLeft <= 0 || out.size() >= BYTES_WANTED;
