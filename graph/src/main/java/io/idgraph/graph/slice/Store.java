@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class Store {
     private static final int KEYS_PER_STEP = 1 << 14;
     private static final int ALWAYS_CACHED_KEYS = 256;
+
+    /** The marks and seen times of a dozen members. So much lies within what {@link #touch} has loaded. */
+    private static final int USUAL_HEAD_BYTES = 184;
+
     private static final WriteWatcher[] NO_WATCHERS = {};
 
     // A spread tenant's lookups read only the lookup table, so they can go on while the profiles are written.
@@ -198,15 +202,19 @@ final class Store {
             Marks.raise(live, marks);
             return;
         }
-        ByteReader stored = read(Table.PROFILES, key);
-        if (!stored.hasMore()) {
+        if (!profiles.readStart(key, USUAL_HEAD_BYTES, emptiedRecord()) || record.size() == 0) {
             throw new IllegalStateException("marks arrived for a profile that this slice does not hold");
         }
-        if (PackedProfile.isPacked(stored.array(), 0)) {
-            Marks.raise(stored.array(), 0, marks);
-            profiles.patch(key, 0, stored.array(), 0, PackedProfile.headLength(stored.array(), 0));
+        if (PackedProfile.isPacked(record.array(), 0)) {
+            int headLength = PackedProfile.headLength(record.array(), 0);
+            if (headLength > record.size()) {
+                profiles.readStart(key, headLength, emptiedRecord());
+            }
+            Marks.raise(record.array(), 0, marks);
+            profiles.patch(key, 0, record.array(), 0, headLength);
         } else {
-            Profile profile = Profile.read(keys, stored);
+            boolean isWhole = record.size() != USUAL_HEAD_BYTES;
+            Profile profile = Profile.read(keys, isWhole ? record.reader() : read(Table.PROFILES, key));
             Marks.raise(profile, marks);
             // A repeat is admitted as taking no room, so the record stays bytes.
             profile.writeTo(emptiedRecord());

@@ -98,12 +98,17 @@ public final class RecordTable implements Records {
 
     @Override
     public boolean read(long key, ByteWriter out) {
+        return readStart(key, Integer.MAX_VALUE, out);
+    }
+
+    /** Like {@link #read}, but may leave out what follows this many bytes. */
+    public boolean readStart(long key, int bytesWanted, ByteWriter out) {
         long value = valueOf(key);
         if (value == ON_HEAP) {
             largeRecord(key).writeTo(out);
         } else if (value != SlotTable.ABSENT) {
             long cell = value << ALIGNMENT_BITS;
-            int length = lengthAt(cell);
+            int length = Math.min(bytesWanted, lengthAt(cell));
             out.reserve(length);
             Native.read(cell + HEADER_BYTES, out.array(), out.size(), length);
             out.resize(out.size() + length);
