@@ -155,7 +155,7 @@ public final class PagedTable implements Records {
         for (int i = 0; i < count; i++) {
             pageKeys[i] = pageKey(keys[i]);
         }
-        pages.touch(pageKeys, count);
+        pages.touchWhole(pageKeys, count);
     }
 
     @Override
@@ -321,7 +321,7 @@ public final class PagedTable implements Records {
             }
             for (int i = 0; i < somePages.size(); i++) {
                 if (i % keys.length == 0) {
-                    pages.touch(keys, somePages.copyKeys(i, keys));
+                    pages.touchWhole(keys, somePages.copyKeys(i, keys));
                 }
                 load(somePages.key(i));
                 for (int at = 0; at < page.size(); at = end(at)) {

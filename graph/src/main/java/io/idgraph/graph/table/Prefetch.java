@@ -50,6 +50,20 @@ public final class Prefetch {
         sum = loaded;
     }
 
+    /** For cells that are in use. Their first lines tell how long they are. */
+    void loadWholeRecords(int count) {
+        loadTwoLines(count);
+        int loaded = 0;
+        for (int i = 0; i < count; i++) {
+            long lastByte = RecordTable.lastByteOf(addresses[i]);
+            long line = (addresses[i] & -Native.CACHE_LINE_BYTES) + 2 * Native.CACHE_LINE_BYTES;
+            for (; line <= lastByte; line += Native.CACHE_LINE_BYTES) {
+                loaded += Native.getByte(line);
+            }
+        }
+        sum += loaded;
+    }
+
     static int twoLines(long address) {
         return Native.getInt(address) + Native.getInt(address + Native.CACHE_LINE_BYTES);
     }

@@ -279,7 +279,7 @@ public final class RecordTable implements Records {
             if (areShort) {
                 memory.prefetch.loadTwoLines(cells);
             } else {
-                memory.prefetch.loadRecords(cells);
+                memory.prefetch.loadWholeRecords(cells);
             }
             for (int i = 0; i < count; i++) {
                 if (values[i] > ON_HEAP) {
@@ -305,6 +305,13 @@ public final class RecordTable implements Records {
         long[] cells = memory.prefetch.addresses;
         slots.get(keys, count, cells);
         memory.prefetch.loadRecords(noteCells(cells, count));
+    }
+
+    /** Like {@link #touch}, to the records' ends. */
+    void touchWhole(long[] keys, int count) {
+        long[] cells = memory.prefetch.addresses;
+        slots.get(keys, count, cells);
+        memory.prefetch.loadWholeRecords(noteCells(cells, count));
     }
 
     /** Gives the cells among these slots' values to {@link Prefetch}, and returns their number. */
