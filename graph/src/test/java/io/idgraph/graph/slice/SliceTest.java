@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.graph.table.OpHash;
@@ -47,6 +48,27 @@ class SliceTest {
         assertThat(SliceContent.of(firstCopy)).isEqualTo(atFirst);
         assertThat(SliceContent.of(secondCopy)).isEqualTo(atSecond).isNotEqualTo(atFirst);
         assertThat(memory.usedBytes()).isEqualTo(slice.bytes() + firstCopy.bytes() + secondCopy.bytes());
+    }
+
+    /** Only a record's start is read at first. The two middle heads end at that point, and just after it. */
+    @ParameterizedTest
+    @CsvSource({"2, 1", "13, 13", "12, 14", "63, 255"})
+    void marksRiseThroughoutAHeadOfAnyLength(int members, int edges) {
+        byte[] expected = new byte[40 * members + 8 * edges];
+        random.nextBytes(expected);
+        expected[0] = (byte) (0x40 + members);
+        expected[1] = (byte) edges;
+        slice.putProfile(2, expected, 0, expected.length);
+        var marks = new ByteWriter();
+        Marks.write((1L << 47) - 1, new int[] {0, members - 1}, 2, false, marks);
+
+        slice.apply(Mutations.startRaisingMarks(new ByteWriter(), keys.profile(2)).nested(marks.reader()).toBytes());
+
+        var stored = new ByteWriter();
+        assertThat(slice.readProfileAt(keys.profile(2), stored)).isTrue();
+        assertThat(stored.toBytes()).isNotEqualTo(expected);
+        Marks.raise(expected, 0, marks.reader());
+        assertThat(stored.toBytes()).isEqualTo(expected);
     }
 
     /** Half of the keys crowd into a range this wide, and half into a wide one elsewhere. */
