@@ -18,6 +18,9 @@ The buffers had been 650 bytes of garbage an event, which was not measured again
 
 **The budget is missed.** About 0.95 is left: 0.39 for appending, 0.29 for writing and reading the scratch file, and the rest for sifting.
 
+Sifting has since stopped making objects: it walks a block in place and copies records whole, and one search finds a tenant's weight and position. With both builds taking turns in one JVM,
+on 396 tenants' records and without the file's time, appending and sifting fell from 180 to 248 ns a record to 152 to 205, or 15 to 17% in each round. Both dropped the same positions.
+
 **Wrong guesses.** The plan was one record for each mixed batch. A batch's parts run in different turns, and each tenant's digest needs its own part anyway, so records stayed by tenant and only their indexing was put off.
 Reusing buffers was expected to show in the scratch file's time, and did not: that is the kernel's copying. Writing alone is 0.15, so no design that copies events to a second file leaves room in the budget.
 

@@ -89,9 +89,26 @@ A long batch also began each turn by walking past all its earlier events. It now
 | A smaller cache of emails' digests, which would stay in the processor's | Within 2% in the last rounds |
 | A tenant has one batch waiting | A busy leader's entry has ten. The second threw the whole row's look-ahead away |
 
+## A second pass
+
+Builds took turns in one JVM again, two copies of each. The first three rows are from loops over synthetic records in 24 tables, with profiles of 2 to 10 members.
+Figures are ns, and leave out the first round.
+
+| Change | For each | Without | With |
+|---|---|---|---|
+| A slice reads only a profile's head to raise its marks | Repeat of a spread tenant | 255 to 277 | 156 to 176 |
+| A scan prefetches records to their ends, not four lines | Profile | 161 to 210 | 150 to 192 |
+| So do writes to the lookup table's pages. One copy gained 8%, and the other nothing | Entry | 402 to 482 | 368 to 521 |
+| Three objects fewer for a tenant, and hot fields together: **no gain**, see `experiments/fewer-objects` | Event of `field` | 1,380 to 1,637 | 1,377 to 1,634 |
+
+These stayed within the 5% by which two copies of one build differed in that run, and were dropped: `Unsafe` in place of `MemorySegment`, copies of odd lengths so that
+one copying routine serves all, prefetching all of an entry and of each part, prefetching the top lists, and counting a tenant's bytes less often.
+Recording no history at all saved about 12%.
+
 ## What is left
 
 By count, an event still touches about 23 cold cache lines: 7 of its tenant's objects, 3 of its job and bytes, 6 of hint and profile, and 7 as its share
-of new links. Four large tenants cost under half as much, so about half of the time is still paid for the tenant. The next step is one flat record for each
-tenant, with its position, digest and flags, in place of fourteen objects. A repeat of a held link still goes through the whole rules, and `varied`
+of new links. Four large tenants cost under half as much, so about half of the time is still paid for the tenant. One flat record for each
+tenant, with its position, digest and flags, was not built. On real nodes, finding and fetching tenants' objects took 0.74 µs of the loop's 9.6, and it would save only part of that.
+A repeat of a held link still goes through the whole rules, and `varied`
 costs this stage about 1.4 times as much as `field`.

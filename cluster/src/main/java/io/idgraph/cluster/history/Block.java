@@ -77,13 +77,17 @@ final class Block {
     private void index() {
         for (int i = 0; i < unindexed.size(); i += 2) {
             long tenantAndWeight = unindexed.getLong(i);
-            totals.add((int) (tenantAndWeight >> Integer.SIZE), unindexed.getLong(i + 1), tenantAndWeight & Integer.MAX_VALUE);
+            totals.add(
+                    (int) (tenantAndWeight >> Integer.SIZE),
+                    unindexed.getLong(i + 1),
+                    tenantAndWeight & Integer.MAX_VALUE);
         }
         unindexed.clear();
     }
 
     boolean hasRecordPast(IntToLongFunction positionOfTenant) {
-        return totals().anyPlace(place -> totals.lastPositionAt(place) > positionOfTenant.applyAsLong(totals.tenantAt(place)));
+        return totals().anyPlace(
+                        place -> totals.lastPositionAt(place) > positionOfTenant.applyAsLong(totals.tenantAt(place)));
     }
 
     /** Of its records' contents. */

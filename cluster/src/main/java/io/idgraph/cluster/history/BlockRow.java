@@ -57,8 +57,7 @@ final class BlockRow {
     /** Of all the records that it has ever had. */
     long lastPositionOf(int tenant) {
         return Math.max(
-                totals.lastPositionOf(tenant),
-                open == null ? 0 : open.totals().lastPositionOf(tenant));
+                totals.lastPositionOf(tenant), open == null ? 0 : open.totals().lastPositionOf(tenant));
     }
 
     /** Those that have ever had a record in a full block. */

@@ -281,7 +281,8 @@ public final class History {
             int place = own.placeOf(record.tenant());
             sharesLeft[place] += record.weight();
             if (record.lastPosition() > dropped[place]) {
-                dropped[place] = Math.max(dropped[place], passOn(record, sharesLeft[place], wasSpared ? sifted : spared));
+                dropped[place] =
+                        Math.max(dropped[place], passOn(record, sharesLeft[place], wasSpared ? sifted : spared));
             }
         }
         for (int place = 0; place < dropped.length; place++) {

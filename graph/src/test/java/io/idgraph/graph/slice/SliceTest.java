@@ -62,7 +62,9 @@ class SliceTest {
         var marks = new ByteWriter();
         Marks.write((1L << 47) - 1, new int[] {0, members - 1}, 2, false, marks);
 
-        slice.apply(Mutations.startRaisingMarks(new ByteWriter(), keys.profile(2)).nested(marks.reader()).toBytes());
+        slice.apply(Mutations.startRaisingMarks(new ByteWriter(), keys.profile(2))
+                .nested(marks.reader())
+                .toBytes());
 
         var stored = new ByteWriter();
         assertThat(slice.readProfileAt(keys.profile(2), stored)).isTrue();
