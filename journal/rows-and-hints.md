@@ -101,6 +101,9 @@ Figures are ns, and leave out the first round.
 | So do writes to the lookup table's pages. One copy gained 8%, and the other nothing | Entry | 402 to 482 | 368 to 521 |
 | Three objects fewer for a tenant, and hot fields together: **no gain**, see `experiments/fewer-objects` | Event of `field` | 1,380 to 1,637 | 1,377 to 1,634 |
 
+On three nodes at 150,000 events a second, in one profile before and one after, raising marks fell from 0.29 µs an event to 0.18. Scans showed no gain (0.16 and 0.18), and appending and
+sifting history little (0.44 and 0.40). Whole tenants' rules, for comparison, took 1.24 and 1.27.
+
 These stayed within the 5% by which two copies of one build differed in that run, and were dropped: `Unsafe` in place of `MemorySegment`, copies of odd lengths so that
 one copying routine serves all, prefetching all of an entry and of each part, prefetching the top lists, and counting a tenant's bytes less often.
 Recording no history at all saved about 12%.
