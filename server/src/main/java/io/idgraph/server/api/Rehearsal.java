@@ -1,5 +1,9 @@
 package io.idgraph.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.server.intake.EventParser;
 import io.idgraph.control.api.NodeHealth;
 import io.idgraph.server.http.HttpListener;
 import java.util.List;
@@ -11,10 +15,18 @@ import org.jspecify.annotations.Nullable;
  * that takes seconds, so a node serves a lookup and a write of its own before it listens.
  */
 public final class Rehearsal {
+    /** The first digest and the first phone number build large tables, for which every thread that parses would wait. */
+    private static final String EVENT_OF_EVERY_KIND = """
+            {"ts":1,"identifiers":["device:5f0c2a9e7b1d4c638e2f9a7d3b6c1e04",\
+            "phone:+14155550132","email:Ada@example.com","login:émile"]}""";
+
     private Rehearsal() {}
 
     /** The calls have a key and metrics of their own, name a tenant that does not exist, and wait for nothing. */
     public static void run(HttpListener listener, Api.Backend real) {
+        byte[] event = EVENT_OF_EVERY_KIND.getBytes(UTF_8);
+        var _ = new EventParser(event, event.length, Policy.DEFAULT.spelling(), System.currentTimeMillis())
+                .nativeEvents(true);
         String key = UUID.randomUUID().toString();
         String tenant = UUID.randomUUID().toString();
         var backend =
