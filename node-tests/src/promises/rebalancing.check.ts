@@ -7,8 +7,12 @@ import { eventually } from "./http.js";
 import { forceCheckpoints, loseDisk, makeSpareTenants, pause, restart, tenantOn } from "./nodes/faults.js";
 import { idgraph, Nodes } from "./nodes/nodes.js";
 import { below, times } from "./random.js";
+import { Rations } from "./record/rations.js";
 import { ballast, forest, villages } from "./record/traffic.js";
 import { EVERY_HOLD_AND_REPAIR, Trial } from "./trial.js";
+
+/** A little more than a tenant sends on idle cores. Seven nodes have room for ten steps of this. */
+const BATCHES_PER_STEP = 450;
 
 /** Returns just after the cluster has decided to move something. The API shows only finished moves, so this reads logs. */
 async function nextMove(nodes: Nodes): Promise<void> {
@@ -24,51 +28,53 @@ async function nextMove(nodes: Nodes): Promise<void> {
 test("five to eight small nodes through faults while they rebalance", async (context) => {
   const nodes = await Nodes.start(1, 5, ["--memory=128m", "--rebuild-after=15"]);
   const trial = await Trial.begin(context, nodes, 100);
+  const rations = new Rations(BATCHES_PER_STEP);
+  const step = (name: string, action: () => Promise<unknown>) => trial.step(name, action).then(() => rations.renew());
   const { home: crowded } = await nodes.ask<TenantInfo>("/v1/tenants/ballast", { method: "PUT", body: {} });
   const whole = await tenantOn(nodes, crowded, "whole");
   const spread = await tenantOn(nodes, crowded, "spread");
   const giant = await tenantOn(nodes, crowded, "giant");
   await makeSpareTenants(nodes);
   const movers = [
-    await trial.addTenant(whole, {}, villages(true)),
+    await trial.addTenant(whole, {}, rations.limit(villages(true))),
     await trial.addTenant(giant, { max_profile_size: 5000 }, forest()),
   ];
   // A crowded shard sheds its heavier tenants first, and only until it has room. These two must be among them.
   for (const clients of movers) {
     await clients.insist({ kind: "events", events: times(20, ballast(1200).events).flat() });
   }
-  const widening = await trial.addTenant(spread, { partitions: 2 }, villages(true));
-  await trial.addTenant("ballast", {}, ballast(62_000));
+  const widening = await trial.addTenant(spread, { partitions: 2 }, rations.limit(villages(true)));
+  await trial.addTenant("ballast", {}, rations.limit(ballast(62_000)));
 
-  await trial.step("kill the crowded shard's leader during a move", async () => {
+  await step("kill the crowded shard's leader during a move", async () => {
     await nextMove(nodes);
     await restart(nodes, [await nodes.leaderOf("ballast")]);
   });
-  await trial.step("kill all during a move", async () => {
+  await step("kill all during a move", async () => {
     await nextMove(nodes);
     await restart(nodes, nodes.all());
   });
-  await trial.step("pause the crowded shard's leader during a move", async () => {
+  await step("pause the crowded shard's leader during a move", async () => {
     await nextMove(nodes);
     await pause(nodes, await nodes.leaderOf("ballast"));
   });
-  await trial.step("kill a leader while its tenant spreads", async () => {
+  await step("kill a leader while its tenant spreads", async () => {
     await widening.insist({ kind: "policy", change: { partitions: 6 } });
     await restart(nodes, [await nodes.leaderOf(spread)]);
   });
   // The ballast has by now nearly filled five nodes, which would soon refuse it. The rebuild needs seven.
-  await trial.step("add three nodes and kill all", async () => {
+  await step("add three nodes and kill all", async () => {
     await nodes.up(8);
     await restart(nodes, nodes.all());
   });
-  await trial.step("write checkpoints", async () =>
+  await step("write checkpoints", async () =>
     forceCheckpoints(nodes, await tenantOn(nodes, (await nodes.tenant(giant)).home, "spare")),
   );
-  await trial.step("wipe a leader", async () => loseDisk(nodes, await nodes.leaderOf(giant), "empty"));
-  await trial.step("roll a leader's disk back", async () =>
+  await step("wipe a leader", async () => loseDisk(nodes, await nodes.leaderOf(giant), "empty"));
+  await step("roll a leader's disk back", async () =>
     loseDisk(nodes, await nodes.leaderOf(spread), "old, rolled back"),
   );
-  await trial.step("lose a node until it is rebuilt", async () => {
+  await step("lose a node until it is rebuilt", async () => {
     const node = await nodes.leaderOf("ballast");
     await nodes.kill(node);
     await eventually("the rebuild", async () =>
@@ -76,7 +82,7 @@ test("five to eight small nodes through faults while they rebalance", async (con
     );
     await nodes.up();
   });
-  await trial.step("decommission a leader while another node pauses, and let it join again", async () => {
+  await step("decommission a leader while another node pauses, and let it join again", async () => {
     const node = await nodes.leaderOf(whole);
     const drained = idgraph(["decommission", `node-${node}`, "--dir", nodes.directory]);
     await pause(nodes, (node + 1) % nodes.size);
@@ -86,8 +92,8 @@ test("five to eight small nodes through faults while they rebalance", async (con
     await rm(nodes.data(node), { recursive: true });
     await nodes.up();
   });
-  await trial.step("kill all", () => restart(nodes, nodes.all()));
-  await trial.step("homes have moved and tenants have spread", () =>
+  await step("kill all", () => restart(nodes, nodes.all()));
+  await step("homes have moved and tenants have spread", () =>
     eventually("the moves", async () => {
       const homes = await Promise.all([whole, giant].map(async (name) => (await nodes.tenant(name)).home));
       const widths = await Promise.all([spread, "ballast"].map(async (name) => (await nodes.tenant(name)).shards));
