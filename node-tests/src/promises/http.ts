@@ -1,9 +1,21 @@
-import { Agent, type IncomingHttpHeaders, request } from "node:http";
+import type { IncomingHttpHeaders } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Worker } from "node:worker_threads";
+import type { Order } from "./sockets.js";
 
-/** Longer than any pause, so that what a woken node answers is recorded too. */
-const PATIENCE_MS = 25_000;
-const agent = new Agent({ keepAlive: true });
+const awaited = new Map<number, (reply: Reply) => void>();
+let ordersMade = 0;
+
+const clockOriginMs = -performance.now() + Number(process.hrtime.bigint()) / 1e6;
+const sockets = new Worker(new URL("./sockets.js", import.meta.url), { workerData: clockOriginMs });
+sockets.on("message", ({ number, reply }: { number: number; reply: Reply }) => {
+  awaited.get(number)?.(reply);
+  awaited.delete(number);
+  if (awaited.size === 0) {
+    sockets.unref();
+  }
+});
+sockets.unref();
 
 export interface Call {
   method?: string;
@@ -24,27 +36,16 @@ export interface Reply {
 /** One attempt: it never retries, redirects or throws. */
 export function send(url: string, key: string | null, { method, body, headers }: Call = {}): Promise<Reply> {
   const payload = typeof body === "string" || Buffer.isBuffer(body) ? body : JSON.stringify(body);
-  const began = performance.now();
-  return new Promise((resolve) => {
-    const fail = (error: Error) =>
-      resolve({ status: 0, text: error.message, headers: {}, began, ended: performance.now() });
-    const options = {
-      agent,
-      method: method ?? (body === undefined ? "GET" : "POST"),
-      headers: { ...(key === null ? {} : { authorization: `Bearer ${key}` }), ...headers },
-      signal: AbortSignal.timeout(PATIENCE_MS),
-    };
-    request(url, options, (response) => {
-      const chunks: Buffer[] = [];
-      response.on("data", (chunk) => chunks.push(chunk)).on("error", fail);
-      response.on("end", () => {
-        const text = Buffer.concat(chunks).toString();
-        resolve({ status: response.statusCode ?? 0, text, headers: response.headers, began, ended: performance.now() });
-      });
-    })
-      .on("error", fail)
-      .end(payload);
-  });
+  const order: Order = {
+    number: ordersMade++,
+    url,
+    method: method ?? (body === undefined ? "GET" : "POST"),
+    headers: { ...(key === null ? {} : { authorization: `Bearer ${key}` }), ...headers },
+    payload,
+  };
+  sockets.ref();
+  sockets.postMessage(order);
+  return new Promise((resolve) => awaited.set(order.number, resolve));
 }
 
 export function mayRetry(reply: Reply): boolean {

@@ -1,0 +1,34 @@
+// A thread that only makes calls and times them. The clients' thread can be busy for a second, which would count against the nodes.
+import { Agent, type IncomingHttpHeaders, request } from "node:http";
+import { parentPort, workerData } from "node:worker_threads";
+
+/** Longer than any pause, so that what a woken node answers is recorded too. */
+const PATIENCE_MS = 25_000;
+const agent = new Agent({ keepAlive: true });
+
+export interface Order {
+  number: number;
+  url: string;
+  method: string;
+  headers: Record<string, string>;
+  payload: string | Uint8Array | undefined;
+}
+
+/** The main thread's `performance.now()`. */
+function now(): number {
+  return Number(process.hrtime.bigint()) / 1e6 - workerData;
+}
+
+parentPort?.on("message", ({ number, url, method, headers, payload }: Order) => {
+  const began = now();
+  const end = (status: number, text: string, headers: IncomingHttpHeaders) =>
+    parentPort?.postMessage({ number, reply: { status, text, headers, began, ended: now() } });
+  const fail = (error: Error) => end(0, error.message, {});
+  request(url, { agent, method, headers, signal: AbortSignal.timeout(PATIENCE_MS) }, (response) => {
+    const chunks: Buffer[] = [];
+    response.on("data", (chunk) => chunks.push(chunk)).on("error", fail);
+    response.on("end", () => end(response.statusCode ?? 0, Buffer.concat(chunks).toString(), response.headers));
+  })
+    .on("error", fail)
+    .end(payload);
+});
