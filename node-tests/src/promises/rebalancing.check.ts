@@ -11,8 +11,10 @@ import { Rations } from "./record/rations.js";
 import { ballast, forest, villages } from "./record/traffic.js";
 import { EVERY_HOLD_AND_REPAIR, Trial } from "./trial.js";
 
-/** A little more than a tenant sends on idle cores. Seven nodes have room for ten steps of this. */
-const BATCHES_PER_STEP = 450;
+/** Batches for each node and step: about what is sent on idle cores. Five nodes have room for four steps of it. */
+const VILLAGE_RATION = 60;
+/** The ballast must not be held back while its growth causes the moves. */
+const BALLAST_RATION = 90;
 
 /** Returns just after the cluster has decided to move something. The API shows only finished moves, so this reads logs. */
 async function nextMove(nodes: Nodes): Promise<void> {
@@ -28,7 +30,7 @@ async function nextMove(nodes: Nodes): Promise<void> {
 test("five to eight small nodes through faults while they rebalance", async (context) => {
   const nodes = await Nodes.start(1, 5, ["--memory=128m", "--rebuild-after=15"]);
   const trial = await Trial.begin(context, nodes, 100);
-  const rations = new Rations(BATCHES_PER_STEP);
+  const rations = new Rations(nodes);
   const step = (name: string, action: () => Promise<unknown>) => trial.step(name, action).then(() => rations.renew());
   const { home: crowded } = await nodes.ask<TenantInfo>("/v1/tenants/ballast", { method: "PUT", body: {} });
   const whole = await tenantOn(nodes, crowded, "whole");
@@ -36,15 +38,15 @@ test("five to eight small nodes through faults while they rebalance", async (con
   const giant = await tenantOn(nodes, crowded, "giant");
   await makeSpareTenants(nodes);
   const movers = [
-    await trial.addTenant(whole, {}, rations.limit(villages(true))),
+    await trial.addTenant(whole, {}, rations.limit(villages(true), VILLAGE_RATION)),
     await trial.addTenant(giant, { max_profile_size: 5000 }, forest()),
   ];
   // A crowded shard sheds its heavier tenants first, and only until it has room. These two must be among them.
   for (const clients of movers) {
     await clients.insist({ kind: "events", events: times(20, ballast(1200).events).flat() });
   }
-  const widening = await trial.addTenant(spread, { partitions: 2 }, rations.limit(villages(true)));
-  await trial.addTenant("ballast", {}, rations.limit(ballast(62_000)));
+  const widening = await trial.addTenant(spread, { partitions: 2 }, rations.limit(villages(true), VILLAGE_RATION));
+  await trial.addTenant("ballast", {}, rations.limit(ballast(62_000), BALLAST_RATION));
 
   await step("kill the crowded shard's leader during a move", async () => {
     await nextMove(nodes);

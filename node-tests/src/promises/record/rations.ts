@@ -1,4 +1,5 @@
 import type { Event } from "../api.js";
+import type { Nodes } from "../nodes/nodes.js";
 import { chance, pick } from "../random.js";
 import type { Traffic } from "./traffic.js";
 
@@ -8,18 +9,20 @@ const NEW_SHARE_PAST_RATION = 0.1;
 
 /** Makes tenants grow by the step and not by the second. One that is past its ration keeps its pace with redeliveries. */
 export class Rations {
-  private steps = 1;
+  private nodeSteps = 0;
 
-  constructor(private readonly batchesPerStep: number) {}
-
-  renew(): void {
-    this.steps++;
+  constructor(private readonly nodes: Nodes) {
+    this.renew();
   }
 
-  limit(traffic: Traffic): Traffic {
+  renew(): void {
+    this.nodeSteps += this.nodes.size;
+  }
+
+  limit(traffic: Traffic, batchesPerNodeStep: number): Traffic {
     const made: Event[][] = [];
     const events = () => {
-      if (made.length >= this.steps * this.batchesPerStep && !chance(NEW_SHARE_PAST_RATION)) {
+      if (made.length >= this.nodeSteps * batchesPerNodeStep && !chance(NEW_SHARE_PAST_RATION)) {
         return [...pick(made.slice(-RECENT_BATCHES))];
       }
       const batch = traffic.events();
