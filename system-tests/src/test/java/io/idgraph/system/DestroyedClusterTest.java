@@ -89,6 +89,7 @@ class DestroyedClusterTest {
             assertThat(run("old", "backup", "verify").out()).contains("The archive is sound.");
             assertThat(run("old", "backup", "status").out()).contains("keeping 36h", "spread");
             Thread.sleep(HALF_OF_LOAD);
+            senders.forEach(sender -> sender.exported.join());
             revokeUntilArchived(leaked);
 
             senders.forEach(Sender::expectTheEnd);
@@ -186,7 +187,7 @@ class DestroyedClusterTest {
         private volatile boolean isEndNear;
         private int batchesUntilExport = 20;
         private long exportedAt;
-        private Map<String, String> exported;
+        private final CompletableFuture<Map<String, String>> exported = new CompletableFuture<>();
 
         /** Nothing links to a person again, so the ID lasts. */
         private record Person(String cookie, long position, long acknowledgedAt, String profileId) {}
@@ -212,14 +213,17 @@ class DestroyedClusterTest {
                     if (isExportWanted && --batchesUntilExport == 0) {
                         try (Export export = tenant.export()) {
                             exportedAt = export.asOf();
-                            exported = contentOf(export);
+                            exported.complete(contentOf(export));
                         }
                     }
                 }
             } catch (IdgraphException e) {
+                exported.completeExceptionally(e);
                 if (!isEndNear) {
                     throw e;
                 }
+            } finally {
+                exported.completeExceptionally(new AssertionError(name + " stopped before its export"));
             }
         }
 
@@ -255,7 +259,7 @@ class DestroyedClusterTest {
                     .extracting(Restore.Result::failure)
                     .containsOnlyNulls();
             try (Export export = client.tenant(copy).export()) {
-                assertThat(contentOf(export)).isEqualTo(exported);
+                assertThat(contentOf(export)).isEqualTo(exported.join());
             }
         }
 
