@@ -2,10 +2,10 @@ package io.idgraph.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.idgraph.graph.policy.Policy;
-import io.idgraph.server.intake.EventParser;
 import io.idgraph.control.api.NodeHealth;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.server.http.HttpListener;
+import io.idgraph.server.intake.EventParser;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
