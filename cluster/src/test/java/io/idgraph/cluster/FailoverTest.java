@@ -21,7 +21,7 @@ class FailoverTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
-    void writesResumeWithinASecondAndAHalfOfALeaderFallingSilent(int partitions) {
+    void writesResumeWithinASecondOfALeaderFallingSilent(int partitions) {
         TenantEntry tenant = cluster.put("t", partitions);
         List<Long> waits = new ArrayList<>();
         for (int i = 0; i < Integer.getInteger("failovers", 20); i++) {
@@ -38,7 +38,7 @@ class FailoverTest {
             waits.add(cluster.world.millis() - silentFrom);
             cluster.world.machine(leader).resume();
         }
-        assertThat(waits).allMatch(millis -> millis < 1500);
+        assertThat(waits).allMatch(millis -> millis < 1000);
     }
 
     @ParameterizedTest

@@ -3,7 +3,7 @@ package io.idgraph.replication;
 /**
  * Sizes and times of replication.
  *
- * @param heartbeatMillis how often a leader speaks; a leader is given up after four
+ * @param heartbeatMillis how often a leader speaks; its followers give it up after three
  * @param segmentBytes the size at which the log moves to a new file
  * @param checkpointLogBytes the least log that makes a checkpoint worth writing
  * @param logBytesMax the limit of the whole log, on a node whose checkpoints are small

@@ -25,8 +25,6 @@ public final class GroupCalls {
     /** Enough to ask each replica, and then the leader that the last one names. */
     private static final int ATTEMPTS_UNGATED = 4;
 
-    /** This is added to an election, which takes up to 1.3 seconds. */
-    private static final long SECOND_OPINION_MILLIS = 150;
 
     private final Loop loop;
     private final Calls calls;
@@ -42,7 +40,7 @@ public final class GroupCalls {
     private final Map<Integer, String> quickReplicas = new HashMap<>();
     private final Map<Integer, RetryGate> leaderGates = new HashMap<>();
     private final Map<Integer, RetryGate> replicaGates = new HashMap<>();
-    private final Map<Integer, Opinion> opinions = new HashMap<>();
+    private final Map<Integer, LateCalls> lateCalls = new HashMap<>();
     private BooleanSupplier hopeless = () -> false;
 
     public GroupCalls(Loop loop, Calls calls, Replicas replicas, IntFunction<List<String>> nodesOfGroup) {
@@ -93,7 +91,7 @@ public final class GroupCalls {
     /** Calls one node until it answers. If only the direct link is broken, one of the group's nodes passes the call on. */
     public CompletableFuture<ByteReader> toNode(
             String node, int group, Method method, ByteWriter request, long deadline) {
-        Loop.Timer late = loop.schedule(SECOND_OPINION_MILLIS, () -> lookForDetour(group, node));
+        Loop.Timer late = loop.schedule(LateCalls.LATE_MILLIS, () -> lookForDetour(group, node));
         return detours.call(node, method, request, Math.min(ATTEMPT_MILLIS_MAX, deadline - loop.millis()))
                 .whenComplete((_, _) -> late.cancel())
                 .exceptionallyCompose(thrown -> {
@@ -136,8 +134,17 @@ public final class GroupCalls {
         return gates.computeIfAbsent(group, _ -> new RetryGate(loop, () -> hopeless.getAsBoolean()));
     }
 
-    /** Who leads a group, as one of its replicas last said or showed. Empty if it knew of none. */
-    private record Opinion(long at, CompletableFuture<String> leader) {}
+    private LateCalls lateCallsOf(int group) {
+        return lateCalls.computeIfAbsent(group, _ -> new LateCalls(loop, silent -> askWhoLeads(group, silent)));
+    }
+
+    private CompletableFuture<String> askWhoLeads(int group, String silent) {
+        lookForDetour(group, silent);
+        List<String> others = nodesOfGroup.apply(group).stream().filter(node -> !node.equals(silent)).toList();
+        String asked = others.isEmpty() ? calls.localNode() : others.get(firstTurns.nextInt(others.size()));
+        return calls.call(asked, Method.NAME_LEADER, new ByteWriter().varint(group), 3 * LateCalls.LATE_MILLIS)
+                .thenApply(ByteReader::string);
+    }
 
     /** The state that both kinds of call share. */
     private abstract class GroupCall {
@@ -221,8 +228,6 @@ public final class GroupCalls {
     }
 
     private final class LeaderCall extends GroupCall {
-        private Loop.Timer secondOpinion = () -> {};
-
         LeaderCall(int group, Method method, ByteWriter request, Doubt doubt, long deadline) {
             super(gateOf(leaderGates, group), group, method, request, doubt, deadline);
         }
@@ -238,12 +243,12 @@ public final class GroupCalls {
             String target = node != null ? node : nextNode(null);
             attempts++;
             CompletableFuture<ByteReader> reply = detours.call(target, method, request, millisLeft());
-            watch(target, reply);
+            Loop.Timer late = loop.schedule(LateCalls.LATE_MILLIS, () -> watch(target, reply));
             Futures.whenDone(reply, (body, thrown) -> {
-                secondOpinion.cancel();
+                late.cancel();
                 if (thrown == null) {
                     leaders.put(group, target);
-                    opinions.put(group, new Opinion(loop.millis(), CompletableFuture.completedFuture(target)));
+                    lateCallsOf(group).answeredBy(target);
                     answer(body);
                 } else {
                     retry(target, ServiceException.of(thrown));
@@ -268,33 +273,10 @@ public final class GroupCalls {
             });
         }
 
-        /** All calls that wait for a group share one, and a leader that is answering others needs none. */
-        private CompletableFuture<String> recentOpinion(String target) {
-            Opinion opinion = opinions.get(group);
-            if (opinion == null || loop.millis() - opinion.at >= SECOND_OPINION_MILLIS) {
-                lookForDetour(group, target);
-                var asked = calls.call(
-                        nextNode(target),
-                        Method.NAME_LEADER,
-                        new ByteWriter().varint(group),
-                        3 * SECOND_OPINION_MILLIS);
-                opinion = new Opinion(loop.millis(), asked.thenApply(ByteReader::string));
-                opinions.put(group, opinion);
-            }
-            return opinion.leader;
-        }
-
-        /** A busy leader and a paused one look alike. Asking another replica avoids resending to the busy one. */
         private void watch(String target, CompletableFuture<ByteReader> reply) {
-            secondOpinion = loop.schedule(SECOND_OPINION_MILLIS, () -> {
-                watch(target, reply);
-                Futures.onSuccess(recentOpinion(target), leader -> {
-                    if (!leader.isEmpty() && !leader.equals(target) && !reply.isDone()) {
-                        leaders.put(group, leader);
-                        reply.completeExceptionally(
-                                new ServiceException(Failure.UNAVAILABLE, "the shard's leader changed"));
-                    }
-                });
+            lateCallsOf(group).add(target, reply, leader -> {
+                leaders.put(group, leader);
+                reply.completeExceptionally(new ServiceException(Failure.UNAVAILABLE, "the shard's leader changed"));
             });
         }
     }

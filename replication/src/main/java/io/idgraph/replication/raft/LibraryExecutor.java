@@ -16,6 +16,7 @@ final class LibraryExecutor implements RaftNodeExecutor {
     private final SharedLog log;
     private final Runnable afterTasks;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private Loop.Timer trialTimeout = () -> {};
     private boolean running;
     private boolean stopped;
 
@@ -56,8 +57,12 @@ final class LibraryExecutor implements RaftNodeExecutor {
             // Voters must sync before they answer, so on slow disks a fixed timeout would end every election early.
             long started = loop.millis();
             log.afterSync(() -> runLater(task, spread(millis + 2 * (loop.millis() - started))));
+        } else if (task instanceof PreVoteTimeoutTask) {
+            // Each timeout begins another trial, so only the newest trial may have one.
+            trialTimeout.cancel();
+            trialTimeout = runLater(task, spread(millis / 2));
         } else {
-            runLater(task, task instanceof PreVoteTimeoutTask ? spread(millis / 2) : millis);
+            runLater(task, millis);
         }
     }
 
@@ -74,7 +79,7 @@ final class LibraryExecutor implements RaftNodeExecutor {
         return millis + loop.random().nextLong(2 * millis + 1);
     }
 
-    private void runLater(Runnable task, long millis) {
-        loop.schedule(millis, () -> execute(task));
+    private Loop.Timer runLater(Runnable task, long millis) {
+        return loop.schedule(millis, () -> execute(task));
     }
 }

@@ -49,6 +49,7 @@ public final class RaftCore {
     private final long forwardBytes;
     private final LibraryClock clock;
     private final LibraryExecutor executor;
+    private final ElectionTimer electionTimer;
     private final RaftNodeImpl node;
     private final RaftState state;
     private final long startId;
@@ -82,6 +83,7 @@ public final class RaftCore {
                 loop.millis() + (store.members().voters().getFirst().equals(self) ? 0 : heartbeatMillis);
         this.clock = new LibraryClock(loop, settings.heartbeatMillis());
         this.executor = new LibraryExecutor(loop, clock, disk.log(), this::afterTasks);
+        this.electionTimer = new ElectionTimer(loop, heartbeatMillis, () -> executor.execute(this::giveUpLeader));
         store.settle();
         if (store.term() < store.log().last().term()) {
             store.vote(store.log().last().term(), self); // A fetched checkpoint can be from a term not seen here.
@@ -101,6 +103,7 @@ public final class RaftCore {
 
     public void stop() {
         executor.stop();
+        electionTimer.stop();
         if (sender != null) {
             sender.stop();
         }
@@ -152,6 +155,7 @@ public final class RaftCore {
                 node.leader(new Endpoint(leader));
             }
             node.leaderHeartbeatReceived();
+            electionTimer.heardFromLeader();
         });
     }
 
@@ -188,7 +192,7 @@ public final class RaftCore {
     /** A hint only: the trial vote fails while the others still hear the leader. */
     public void suspect(String unreachable) {
         if (!isLeader() && unreachable.equals(leader())) {
-            clock.skipSilence();
+            electionTimer.suspect();
         }
     }
 
@@ -215,7 +219,30 @@ public final class RaftCore {
         });
     }
 
+    private void giveUpLeader() {
+        if (state.role() == RaftRole.FOLLOWER) {
+            clock.skipSilence();
+            beginTrial();
+        }
+    }
+
+    private void beginTrial() {
+        if (state.role() == RaftRole.FOLLOWER && node.isLeaderHeartbeatTimeoutElapsed() && mayStand()) {
+            node.leader(null);
+            node.runPreVote();
+        }
+    }
+
     private void handle(String from, Message.Raft message) {
+        if (message instanceof Message.Append append && append.term() >= state.term()) {
+            electionTimer.heardFromLeader();
+        }
+        // The rival may have refused this replica's trial a moment ago, before it gave the leader up.
+        if (message instanceof Message.VoteRequest request
+                && request.ballot() == Message.Ballot.TRIAL
+                && (request.last().isBefore(store.log().last()) || losesTie(from, request))) {
+            executor.execute(this::beginTrial);
+        }
         if (message instanceof Message.VoteRequest request
                 && request.last().isBefore(store.log().last())) {
             blocksRivalUntilMillis = loop.millis() + 2 * silenceMillis;
