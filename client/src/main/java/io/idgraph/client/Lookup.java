@@ -1,8 +1,10 @@
 package io.idgraph.client;
 
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,7 @@ final class Lookup {
     private final List<LookupQueue> unanswered = new ArrayList<>(2);
     private volatile boolean isRepeat;
     private volatile Lane ownLane = Lane.QUICK;
+    private volatile @Nullable URI lastToGiveUp;
     private Duration pause;
     private @Nullable Future<?> timer;
     private @Nullable IdgraphException lastFailure;
@@ -66,6 +69,10 @@ final class Lookup {
         if (isOver()) {
             return;
         }
+        URI slower = lastToGiveUp;
+        if (slower != null && !slower.equals(by.node())) {
+            lookups.nodeLags(slower);
+        }
         if (session.admitRead(asOf, atLeastSent)) {
             result.complete(profile);
         } else {
@@ -79,7 +86,12 @@ final class Lookup {
         synchronized (this) {
             ownLane = Collections.max(List.of(ownLane, needed));
             unanswered.remove(in);
+            // A default lookup waits for the same leader wherever it is asked.
+            lastToGiveUp = anyReplicaWillDo() ? in.node() : null;
             lastFailure = failure;
+            if (ownLane == Lane.PATIENT && unanswered.stream().anyMatch(queue -> queue.lane() == Lane.PATIENT)) {
+                return;
+            }
         }
         ask(false);
     }
@@ -114,8 +126,10 @@ final class Lookup {
         }
     }
 
+    /** Not in a slow lane, where a busy tenant's answer would be out of date again by the time it arrived. */
     private void startOver(LookupQueue by) {
         synchronized (this) {
+            ownLane = Lane.QUICK;
             unanswered.remove(by);
             tried.clear();
         }
@@ -131,11 +145,17 @@ final class Lookup {
             result.completeExceptionally(timedOut());
             return;
         }
-        List<LookupQueue> choices = lookups.queuesFor(tenant, identifier, lane());
+        // A patient request is as slow as the slowest lookup in it, so the extra copies go where none waits long.
+        boolean looksAgain = onTimer && ownLane == Lane.PATIENT && anyReplicaWillDo();
+        List<LookupQueue> choices = lookups.queuesFor(tenant, identifier, looksAgain ? Lane.SUSPECT : lane());
+        URI slowest = lastToGiveUp;
+        if (slowest != null) {
+            choices.sort(Comparator.comparing(queue -> queue.node().equals(slowest)));
+        }
         LookupQueue chosen;
         synchronized (this) {
             if (onTimer) {
-                if (unanswered.isEmpty()) {
+                if (unanswered.isEmpty() || looksAgain) {
                     tried.clear();
                 }
                 wakeAfter(pause);
@@ -157,7 +177,11 @@ final class Lookup {
             return ownLane;
         }
         Lane tenants = lookups.laneOf(tenant);
-        return tenants == Lane.QUICK || asked().atLeast() == null ? tenants : Lane.SUSPECT;
+        return tenants == Lane.QUICK || !anyReplicaWillDo() ? tenants : Lane.SUSPECT;
+    }
+
+    private boolean anyReplicaWillDo() {
+        return asked().atLeast() != null;
     }
 
     /**

@@ -53,6 +53,14 @@ final class LookupQueue {
         this.lane = lane;
     }
 
+    URI node() {
+        return node;
+    }
+
+    Lane lane() {
+        return lane;
+    }
+
     /** It is judged by requests, which outlast lookups that were cancelled or ran out of time. */
     synchronized boolean isLate() {
         return !inFlight.isEmpty() && inFlight.getFirst().hasPassed();

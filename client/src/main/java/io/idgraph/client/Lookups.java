@@ -20,6 +20,7 @@ final class Lookups {
     private static final int ROUND_TRIPS_AVERAGED = 16;
     private static final Duration SLOW_TENANT_MEMORY = Duration.ofSeconds(1);
 
+    private static final Duration LAGGING_NODE_MEMORY = Duration.ofMillis(250);
     private static final Duration PATIENCE = Duration.ofMillis(500);
 
     private record Way(URI node, Lane lane, String tenant) {}
@@ -32,6 +33,7 @@ final class Lookups {
     private final Duration hedgeAfter;
     private final Map<Way, LookupQueue> queues = new ConcurrentHashMap<>();
     private final Map<String, Slowness> slowTenants = new ConcurrentHashMap<>();
+    private final Map<URI, Deadline> laggingNodes = new ConcurrentHashMap<>();
     private final AtomicLong usualNanos = new AtomicLong();
 
     Lookups(Http http, Router router, RetryPolicy policy, Duration hedgeAfter) {
@@ -75,8 +77,9 @@ final class Lookups {
     List<LookupQueue> queuesFor(String tenant, String identifier, Lane lane) {
         List<URI> nodes = router.nodesFor(tenant, identifier);
         List<LookupQueue> choices = new ArrayList<>();
+        int keepingUp = 0;
         for (URI node : nodes) {
-            choices.add(queueOf(node, lane, tenant));
+            choices.add(isLagging(node) ? choices.size() : keepingUp++, queueOf(node, lane, tenant));
         }
         if (lane.compareTo(Lane.PATIENT) < 0 && nodes.size() == 1) {
             choices.add(queueOf(nodes.get(0), Lane.PATIENT, tenant));
@@ -93,12 +96,22 @@ final class Lookups {
                 (old, next) -> old.lane().compareTo(lane) > 0 && !old.until().hasPassed() ? old : next);
     }
 
+    /** It gave up on a lookup that another node then answered, as one does that is cut off or catching up. */
+    void nodeLags(URI node) {
+        laggingNodes.put(node, Deadline.in(LAGGING_NODE_MEMORY));
+    }
+
     void tenantWasServedAlone(String tenant) {
         slowTenants.remove(tenant);
     }
 
     CompletableFuture<Http.Answer<byte[]>> send(URI node, Request request) {
         return http.start(node, request, Http.WHOLE).thenApply(answer -> router.heard(node, answer));
+    }
+
+    private boolean isLagging(URI node) {
+        Deadline until = laggingNodes.get(node);
+        return until != null && !until.hasPassed();
     }
 
     private LookupQueue queueOf(URI node, Lane lane, String tenant) {

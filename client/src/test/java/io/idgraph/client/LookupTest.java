@@ -163,6 +163,48 @@ class LookupTest {
     }
 
     @Test
+    void aRepeatLeavesTheSlowLaneThatMadeItsAnswerOld() {
+        Tenant shop = first.client().hedgeAfter(NEVER).build().tenant("shop");
+        first.behaviour = call -> switch (first.calls.size()) {
+            case 2 -> Reply.ok("{'profiles':[{'error':'unavailable'}]}");
+            case 3 -> found(call, 8);
+            default -> found(call, 9);
+        };
+
+        shop.resolve("cookie:a", LookupOptions.DEFAULT);
+        shop.resolve("cookie:a", LookupOptions.DEFAULT);
+
+        assertThat(first.calls.get(3).target())
+                .isEqualTo(first.calls.get(0).target())
+                .isNotEqualTo(first.calls.get(2).target());
+    }
+
+    @Test
+    void aLookupThatWasLateOnceDoesNotWaitForItsPatientRequest() {
+        var isPatient = new AtomicBoolean();
+        first.behaviour = call -> {
+            if (call.target().contains("timeout=600")) {
+                isPatient.set(true);
+                return Reply.never();
+            }
+            return isPatient.get() ? found(call, 5) : Reply.ok("{'profiles':[{'error':'unavailable'}]}");
+        };
+        Tenant shop = first.client().hedgeAfter(Duration.ofMillis(100)).timeout(NEVER).build().tenant("shop");
+
+        assertThat(shop.resolve("cookie:a", LookupOptions.DEFAULT.withAtLeast(0))).isPresent();
+    }
+
+    @Test
+    void aReplicaThatGaveUpIsNotTheNextToBeAsked() {
+        Tenant shop = routedToFirst(NEVER);
+        first.behaviour = call -> Reply.ok("{'profiles':[{'error':'unavailable'}]}");
+
+        assertThat(shop.resolve("cookie:a", LookupOptions.DEFAULT.withAtLeast(5))).isPresent();
+
+        assertThat(first.calls).hasSize(1);
+    }
+
+    @Test
     void aPositionThatTheTenantLacksIsDroppedUnlessTheCallNamedIt() {
         Tenant shop = first.client()
                 .hedgeAfter(NEVER)
@@ -185,11 +227,15 @@ class LookupTest {
 
     private Tenant routedToASilentNode() {
         first.behaviour = call -> Reply.never();
+        return routedToFirst(Duration.ofMillis(300));
+    }
+
+    private Tenant routedToFirst(Duration hedgeAfter) {
         second.behaviour = call -> call.target().equals("/v1/routes") ? Reply.routes(first, second) : found(call, 5);
         IdgraphClient client = second.client()
                 .routeToLeaders(true)
                 .timeout(NEVER)
-                .hedgeAfter(Duration.ofMillis(300))
+                .hedgeAfter(hedgeAfter)
                 .build();
         client.routes();
         return client.tenant("shop");
