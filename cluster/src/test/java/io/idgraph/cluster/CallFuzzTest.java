@@ -7,6 +7,7 @@ import static io.idgraph.cluster.api.IdentityService.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryRequest;
@@ -189,6 +190,8 @@ class CallFuzzTest {
         for (Method method : List.of(Method.COMPARE_REPLICAS, Method.ASK_DIGEST, Method.REBUILD_REPLICA)) {
             add(method, new ByteWriter().varint(tenant.home()).i64(1));
         }
+        var different = new Comparison(tenant.home(), Comparison.State.DIFFERENT, List.of("n0"));
+        add(Method.NOTE_DIFFERENCE, different.writeTo(new ByteWriter().i64(1)));
         add(Method.NAME_LEADER, new ByteWriter().varint(tenant.home()));
         add(Method.READ_EXCLUSIVELY, home.request().add(resolve::writeTo));
         add(

@@ -57,6 +57,7 @@ public enum Method {
     COMPARE_REPLICAS,
     ASK_DIGEST,
     REBUILD_REPLICA,
+    NOTE_DIFFERENCE,
 
     ASK_RESTORE,
     KEEP_STAND_INS,

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Comparisons {
     private static final long PERIOD_MILLIS = Duration.ofMinutes(10).toMillis();
     private static final long LISTED_MILLIS = Duration.ofHours(1).toMillis();
+    private static final long NOTE_MILLIS = 10_000;
     private static final int RESULTS_KEPT = 8;
 
     private final Loop loop;
@@ -38,7 +39,11 @@ public final class Comparisons {
     private final Shards shards;
     private final Map<Integer, Pass> gentleByShard = new TreeMap<>();
     private final Map<Integer, SequencedMap<Long, Pass>> askedByShard = new TreeMap<>();
+    private final Map<Integer, Verdict> verdictByShard = new TreeMap<>();
     private final SortedMap<Integer, Difference> differenceByShard = new TreeMap<>();
+
+    /** The last difference that any leader of the shard found when asked. */
+    private record Verdict(long id, Comparison found) {}
 
     private record Difference(List<String> nodes, long foundAt) {}
 
@@ -68,9 +73,12 @@ public final class Comparisons {
     public void start() {
         calls.serve(
                 Method.COMPARE_REPLICAS,
-                (_, in) -> completedFuture(asked(shards.leader(in.smallVarint()), in.i64())
-                        .progress()
-                        .writeTo(new ByteWriter())));
+                (_, in) -> completedFuture(progressOf(shards.leader(in.smallVarint()), in.i64()).writeTo(new ByteWriter())));
+        calls.serve(Method.NOTE_DIFFERENCE, (_, in) -> {
+            var verdict = new Verdict(in.i64(), Comparison.read(in));
+            verdictByShard.put(shards.replica(verdict.found.shard()).id(), verdict);
+            return completedFuture(new ByteWriter());
+        });
         calls.serve(Method.ASK_DIGEST, (_, in) -> {
             Shard shard = shards.replica(in.smallVarint());
             shard.group().hurry();
@@ -97,9 +105,25 @@ public final class Comparisons {
     private void beginGentlePasses() {
         gentleByShard.values().removeIf(pass -> pass.result.isDone());
         askedByShard.keySet().removeIf(shard -> shards.replicaIfAny(shard) == null);
+        verdictByShard.keySet().removeIf(shard -> shards.replicaIfAny(shard) == null);
         for (Shard shard : List.copyOf(shards.all())) {
             if (shard.group().isLeader() && !gentleByShard.containsKey(shard.id())) {
                 gentleByShard.put(shard.id(), begin(shard, true));
+            }
+        }
+    }
+
+    private Comparison progressOf(Shard shard, long id) {
+        Verdict known = verdictByShard.get(shard.id());
+        return known != null && known.id == id ? known.found : asked(shard, id).progress();
+    }
+
+    /** A leader that is the odd one steps down to be rebuilt. Its successor is asked next, and would find all equal. */
+    private void tellVoters(List<String> voters, long id, Comparison found) {
+        if (found.state() == State.DIFFERENT) {
+            for (String voter : voters) {
+                ByteWriter note = found.writeTo(new ByteWriter().i64(id));
+                Futures.detach(calls.call(voter, Method.NOTE_DIFFERENCE, note, NOTE_MILLIS));
             }
         }
     }
@@ -108,7 +132,10 @@ public final class Comparisons {
     private Pass asked(Shard shard, long id) {
         SequencedMap<Long, Pass> passes = askedByShard.computeIfAbsent(shard.id(), _ -> new LinkedHashMap<>());
         if (!passes.containsKey(id) && passes.values().stream().allMatch(pass -> pass.result.isDone())) {
-            passes.put(id, begin(shard, false));
+            List<String> voters = shard.group().voters();
+            Pass pass = begin(shard, false);
+            passes.put(id, pass);
+            Futures.onSuccess(pass.result, found -> tellVoters(voters, id, found));
         }
         if (passes.size() > RESULTS_KEPT) {
             passes.pollFirstEntry();
