@@ -65,7 +65,9 @@ final class Pacer {
 
     /** @param slowestApplied the least that a voter has applied, of those that answer and have their state loaded */
     void heartbeat(OptionalLong slowestApplied, long now) {
-        Map.Entry<Long, Mark> next = slowestApplied.isEmpty() ? null : marks.higherEntry(slowestApplied.getAsLong());
+        // Entries before the oldest mark were never weighed, so a voter that is racing through them would seem slow.
+        boolean isWeighed = slowestApplied.isPresent() && marks.floorKey(slowestApplied.getAsLong()) != null;
+        Map.Entry<Long, Mark> next = isWeighed ? marks.higherEntry(slowestApplied.getAsLong()) : null;
         long lag = next == null ? 0 : now - next.getValue().millis();
         if (next == null || lag < (isPacing() ? CAUGHT_UP_MILLIS : FAR_BEHIND_MILLIS) || now < restUntilMillis) {
             reset();

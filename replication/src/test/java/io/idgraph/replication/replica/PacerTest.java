@@ -1,0 +1,38 @@
+package io.idgraph.replication.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.OptionalLong;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PacerTest {
+    private static final long HEARTBEAT_MILLIS = 250;
+    private static final long INDEX_AT_ELECTION = 1_000;
+
+    @Test
+    void aVoterThatOnlyKeepsItsDistanceSlowsTheWrites() {
+        assertThat(paces(heartbeats -> INDEX_AT_ELECTION - 60 + heartbeats)).isTrue();
+    }
+
+    @Test
+    void oneThatCatchesUpQuicklyFromBeforeTheElectionDoesNot() {
+        assertThat(LongStream.range(0, INDEX_AT_ELECTION).filter(from -> paces(heartbeats -> from + 4 * heartbeats)))
+                .isEmpty();
+    }
+
+    /** The leader appends one entry at each heartbeat. */
+    private static boolean paces(LongUnaryOperator appliedAfterHeartbeats) {
+        var pacer = new Pacer(1);
+        for (long heartbeats = 1; heartbeats < 500; heartbeats++) {
+            long now = heartbeats * HEARTBEAT_MILLIS;
+            pacer.appended(INDEX_AT_ELECTION + heartbeats, 1_000, now);
+            if (pacer.dueMillis(now) > now) {
+                return true;
+            }
+            pacer.heartbeat(OptionalLong.of(appliedAfterHeartbeats.applyAsLong(heartbeats)), now);
+        }
+        return false;
+    }
+}
