@@ -189,9 +189,14 @@ class LookupTest {
             }
             return isPatient.get() ? found(call, 5) : Reply.ok("{'profiles':[{'error':'unavailable'}]}");
         };
-        Tenant shop = first.client().hedgeAfter(Duration.ofMillis(100)).timeout(NEVER).build().tenant("shop");
+        Tenant shop = first.client()
+                .hedgeAfter(Duration.ofMillis(100))
+                .timeout(NEVER)
+                .build()
+                .tenant("shop");
 
-        assertThat(shop.resolve("cookie:a", LookupOptions.DEFAULT.withAtLeast(0))).isPresent();
+        assertThat(shop.resolve("cookie:a", LookupOptions.DEFAULT.withAtLeast(0)))
+                .isPresent();
     }
 
     @Test
@@ -199,7 +204,8 @@ class LookupTest {
         Tenant shop = routedToFirst(NEVER);
         first.behaviour = call -> Reply.ok("{'profiles':[{'error':'unavailable'}]}");
 
-        assertThat(shop.resolve("cookie:a", LookupOptions.DEFAULT.withAtLeast(5))).isPresent();
+        assertThat(shop.resolve("cookie:a", LookupOptions.DEFAULT.withAtLeast(5)))
+                .isPresent();
 
         assertThat(first.calls).hasSize(1);
     }

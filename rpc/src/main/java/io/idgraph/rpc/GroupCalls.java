@@ -25,7 +25,6 @@ public final class GroupCalls {
     /** Enough to ask each replica, and then the leader that the last one names. */
     private static final int ATTEMPTS_UNGATED = 4;
 
-
     private final Loop loop;
     private final Calls calls;
     private final Detours detours;
@@ -140,7 +139,9 @@ public final class GroupCalls {
 
     private CompletableFuture<String> askWhoLeads(int group, String silent) {
         lookForDetour(group, silent);
-        List<String> others = nodesOfGroup.apply(group).stream().filter(node -> !node.equals(silent)).toList();
+        List<String> others = nodesOfGroup.apply(group).stream()
+                .filter(node -> !node.equals(silent))
+                .toList();
         String asked = others.isEmpty() ? calls.localNode() : others.get(firstTurns.nextInt(others.size()));
         return calls.call(asked, Method.NAME_LEADER, new ByteWriter().varint(group), 3 * LateCalls.LATE_MILLIS)
                 .thenApply(ByteReader::string);

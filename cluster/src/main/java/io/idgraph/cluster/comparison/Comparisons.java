@@ -73,7 +73,8 @@ public final class Comparisons {
     public void start() {
         calls.serve(
                 Method.COMPARE_REPLICAS,
-                (_, in) -> completedFuture(progressOf(shards.leader(in.smallVarint()), in.i64()).writeTo(new ByteWriter())));
+                (_, in) -> completedFuture(
+                        progressOf(shards.leader(in.smallVarint()), in.i64()).writeTo(new ByteWriter())));
         calls.serve(Method.NOTE_DIFFERENCE, (_, in) -> {
             var verdict = new Verdict(in.i64(), Comparison.read(in));
             verdictByShard.put(shards.replica(verdict.found.shard()).id(), verdict);
