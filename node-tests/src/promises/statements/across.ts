@@ -21,6 +21,40 @@ const outcomes = (results: Result[]) => results.map(({ status, reason }) => reas
 const keyForAll = (user: User, scope: string) =>
   user.ok<{ key: string; key_id: string }>("~/v1/keys", { body: { scope, name: `every ${scope}` } });
 
+/** Sends the requests at once, each with calm tenants' events too. Returns how many had the user's own refused as overloaded. */
+async function flood(
+  user: User,
+  requests: number,
+  size: number,
+  namesOf: (event: string) => string[],
+): Promise<number> {
+  const calm = await Promise.all(times(6, () => User.create(user.nodes)));
+  const name = (request: number, index: number) => namesOf(`${request}-${index}`)[0] as string;
+  const bodies = times(requests, (request) =>
+    JSON.stringify([
+      ...times(size, (index) => link(user.tenant, ...namesOf(`${request}-${index}`))),
+      ...calm.map(({ tenant }) => link(tenant, name(request, 0))),
+    ]),
+  );
+  const replies = await Promise.all(bodies.map((body) => user.call("~/v1/events", { body })));
+  let overloaded = 0;
+  for (const [request, { status, text }] of replies.entries()) {
+    // A node may turn a whole request away, unread, for want of memory.
+    assert.ok(status === 200 || status === 429, `status ${status}`);
+    const fates = status === 200 ? outcomes(JSON.parse(text).results) : [];
+    assert.deepEqual(fates.slice(size), status === 200 ? calm.map(() => "applied") : []);
+    overloaded += Number(fates.includes("overloaded"));
+    const places = [0, size / 2, size - 1].filter((index) => fates[index] !== "unavailable");
+    const lookups = places.map((index) => ({ tenant: user.tenant, identifier: name(request, index) }));
+    const found = (await resolve(user, lookups)).profiles.map((profile) => profile?.size === namesOf("").length);
+    assert.deepEqual(
+      found,
+      places.map((index) => fates[index] === "applied"),
+    );
+  }
+  return overloaded;
+}
+
 /** Calls and keys for many tenants, and routes. */
 export const across: Statements = {
   async "each event names its tenant, and one that is unknown or not the key's is refused"(user) {
@@ -71,31 +105,11 @@ export const across: Statements = {
   },
 
   async "one tenant's flood fails no other's events, and what is overloaded is not saved"(user) {
-    const calm = await Promise.all(times(6, () => User.create(user.nodes)));
     await user.put({ partitions: 4 });
-    const name = (request: number, index: number) => `login:r${request}-${index}`.padEnd(200, "x");
-    const bodies = times(60, (request) =>
-      JSON.stringify([
-        ...times(5000, (index) => link(user.tenant, name(request, index))),
-        ...calm.map(({ tenant }) => link(tenant, name(request, 0))),
-      ]),
-    );
-    const replies = await Promise.all(bodies.map((body) => user.call("~/v1/events", { body })));
-    let overloaded = 0;
-    for (const [request, { status, text }] of replies.entries()) {
-      // A node may turn a whole request away, unread, for want of memory.
-      assert.ok(status === 200 || status === 429, `status ${status}`);
-      const fates = status === 200 ? outcomes(JSON.parse(text).results) : [];
-      assert.deepEqual(fates.slice(5000), status === 200 ? calm.map(() => "applied") : []);
-      overloaded += Number(fates.includes("overloaded"));
-      const places = [0, 2500, 4999].filter((index) => fates[index] !== "unavailable");
-      const lookups = places.map((index) => ({ tenant: user.tenant, identifier: name(request, index) }));
-      const found = (await resolve(user, lookups)).profiles.map((profile) => profile?.size === 1);
-      assert.deepEqual(
-        found,
-        places.map((index) => fates[index] === "applied"),
-      );
-    }
+    // The nodes' windows can hold back a flood of bytes. A flood of pairs gets through them, and fills the home.
+    const ofBytes = await flood(user, 60, 5000, (event) => [`login:r${event}`.padEnd(200, "x")]);
+    const ofPairs = await flood(user, 30, 500, (event) => times(16, (index) => `cookie:r${event}-${index}`));
+    const overloaded = ofBytes + ofPairs;
     assert.ok(overloaded > 0, "the flood was too small to overload the tenant");
   },
 
