@@ -5,15 +5,20 @@ import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +76,56 @@ class DeletionTest extends PurgeFixture {
             assertFeedsAreGone(next, last);
             assertThat(cluster.log("n1", next, 0, 10)).hasSize(2);
             old = next;
+        }
+    }
+
+    @Test
+    void soItDoesInAClusterThatHasRestoredAllTenants() {
+        fixture.tenant("neighbour", 1);
+        long last = write(tenantWithAda(1), COOKIE);
+        fixture.archive();
+        deleteAndArchive(fixture, "shop");
+        RestoreFixture heir = fixture.elsewhere(new TestCluster(NodeSettings.defaults()));
+        heir.restore(RestoreRequest.ofAll(RestoreFixture.URL));
+
+        TenantEntry next = heir.tenant("shop", 1);
+
+        assertThat(heir.describe(next).position()).isGreaterThan(last);
+        assertThat(heir.cluster.failureOf("n1", service -> service.changes(next, last, 1)))
+                .isEqualTo(Failure.GONE);
+    }
+
+    @Test
+    void aChangeOfPolicyByItsOwnAdminNeitherMakesNorReachesItsSuccessor() {
+        TenantEntry old = fixture.tenant("shop", 1);
+        PolicyChange change = PolicyChange.NONE.withPurgeAfter(5);
+        delete("shop");
+
+        assertThat(cluster.failureOf("n1", service -> service.changePolicy(old, change))).isEqualTo(Failure.UNKNOWN_TENANT);
+        assertThat(cluster.administration("n1").cachedTenants()).isEmpty();
+        TenantEntry next = fixture.tenant("shop", 1);
+        assertThat(cluster.failureOf("n1", service -> service.changePolicy(old, change))).isEqualTo(Failure.UNKNOWN_TENANT);
+        assertThat(fixture.describe(next).policy().purgeAfterHours()).isEqualTo(168);
+    }
+
+    @Test
+    void aChangeOfPolicyThatRacesItLeavesNoEmptyTenantBehind() {
+        PolicyChange change = PolicyChange.NONE.withPurgeAfter(5);
+        for (int lead = 0; lead < 60; lead++) {
+            String name = fixture.tenant("shop" + lead, 1).name();
+            cluster.world.runFor(1_000);
+            var put = new CompletableFuture<TenantInfo>();
+            cluster.world.schedule(
+                    lead * 2L, () -> Futures.forward(cluster.node("n1").service().putTenant(name, change), put));
+            cluster.world.runFor(60);
+            delete(name);
+            cluster.world.runUntil(put::isDone, CALL_MILLIS);
+            cluster.world.runFor(1_000);
+
+            TenantEntry left = cluster.administration("n0").cachedTenant(name);
+            if (left != null) { // The change came second, and made it.
+                assertThat(fixture.describe(left).policy().purgeAfterHours()).isEqualTo(5);
+            }
         }
     }
 

@@ -39,7 +39,7 @@ class HeavyProfilesTest {
                 FieldSupport.extraction().fieldValue("directory", Directory.class, cluster.administration("n0"));
         var loop = FieldSupport.extraction().fieldValue("loop", Loop.class, cluster.administration("n0"));
         TenantEntry tenant =
-                cluster.world.await(directory.ensureTenant("t", 1, loop.millis() + CALL_MILLIS), CALL_MILLIS);
+                cluster.world.await(directory.ensureTenant("t", loop.millis() + CALL_MILLIS), CALL_MILLIS);
         cluster.world.runFor(10_000);
         storeUnderSecondEdition(tenant);
         cluster.put("t", 4);

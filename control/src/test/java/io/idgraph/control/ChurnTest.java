@@ -101,7 +101,7 @@ class ChurnTest {
                 .name();
         cluster.control(gateway)
                 .directory()
-                .ensureTenant(tenant, 1, cluster.deadline(gateway))
+                .ensureTenant(tenant, cluster.deadline(gateway))
                 .thenAccept(acknowledged::add);
         world.runFor(world.random().nextInt(world.chance(0.3) ? 90_000 : 5_000));
         world.network().heal();

@@ -44,7 +44,7 @@ class DirectoryTest {
     @Test
     void racingCreationsAgreeAndPartitionsAddShards() {
         List<CompletableFuture<TenantEntry>> races = NODES.stream()
-                .map(node -> cluster.control(node).directory().ensureTenant("wide", 8, cluster.deadline(node)))
+                .map(node -> cluster.control(node).directory().ensureTenant("wide", cluster.deadline(node)).thenCompose(tenant -> cluster.control(node).directory().widen(tenant, 8, cluster.deadline(node))))
                 .toList();
         TenantEntry first = world.await(races.getFirst(), BareCluster.CALL_MILLIS);
 
@@ -60,7 +60,7 @@ class DirectoryTest {
         Directory directory = cluster.control("n3").directory();
         assertThat(cluster.failureOf("n3", _ -> directory.tenant("nobody", cluster.deadline("n3"))))
                 .isEqualTo(Failure.UNKNOWN_TENANT);
-        assertThat(cluster.failureOf("n3", _ -> directory.ensureTenant("shop", 65, cluster.deadline("n3"))))
+        assertThat(cluster.failureOf("n3", _ -> directory.widen(shop, 65, cluster.deadline("n3"))))
                 .isEqualTo(Failure.INVALID);
         assertThat(cluster.failureOf("n3", admin -> admin.createKey("nobody", KEY, KeyScope.READ, "")))
                 .isEqualTo(Failure.UNKNOWN_TENANT);
@@ -120,8 +120,8 @@ class DirectoryTest {
                 .isTrue();
         world.runFor(5_000);
 
-        directory.ensureTenant("patient", 1, cluster.deadline("n4"));
-        assertThat(failsWithin(600, directory.ensureTenant("hasty", 1, cluster.deadline("n4") - 6_500)))
+        directory.ensureTenant("patient", cluster.deadline("n4"));
+        assertThat(failsWithin(600, directory.ensureTenant("hasty", cluster.deadline("n4") - 6_500)))
                 .isTrue();
     }
 

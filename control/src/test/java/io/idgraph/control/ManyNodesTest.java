@@ -62,7 +62,7 @@ class ManyNodesTest {
         List<CompletableFuture<TenantEntry>> created = new ArrayList<>();
         for (int i = 0; i < BURST; i++) {
             String node = "n" + i % NODES;
-            created.add(cluster.control(node).directory().ensureTenant("t" + i, 1, cluster.deadline(node)));
+            created.add(cluster.control(node).directory().ensureTenant("t" + i, cluster.deadline(node)));
             world.runFor(i % 10 == 0 ? 1 : 0);
         }
         world.await(Futures.all(created), BareCluster.CALL_MILLIS);

@@ -25,7 +25,7 @@ class NodeHealthTest {
     @Test
     void aNodeThatLosesItsPeersSaysSoWithinASecondAndFailsWhatWaits() {
         world.network().isolate(List.of("n2"));
-        var waiting = cluster.control("n2").directory().ensureTenant("shop", 1, cluster.deadline("n2"));
+        var waiting = cluster.control("n2").directory().ensureTenant("shop", cluster.deadline("n2"));
 
         world.runFor(1_000);
 

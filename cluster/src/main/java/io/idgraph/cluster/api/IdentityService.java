@@ -33,6 +33,9 @@ public interface IdentityService {
     /** Creates the tenant if it is new. */
     CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change);
 
+    /** The same for a caller who may not create one, nor change a later tenant of this name. */
+    CompletableFuture<TenantInfo> changePolicy(TenantEntry tenant, PolicyChange change);
+
     /** Ends the tenant for good, and revokes its keys. Gives the nodes that have not confirmed that. */
     CompletableFuture<List<String>> deleteTenant(String name);
 

@@ -161,6 +161,11 @@ public final class Gateway {
         }
 
         @Override
+        public CompletableFuture<TenantInfo> changePolicy(TenantEntry tenant, PolicyChange change) {
+            return policies.change(tenant, change, deadline());
+        }
+
+        @Override
         public CompletableFuture<List<String>> deleteTenant(String name) {
             return policies.delete(name, deadline());
         }

@@ -19,6 +19,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Creates and deletes tenants, and changes their policies. A change names the position that the gateway last saw, and the home
@@ -33,20 +34,29 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
     /** What a count leaves of its call, for the change that follows it. */
     private static final long SAVING_MILLIS = 3_000;
 
-    /** Shards are asked for last, since they are never given back and the home may refuse the change. */
     CompletableFuture<TenantInfo> put(String name, PolicyChange change, long deadline) {
+        return put(name, () -> directory.ensureTenant(name, deadline), change, deadline);
+    }
+
+    CompletableFuture<TenantInfo> change(TenantEntry tenant, PolicyChange change, long deadline) {
+        return put(tenant.name(), () -> directory.widen(tenant, 1, deadline), change, deadline);
+    }
+
+    /** Shards are asked for last, since they are never given back and the home may refuse the change. */
+    private CompletableFuture<TenantInfo> put(
+            String name, Supplier<CompletableFuture<TenantEntry>> find, PolicyChange change, long deadline) {
         long spreadBy = loop.millis() + SPREAD_WAIT_MILLIS;
         int partitions = Objects.requireNonNullElse(change.partitions(), 1);
         return Futures.attempt(() -> {
                     directory.requireRoomFor(name, partitions);
                     return refuseIfFirstAndUnfit(name, change, deadline);
                 })
-                .thenCompose(_ -> directory.ensureTenant(name, 1, deadline))
-                .thenCompose(tenant -> requestIds.open(id -> save(tenant, id, change, deadline)))
-                .thenCompose(_ -> directory
-                        .ensureTenant(name, partitions, deadline)
+                .thenCompose(_ -> find.get())
+                .thenCompose(tenant -> requestIds.open(id -> save(tenant, id, change, deadline)).thenApply(_ -> tenant))
+                .thenCompose(saved -> directory
+                        .widen(saved, partitions, deadline)
                         .thenCompose(tenant -> describeOnceSpread(tenant, partitions, spreadBy, deadline))
-                        .exceptionallyCompose(PolicyWriter::failAfterSaving));
+                        .exceptionallyCompose(thrown -> failAfterSaving(saved, thrown)));
     }
 
     /** A tenant that is set aside or stalled cannot tell its position, and is deleted all the same. */
@@ -81,8 +91,11 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                 });
     }
 
-    /** Any other failure would say that nothing has changed. */
-    private static <T> CompletableFuture<T> failAfterSaving(Throwable thrown) {
+    /** Any other failure would say that nothing has changed. After a deletion, a retry would make a new tenant. */
+    private <T> CompletableFuture<T> failAfterSaving(TenantEntry tenant, Throwable thrown) {
+        if (directory.deletions().covers(tenant.id(), tenant.seed())) {
+            return ServiceException.failed(Failure.UNKNOWN_TENANT, "the tenant " + tenant.name() + " has been deleted");
+        }
         return ServiceException.failed(
                 Failure.UNAVAILABLE,
                 "the policy is saved, but a later step failed: "

@@ -183,16 +183,14 @@ public final class Sequencers {
         return entry != null && !entry.isStandIn();
     }
 
-    /**
-     * The gateway of a PUT does this too, but it may die once the policy is saved. Asking by a stand-in's name would make another in its place.
-     */
+    /** The gateway of a PUT does this too, but it may die once the policy is saved. A stand-in has asked for its own. */
     private void askForPartitions(TenantReplica tenant) {
         HomeReplica home = tenant.ownership().active();
         int partitions = home == null ? 1 : home.rules().policy().partitions();
         TenantEntry wish =
                 partitions > 1 ? context.directory().cachedTenant(tenant.ref().id()) : null;
         if (wish != null && !wish.isStandIn()) {
-            Futures.detach(context.directory().ensureTenant(wish.name(), partitions, context.deadline()));
+            Futures.detach(context.directory().widen(wish, partitions, context.deadline()));
         }
     }
 

@@ -13,6 +13,8 @@ import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.logarchive.ArchivedLog;
 import io.idgraph.cluster.snapshot.NewEras;
 import io.idgraph.cluster.snapshot.Patience;
+import io.idgraph.control.api.Deletion;
+import io.idgraph.control.api.Deletions;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.TenantEntry;
@@ -247,6 +249,7 @@ final class RestoreJob {
         return patience.with(() -> cluster.isPresent()
                         ? keys.apply(archive.url(), revoked)
                         : CompletableFuture.completedFuture(null))
+                .thenCompose(_ -> patience.with(() -> takeDeletions(registers, cluster)))
                 .thenCompose(_ -> new NewEras(context).claim(archive, onRecord))
                 .thenCompose(era -> Sweep.over(
                         tenants.values(),
@@ -257,6 +260,24 @@ final class RestoreJob {
                                     results.add(result);
                                     clusterKeys = List.of();
                                 }))));
+    }
+
+    /** So that a new tenant of a deleted name leaps here too. A restore ends no tenant that this cluster has. */
+    private CompletableFuture<Void> takeDeletions(Registers registers, OptionalLong cluster) {
+        if (request.tenant() != null || cluster.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Set<Long> present = context.directory().backups().tenants().stream()
+                .map(tenant -> tenant.lineage().id())
+                .collect(Collectors.toSet());
+        Deletions deletions = context.directory().deletions();
+        List<Deletion> missing = registers.deletedFor(cluster.getAsLong()).stream()
+                .filter(deletion -> !deletions.coversLineage(deletion.lineage().id())
+                        && !present.contains(deletion.lineage().id()))
+                .toList();
+        return missing.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : deletions.commit(missing, context.deadline()).thenAccept(_ -> {});
     }
 
     /** Turns a tenant's failure into its result. */

@@ -53,6 +53,9 @@ public interface Directory {
     /** Throws if the cluster is too small to give the tenant this many shards. */
     void requireRoomFor(String name, int partitions);
 
-    /** Creates the tenant if it is new, and sees that at least this many shards are wanted for it. */
-    CompletableFuture<TenantEntry> ensureTenant(String name, int partitions, long deadline);
+    /** Creates the tenant if it is new. */
+    CompletableFuture<TenantEntry> ensureTenant(String name, long deadline);
+
+    /** Sees that at least this many shards are wanted for it. It creates none, and touches no later one of its name. */
+    CompletableFuture<TenantEntry> widen(TenantEntry tenant, int partitions, long deadline);
 }

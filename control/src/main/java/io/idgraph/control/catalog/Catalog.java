@@ -344,6 +344,7 @@ public final class Catalog {
             case Change.ReplicasWanted(int id, var wanted) ->
                 groups.computeIfPresent(id, (_, old) -> old.withWanted(wanted));
             case Change.TenantAsked asked -> ask(asked);
+            case Change.PartitionsAsked(int id, int partitions) -> widen(tenant(id), partitions);
             case Change.HomeSeen(int id, int home, int moves) -> {
                 TenantRecord old = tenant(id);
                 if (old != null) {
@@ -445,11 +446,17 @@ public final class Catalog {
     private void ask(Change.TenantAsked asked) {
         TenantRecord old = tenant(asked.name());
         if (old != null) {
-            put(new TenantRecord(old.entry(), Math.max(old.partitions(), asked.partitions()), old.homeMoves()));
+            widen(old, asked.partitions());
         } else if (tenants.size() < TENANTS_MAX) {
             int home = asked.home();
             var entry = new TenantEntry(takeTenantId(), asked.name(), asked.seed(), home, home, List.of(home));
             put(new TenantRecord(entry, asked.partitions(), 0));
+        }
+    }
+
+    private void widen(@Nullable TenantRecord old, int partitions) {
+        if (old != null) {
+            put(new TenantRecord(old.entry(), Math.max(old.partitions(), partitions), old.homeMoves()));
         }
     }
 

@@ -48,6 +48,9 @@ public sealed interface Change {
     /** Creates the tenant if it is new. Otherwise only {@code partitions} counts, and only upwards. */
     record TenantAsked(String name, long seed, int home, int partitions) implements Change {}
 
+    /** By number, so that it makes no tenant of a name that has just been deleted. */
+    record PartitionsAsked(int tenant, int partitions) implements Change {}
+
     record HomeSeen(int tenant, int home, int homeMoves) implements Change {}
 
     record PlacementWanted(int tenant, int home, List<Integer> shards) implements Change {}
@@ -153,6 +156,7 @@ public sealed interface Change {
                         in.smallVarint(), in.smallVarint(), in.bool(), in.smallVarint(), in.list(KeyEntry::read));
             case 42 -> new StandInGivenUp(in.smallVarint());
             case 43 -> new TenantDeleted(Deletion.read(in));
+            case 44 -> new PartitionsAsked(in.smallVarint(), in.smallVarint());
             case 60 -> new BackupSet(BackupSetting.read(in));
             case 70 -> new Marked(in.i64());
             case 50 -> new ClusterRestored(in.bool(), Lists.readShards(in));
@@ -226,6 +230,7 @@ public sealed interface Change {
                         .list(keys, KeyEntry::writeTo);
             case StandInGivenUp(int standIn) -> out.u8(42).varint(standIn);
             case TenantDeleted(var deletion) -> deletion.writeTo(out.u8(43));
+            case PartitionsAsked(int tenant, int partitions) -> out.u8(44).varint(tenant).varint(partitions);
             case BackupSet(var setting) -> setting.writeTo(out.u8(60));
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
         }

@@ -78,7 +78,8 @@ public final class LeaderRequests {
 
     private CompletableFuture<Void> perform(Ask ask, ByteReader in) {
         return switch (ask) {
-            case ENSURE_TENANTS -> ensureTenants(in.list(ByteReader::string), in.smallVarint());
+            case ENSURE_TENANTS -> ensureTenants(in.list(ByteReader::string));
+            case WIDEN_TENANT -> widenTenant(in.smallVarint(), in.smallVarint());
             case MAKE_STAND_INS -> makeStandIns(in);
             case CREATE_KEY -> createKey(KeyEntry.read(in));
             case RECOVER_TENANT -> coordinator.commit(in.list(Change::read));
@@ -88,10 +89,9 @@ public final class LeaderRequests {
         };
     }
 
-    private CompletableFuture<Void> ensureTenants(List<String> names, int partitions) {
-        Sizing.requireRoomFor(partitions, catalog.activeNodeCount());
+    private CompletableFuture<Void> ensureTenants(List<String> names) {
         require(!catalog.openShards().isEmpty(), Failure.UNAVAILABLE, "the cluster has no shard yet");
-        return awaitHomes(names, loop.millis() + SHARDS_WAIT_MILLIS).thenCompose(_ -> commitTenants(names, partitions));
+        return awaitHomes(names, loop.millis() + SHARDS_WAIT_MILLIS).thenCompose(_ -> commitTenants(names));
     }
 
     /** A new leader does not know at once which shards are alive. */
@@ -104,38 +104,38 @@ public final class LeaderRequests {
     }
 
     /** Leaves out the names that wait for a restore. Failing would hold up the others. */
-    private CompletableFuture<Void> commitTenants(List<String> wanted, int partitions) {
+    private CompletableFuture<Void> commitTenants(List<String> wanted) {
         List<String> names = wanted.stream()
                 .filter(name -> catalog.tenant(name) != null || catalog.standIn(name) == null)
                 .toList();
         if (names.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        List<Change> changes =
-                names.stream().map(name -> asked(name, partitions)).toList();
-        return coordinator.commit(changes).thenCompose(_ -> {
+        return coordinator.commit(names.stream().map(this::asked).toList()).thenRun(() ->
             require(
                     names.stream().allMatch(name -> catalog.tenant(name) != null),
                     Failure.CONFLICT,
-                    "a cluster may have at most " + Catalog.TENANTS_MAX + " tenants");
-            return Futures.all(names.stream()
-                    .map(name -> awaitShards(name, loop.millis() + SHARDS_WAIT_MILLIS))
-                    .toList());
-        });
+                    "a cluster may have at most " + Catalog.TENANTS_MAX + " tenants"));
     }
 
-    private Change asked(String name, int partitions) {
+    private Change asked(String name) {
         TenantRecord known = catalog.tenant(name);
         int home = known == null ? coordinator.chooseHome() : known.entry().home();
-        return new Change.TenantAsked(name, loop.random().nextLong(), home, partitions);
+        return new Change.TenantAsked(name, loop.random().nextLong(), home, 1);
+    }
+
+    private CompletableFuture<Void> widenTenant(int tenant, int partitions) {
+        Sizing.requireRoomFor(partitions, catalog.activeNodeCount());
+        return commit(new Change.PartitionsAsked(tenant, partitions))
+                .thenCompose(_ -> awaitShards(tenant, loop.millis() + SHARDS_WAIT_MILLIS));
     }
 
     /** The wish is saved either way. Waiting lets a new tenant start out spread, with nothing to move. */
-    private CompletableFuture<Void> awaitShards(String name, long deadline) {
-        TenantRecord tenant = catalog.tenant(name);
+    private CompletableFuture<Void> awaitShards(int id, long deadline) {
+        TenantRecord tenant = catalog.tenant(id);
         if (tenant != null && tenant.entry().wantedShards().size() < tenant.partitions() && loop.millis() < deadline) {
             coordinator.hurry();
-            return Futures.sleep(loop, POLL_MILLIS).thenCompose(_ -> awaitShards(name, deadline));
+            return Futures.sleep(loop, POLL_MILLIS).thenCompose(_ -> awaitShards(id, deadline));
         }
         return CompletableFuture.completedFuture(null);
     }

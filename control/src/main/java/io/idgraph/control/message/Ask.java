@@ -30,6 +30,7 @@ public enum Ask {
     HEARTBEAT,
     RECOVER_TENANT,
     ENSURE_TENANTS,
+    WIDEN_TENANT,
     MAKE_STAND_INS,
     CREATE_KEY,
     REVOKE_KEY,
@@ -38,7 +39,7 @@ public enum Ask {
 
     public Method method() {
         return switch (this) {
-            case RECOVER_TENANT, ENSURE_TENANTS, MAKE_STAND_INS, CREATE_KEY, REVOKE_KEY, DECOMMISSION ->
+            case RECOVER_TENANT, ENSURE_TENANTS, WIDEN_TENANT, MAKE_STAND_INS, CREATE_KEY, REVOKE_KEY, DECOMMISSION ->
                 Method.CONTROL_CHANGE;
             default -> Method.CONTROL;
         };

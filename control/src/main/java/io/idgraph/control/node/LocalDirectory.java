@@ -10,6 +10,7 @@ import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.placement.Sizing;
+import io.idgraph.control.message.Ask;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -159,17 +160,14 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
-    public CompletableFuture<TenantEntry> ensureTenant(String name, int partitions, long deadline) {
+    public CompletableFuture<TenantEntry> ensureTenant(String name, long deadline) {
         CompletableFuture<Void> wait = waitBeforeResolving(deadline);
         if (wait != null) {
-            return wait.thenCompose(_ -> ensureTenant(name, partitions, deadline));
+            return wait.thenCompose(_ -> ensureTenant(name, deadline));
         }
         TenantRecord cached = copy.catalog().tenant(name);
-        if (cached != null && cached.partitions() >= partitions) {
+        if (cached != null) {
             return CompletableFuture.completedFuture(cached.entry());
-        }
-        if (partitions > 1) {
-            return creations.ask(List.of(name), partitions, deadline).thenApply(_ -> requireCreated(name));
         }
         return creations.create(name, deadline).handle((_, thrown) -> {
             if (thrown != null && cachedTenant(name) == null) {
@@ -177,6 +175,26 @@ public final class LocalDirectory implements Directory {
             }
             return requireCreated(name);
         });
+    }
+
+    @Override
+    public CompletableFuture<TenantEntry> widen(TenantEntry tenant, int partitions, long deadline) {
+        return tenant(tenant.name(), deadline)
+                .thenCompose(_ -> requireListed(tenant).partitions() >= partitions
+                        ? CompletableFuture.completedFuture(null)
+                        : link.askLeader(Ask.WIDEN_TENANT, out -> out.varint(tenant.id()).varint(partitions), deadline)
+                                .thenAccept(_ -> {}))
+                .thenApply(_ -> requireListed(tenant).entry());
+    }
+
+    private TenantRecord requireListed(TenantEntry tenant) {
+        TenantRecord listed = copy.catalog().tenant(tenant.id());
+        if (listed == null) {
+            throw copy.catalog().isDeleted(tenant.id(), tenant.seed())
+                    ? new ServiceException(Failure.UNKNOWN_TENANT, "the tenant " + tenant.name() + " has been deleted")
+                    : new ServiceException(Failure.UNAVAILABLE, "the tenant " + tenant.name() + " has been replaced");
+        }
+        return listed;
     }
 
     private TenantEntry requireCreated(String name) {

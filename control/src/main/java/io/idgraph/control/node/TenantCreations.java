@@ -44,8 +44,8 @@ final class TenantCreations {
         return link.await(batch.reply, deadline);
     }
 
-    CompletableFuture<ByteReader> ask(Collection<String> names, int partitions, long deadline) {
-        return link.askLeader(Ask.ENSURE_TENANTS, out -> out.strings(names).varint(partitions), deadline);
+    private CompletableFuture<ByteReader> ask(Collection<String> names, long deadline) {
+        return link.askLeader(Ask.ENSURE_TENANTS, out -> out.strings(names), deadline);
     }
 
     private void sendWaiting() {
@@ -57,7 +57,7 @@ final class TenantCreations {
         calling = batch != null && !batch.deadlinesByName.isEmpty();
         if (batch != null && calling) {
             CompletableFuture<ByteReader> reply =
-                    ask(batch.deadlinesByName.keySet(), 1, Collections.min(batch.deadlinesByName.values()));
+                    ask(batch.deadlinesByName.keySet(), Collections.min(batch.deadlinesByName.values()));
             // The rest caps a cluster of any size near 2,000 such calls a second.
             Futures.whenDone(
                     reply, (_, _) -> loop.schedule(copy.catalog().nodes().size() / 2, this::sendWaiting));

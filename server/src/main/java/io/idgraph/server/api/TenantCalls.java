@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -43,16 +44,16 @@ record TenantCalls(Tenants tenants) {
         boolean mayCreate = Objects.requireNonNull(call.caller()).isClusterAdmin();
         WriteOrder.Turn turn = WriteOrder.turnOf(call);
         boolean allowsUndated = ExpiryGuard.allowsUndated(call);
-        Function<IdentityService, CompletableFuture<Supplier<Response>>> put = service -> turn.take(
+        BiFunction<IdentityService, Function<IdentityService, CompletableFuture<TenantInfo>>, CompletableFuture<Supplier<Response>>> put = (service, save) -> turn.take(
                 call.tenant(),
                 () -> ExpiryGuard.count(service, call.tenant(), change)
                         .thenCompose(guard -> guard.undated() > 0 && !allowsUndated
                                 ? CompletableFuture.<Supplier<Response>>completedFuture(guard::refusal)
-                                : service.putTenant(call.tenant(), change)
+                                : save.apply(service)
                                         .thenApply(info -> () -> tenant(call, info, guard.absentTypes()))));
         return (mayCreate
-                        ? call.inTime(limit -> put.apply(tenants.service().within(limit)))
-                        : tenants.onLoop(call, (service, _) -> put.apply(service)))
+                        ? call.inTime(limit -> put.apply(tenants.service().within(limit), it -> it.putTenant(call.tenant(), change)))
+                        : tenants.onLoop(call, (service, tenant) -> put.apply(service, it -> it.changePolicy(tenant, change))))
                 .thenApply(Supplier::get);
     }
 
