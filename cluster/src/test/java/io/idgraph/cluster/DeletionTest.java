@@ -101,10 +101,12 @@ class DeletionTest extends PurgeFixture {
         PolicyChange change = PolicyChange.NONE.withPurgeAfter(5);
         delete("shop");
 
-        assertThat(cluster.failureOf("n1", service -> service.changePolicy(old, change))).isEqualTo(Failure.UNKNOWN_TENANT);
+        assertThat(cluster.failureOf("n1", service -> service.changePolicy(old, change)))
+                .isEqualTo(Failure.UNKNOWN_TENANT);
         assertThat(cluster.administration("n1").cachedTenants()).isEmpty();
         TenantEntry next = fixture.tenant("shop", 1);
-        assertThat(cluster.failureOf("n1", service -> service.changePolicy(old, change))).isEqualTo(Failure.UNKNOWN_TENANT);
+        assertThat(cluster.failureOf("n1", service -> service.changePolicy(old, change)))
+                .isEqualTo(Failure.UNKNOWN_TENANT);
         assertThat(fixture.describe(next).policy().purgeAfterHours()).isEqualTo(168);
     }
 
@@ -116,7 +118,8 @@ class DeletionTest extends PurgeFixture {
             cluster.world.runFor(1_000);
             var put = new CompletableFuture<TenantInfo>();
             cluster.world.schedule(
-                    lead * 2L, () -> Futures.forward(cluster.node("n1").service().putTenant(name, change), put));
+                    lead * 2L,
+                    () -> Futures.forward(cluster.node("n1").service().putTenant(name, change), put));
             cluster.world.runFor(60);
             delete(name);
             cluster.world.runUntil(put::isDone, CALL_MILLIS);

@@ -38,8 +38,7 @@ class HeavyProfilesTest {
         var directory =
                 FieldSupport.extraction().fieldValue("directory", Directory.class, cluster.administration("n0"));
         var loop = FieldSupport.extraction().fieldValue("loop", Loop.class, cluster.administration("n0"));
-        TenantEntry tenant =
-                cluster.world.await(directory.ensureTenant("t", loop.millis() + CALL_MILLIS), CALL_MILLIS);
+        TenantEntry tenant = cluster.world.await(directory.ensureTenant("t", loop.millis() + CALL_MILLIS), CALL_MILLIS);
         cluster.world.runFor(10_000);
         storeUnderSecondEdition(tenant);
         cluster.put("t", 4);

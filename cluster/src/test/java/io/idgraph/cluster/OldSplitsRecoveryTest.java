@@ -94,8 +94,7 @@ class OldSplitsRecoveryTest extends LossFixture {
         var directory =
                 FieldSupport.extraction().fieldValue("directory", Directory.class, cluster.administration("n0"));
         var loop = FieldSupport.extraction().fieldValue("loop", Loop.class, cluster.administration("n0"));
-        TenantEntry made =
-                cluster.world.await(directory.ensureTenant("t", loop.millis() + CALL_MILLIS), CALL_MILLIS);
+        TenantEntry made = cluster.world.await(directory.ensureTenant("t", loop.millis() + CALL_MILLIS), CALL_MILLIS);
         cluster.world.runFor(10_000);
         var ref = new TenantRef(made.id(), made.seed());
         var policy = new PolicyChange(100, Map.of(), null, false, null, null).underSecondEdition();

@@ -18,6 +18,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once a tenant says that an erasure is purged, no file has its values. */
 class PurgeTest extends PurgeFixture {
@@ -190,6 +191,21 @@ class PurgeTest extends PurgeFixture {
             assertThat(target.export(target.restore(RestoreFixture.one(tenant.name(), null, 0))))
                     .isEqualTo(fixture.export(tenant));
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the shared log stays from the last snapshot before the window",
+            withExceptions = AssertionError.class)
+    void theArchiveTakesNoLongerThanItsKeep() {
+        archiveFor(Duration.ofMinutes(1));
+        TenantEntry shop = tenantWithAda(1);
+        long erasure = erase(shop, 0);
+        awaitPurge(shop, erasure);
+
+        within(Duration.ofMinutes(1), () -> fixture.describe(shop).archivePurgedTo() == erasure);
+
+        assertThat(ada.inArchive()).isEmpty();
     }
 
     @Test

@@ -210,7 +210,12 @@ final class BareCluster {
     }
 
     TenantEntry ensureTenant(String node, String name, int partitions) {
-        return ask(node, _ -> control(node).directory().ensureTenant(name, deadline(node)).thenCompose(tenant -> control(node).directory().widen(tenant, partitions, deadline(node))));
+        return ask(
+                node,
+                _ -> control(node)
+                        .directory()
+                        .ensureTenant(name, deadline(node))
+                        .thenCompose(tenant -> control(node).directory().widen(tenant, partitions, deadline(node))));
     }
 
     long deadline(String node) {

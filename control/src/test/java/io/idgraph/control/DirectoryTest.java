@@ -44,7 +44,11 @@ class DirectoryTest {
     @Test
     void racingCreationsAgreeAndPartitionsAddShards() {
         List<CompletableFuture<TenantEntry>> races = NODES.stream()
-                .map(node -> cluster.control(node).directory().ensureTenant("wide", cluster.deadline(node)).thenCompose(tenant -> cluster.control(node).directory().widen(tenant, 8, cluster.deadline(node))))
+                .map(node -> cluster.control(node)
+                        .directory()
+                        .ensureTenant("wide", cluster.deadline(node))
+                        .thenCompose(
+                                tenant -> cluster.control(node).directory().widen(tenant, 8, cluster.deadline(node))))
                 .toList();
         TenantEntry first = world.await(races.getFirst(), BareCluster.CALL_MILLIS);
 

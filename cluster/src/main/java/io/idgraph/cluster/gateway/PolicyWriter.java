@@ -52,7 +52,9 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                     return refuseIfFirstAndUnfit(name, change, deadline);
                 })
                 .thenCompose(_ -> find.get())
-                .thenCompose(tenant -> requestIds.open(id -> save(tenant, id, change, deadline)).thenApply(_ -> tenant))
+                .thenCompose(tenant -> requestIds
+                        .open(id -> save(tenant, id, change, deadline))
+                        .thenApply(_ -> tenant))
                 .thenCompose(saved -> directory
                         .widen(saved, partitions, deadline)
                         .thenCompose(tenant -> describeOnceSpread(tenant, partitions, spreadBy, deadline))

@@ -22,8 +22,10 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -37,6 +39,8 @@ public final class FileRewriter {
     private static final int REST_PER_WORK = 3;
 
     private static final long REST_MILLIS_MAX = Duration.ofMinutes(30).toMillis();
+    /** Each node sends its own wave on the hour, and one rewrite is to serve them all. */
+    private static final long GATHER_MILLIS = 5_000;
 
     private final Loop loop;
     private final Replicas replicas;
@@ -49,7 +53,12 @@ public final class FileRewriter {
     private final Map<Integer, Shard> known = new TreeMap<>();
     private Map<Integer, Long> saved = Map.of();
     private boolean hasLostLastShard;
+    /** New replicas that a wave waits for. They cut a rest short, or their shards might have moved again by its end. */
+    private final Set<Integer> awaitedNewcomers = new TreeSet<>();
+
     private boolean isSaving;
+    private boolean isRewriting;
+    private long dueTicks;
     private long nextAt = Long.MIN_VALUE;
 
     public FileRewriter(Platform platform, Replicas replicas, Shards shards, ScratchFile scratch) {
@@ -64,7 +73,11 @@ public final class FileRewriter {
         load();
         calls.serve(Method.ASK_REWRITES, (_, in) -> {
             followReplicas();
-            return CompletableFuture.completedFuture(new ByteWriter().varint(doneFor(in.smallVarint())));
+            int shard = in.smallVarint();
+            if (!done.isEmpty() && !done.containsKey(shard)) {
+                awaitedNewcomers.add(shard);
+            }
+            return CompletableFuture.completedFuture(new ByteWriter().varint(doneFor(shard)));
         });
         loop.every(TICK_MILLIS, this::tick);
     }
@@ -78,13 +91,17 @@ public final class FileRewriter {
         saveIfChanged();
         boolean isDue =
                 hasLostLastShard || shards.all().stream().anyMatch(shard -> shard.rewrites() != doneFor(shard.id()));
-        if (isDue && loop.millis() >= nextAt && !replicas.isLoading()) {
+        dueTicks = isDue && !isRewriting ? dueTicks + 1 : 0;
+        awaitedNewcomers.removeIf(shard -> done.containsKey(shard) || !known.containsKey(shard));
+        boolean hasRested = loop.millis() >= nextAt && dueTicks * TICK_MILLIS > GATHER_MILLIS;
+        if (dueTicks > 0 && (hasRested || !awaitedNewcomers.isEmpty()) && !replicas.isLoading()) {
             long begunAt = loop.millis();
-            nextAt = Long.MAX_VALUE;
-            Futures.whenDone(
-                    rewrite(),
-                    (_, _) -> nextAt =
-                            loop.millis() + Math.min(REST_MILLIS_MAX, REST_PER_WORK * (loop.millis() - begunAt)));
+            isRewriting = true;
+            awaitedNewcomers.clear();
+            Futures.whenDone(rewrite(), (_, _) -> {
+                isRewriting = false;
+                nextAt = loop.millis() + Math.min(REST_MILLIS_MAX, REST_PER_WORK * (loop.millis() - begunAt));
+            });
         }
     }
 

@@ -45,6 +45,8 @@ public final class Purger {
     private static final long ARCHIVE_WAIT_MILLIS = 30_000;
     /** A wave that waits for a node must not keep later erasures readable. */
     private static final long NEXT_WAVE_MILLIS = Duration.ofMinutes(1).toMillis();
+    /** A spread tenant is ready a little after the others that fell due with it, and is to share their wave. */
+    private static final int GATHER_TICKS = 3;
 
     private static final long OVERDUE_MILLIS = Duration.ofHours(1).toMillis();
 
@@ -65,7 +67,9 @@ public final class Purger {
     private IntSet watched = IntSet.of();
     private long ticks;
     private long quietTicks;
+    private long neededTicks;
     private boolean needsWave;
+    private boolean hasFreedTenant;
 
     public Purger(LeaderContext context, Shards shards, Sequencers sequencers) {
         this.context = context;
@@ -85,7 +89,7 @@ public final class Purger {
 
     /** For a tenant that has been freed. Nodes that have given up its shards may still have its entries. */
     public void rewriteAllNodes() {
-        needsWave = true;
+        hasFreedTenant = true;
     }
 
     public List<Problem> problems() {
@@ -109,8 +113,12 @@ public final class Purger {
         // The news of a wave's end is lost if it meets a home that is moving.
         quietTicks = waves.isEmpty() && !heldByCopy.containsAll(ready.keySet()) ? quietTicks + 1 : 0;
         needsWave |= quietTicks * TICK_MILLIS > NEXT_WAVE_MILLIS;
-        if (needsWave && (waves.isEmpty() || waves.getLast().ageMillis() >= NEXT_WAVE_MILLIS)) {
+        needsWave = hasFreedTenant || (needsWave && !ready.isEmpty());
+        neededTicks = needsWave ? neededTicks + 1 : 0;
+        if (neededTicks > (due.isEmpty() ? 0 : GATHER_TICKS)
+                && (waves.isEmpty() || waves.getLast().ageMillis() >= NEXT_WAVE_MILLIS)) {
             needsWave = false;
+            hasFreedTenant = false;
             waves.subList(Math.min(1, waves.size()), waves.size()).clear();
             waves.add(new Wave(
                     context,
@@ -222,22 +230,28 @@ public final class Purger {
 
     /** If it fails, the caller tries the next leader. */
     private CompletableFuture<ByteWriter> waveEnded(Shard shard, List<Wave.Order> orders) {
-        long now = context.directory().nowMillis();
-        return Futures.all(orders.stream()
-                        .map(order -> shard.latestEvenIfSetAside(order.tenant()).thenCompose(_ -> {
-                            TenantReplica tenant = shard.tenant(order.tenant());
-                            return tenant == null || tenant.ownership().active() == null
-                                    ? CompletableFuture.<Void>completedFuture(null)
-                                    : note(
-                                            shard,
-                                            tenant,
-                                            tenant.ownership()
-                                                    .require()
-                                                    .purges()
-                                                    .purged(order.reach(), now));
-                        }))
-                        .toList())
+        return Futures.all(
+                        orders.stream().map(order -> notePurged(shard, order)).toList())
                 .thenApply(_ -> new ByteWriter());
+    }
+
+    /** A note is void if another came first, as the date of a new erasure may, so this goes on until one is taken. */
+    private CompletableFuture<Void> notePurged(Shard shard, Wave.Order order) {
+        return shard.latestEvenIfSetAside(order.tenant()).thenCompose(_ -> {
+            TenantReplica tenant = shard.tenant(order.tenant());
+            HomeReplica home = tenant == null ? null : tenant.ownership().active();
+            if (tenant == null
+                    || home == null
+                    || home.purges().done().last() >= order.reach().last()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return note(
+                            shard,
+                            tenant,
+                            home.purges()
+                                    .purged(order.reach(), context.directory().nowMillis()))
+                    .thenCompose(_ -> notePurged(shard, order));
+        });
     }
 
     private static CompletableFuture<ByteWriter> archivePruned(Shard shard, long beforeMillis, Set<Integer> except) {

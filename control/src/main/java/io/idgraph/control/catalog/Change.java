@@ -230,7 +230,8 @@ public sealed interface Change {
                         .list(keys, KeyEntry::writeTo);
             case StandInGivenUp(int standIn) -> out.u8(42).varint(standIn);
             case TenantDeleted(var deletion) -> deletion.writeTo(out.u8(43));
-            case PartitionsAsked(int tenant, int partitions) -> out.u8(44).varint(tenant).varint(partitions);
+            case PartitionsAsked(int tenant, int partitions) ->
+                out.u8(44).varint(tenant).varint(partitions);
             case BackupSet(var setting) -> setting.writeTo(out.u8(60));
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
         }

@@ -111,11 +111,12 @@ public final class LeaderRequests {
         if (names.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        return coordinator.commit(names.stream().map(this::asked).toList()).thenRun(() ->
-            require(
-                    names.stream().allMatch(name -> catalog.tenant(name) != null),
-                    Failure.CONFLICT,
-                    "a cluster may have at most " + Catalog.TENANTS_MAX + " tenants"));
+        return coordinator
+                .commit(names.stream().map(this::asked).toList())
+                .thenRun(() -> require(
+                        names.stream().allMatch(name -> catalog.tenant(name) != null),
+                        Failure.CONFLICT,
+                        "a cluster may have at most " + Catalog.TENANTS_MAX + " tenants"));
     }
 
     private Change asked(String name) {

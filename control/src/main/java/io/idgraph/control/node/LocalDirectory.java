@@ -9,8 +9,8 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
-import io.idgraph.control.placement.Sizing;
 import io.idgraph.control.message.Ask;
+import io.idgraph.control.placement.Sizing;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -182,7 +182,10 @@ public final class LocalDirectory implements Directory {
         return tenant(tenant.name(), deadline)
                 .thenCompose(_ -> requireListed(tenant).partitions() >= partitions
                         ? CompletableFuture.completedFuture(null)
-                        : link.askLeader(Ask.WIDEN_TENANT, out -> out.varint(tenant.id()).varint(partitions), deadline)
+                        : link.askLeader(
+                                        Ask.WIDEN_TENANT,
+                                        out -> out.varint(tenant.id()).varint(partitions),
+                                        deadline)
                                 .thenAccept(_ -> {}))
                 .thenApply(_ -> requireListed(tenant).entry());
     }

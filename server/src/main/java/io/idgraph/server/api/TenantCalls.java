@@ -44,7 +44,11 @@ record TenantCalls(Tenants tenants) {
         boolean mayCreate = Objects.requireNonNull(call.caller()).isClusterAdmin();
         WriteOrder.Turn turn = WriteOrder.turnOf(call);
         boolean allowsUndated = ExpiryGuard.allowsUndated(call);
-        BiFunction<IdentityService, Function<IdentityService, CompletableFuture<TenantInfo>>, CompletableFuture<Supplier<Response>>> put = (service, save) -> turn.take(
+        BiFunction<
+                        IdentityService,
+                        Function<IdentityService, CompletableFuture<TenantInfo>>,
+                        CompletableFuture<Supplier<Response>>>
+                put = (service, save) -> turn.take(
                 call.tenant(),
                 () -> ExpiryGuard.count(service, call.tenant(), change)
                         .thenCompose(guard -> guard.undated() > 0 && !allowsUndated
@@ -52,8 +56,10 @@ record TenantCalls(Tenants tenants) {
                                 : save.apply(service)
                                         .thenApply(info -> () -> tenant(call, info, guard.absentTypes()))));
         return (mayCreate
-                        ? call.inTime(limit -> put.apply(tenants.service().within(limit), it -> it.putTenant(call.tenant(), change)))
-                        : tenants.onLoop(call, (service, tenant) -> put.apply(service, it -> it.changePolicy(tenant, change))))
+                        ? call.inTime(limit ->
+                                put.apply(tenants.service().within(limit), it -> it.putTenant(call.tenant(), change)))
+                        : tenants.onLoop(
+                                call, (service, tenant) -> put.apply(service, it -> it.changePolicy(tenant, change))))
                 .thenApply(Supplier::get);
     }
 
