@@ -18,7 +18,7 @@ A node whose shards' counts differ from those in its `rewrites` file compacts it
 The price is that one tenant's purge has all nodes write their checkpoints. Purges fall due on the hour, so with the default policy that is about once an hour, and a node rests between rewrites.
 
 **On three real nodes,** with `purge_after_hours` at 0, a purge took 19 seconds when idle, and a search found the login in three files before and in none after. Beside 30,000 events a second three took 42, 20 and 22 seconds.
-Beside 100,000 a second, one had not ended when the run did, about 80 seconds later, and the cause was not found.
+Beside 100,000 a second, one had not ended when the run did, about 80 seconds later, and the cause was not found. [A later run](review-purges.md) had four that ended.
 
 The one of 42 seconds rewrote the files twice. The likely cause: only the leader that began a wave could note its end, so each new leader began again. A wave now tells whoever leads the home.
 No test shows the old fault, since simulated rewrites are too quick. A first version kept that news until the next tick, and lost it when leaders changed every 1.3 seconds.
