@@ -74,9 +74,10 @@ final class Doubts {
         return (subject.kind == Kind.EMAIL && isSame.test(subject.member)) || isLinkedWith(subject, Kind.EMAIL, isSame);
     }
 
+    /** The history cannot tell: it starts again after an erasure, and a pair retracted before that is not counted twice. */
     private boolean isLinkedWith(End subject, Kind kind, IntPredicate such) {
         Profile profile = subject.profile();
-        if (profile.count(kind) == 0 || History.everPaired(subject.history(), kind) == 0) {
+        if (profile.count(kind) == 0) {
             return false;
         }
         Neighbours neighbours = profile.edges().neighbours();

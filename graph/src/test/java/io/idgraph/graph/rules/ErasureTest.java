@@ -69,6 +69,21 @@ class ErasureTest {
     }
 
     @Test
+    void aSecondPhoneIsDoubtedAlsoIfHerFirstWasUnlinkedBeforeHerErasure() {
+        String own = "phone:+14155550100";
+        String friends = "phone:+14155550101";
+        tenant.apply(
+                link(NOW - 3, ADA, own), link(NOW - 2, "login:ada", ADA), event(Op.UNLINK, "u", NOW + 1, ADA, own));
+        erase(Flags.NONE, "login:ada");
+        tenant.apply(link(NOW + 2 * DAY, ADA, own), link(NOW + 2 * DAY, ADA, friends));
+        assertThat(tenant.together(ADA, own)).isTrue();
+
+        tenant.apply(event(Op.BLOCK, "b", NOW + 2 * DAY, own), event(Op.RETRY, "r", NOW + 2 * DAY, ADA, friends));
+
+        assertThat(tenant.together(ADA, friends)).isFalse();
+    }
+
+    @Test
     void aBlockedEmailNamesThePersonWhomItLeaves() {
         tenant.apply(link(NOW, "login:ada", ADA, "phone:+14155550100"), event(Op.BLOCK, "b", NOW, ADA));
 
