@@ -1,0 +1,26 @@
+# Where the new write and read paths stand against Valkey
+
+**Problem.** Release 0.4.0 cost as much as sharded Valkey on six nodes of two cores, and broke down at 400,000 events a second. The aim is half of Valkey's cost there, and both waits at 700,000.
+The current figures are in [the manual](../docs/performance.md#six-nodes-against-valkey), and each change's gain is in its own entry.
+
+| Commit, at 400,000 a second | Saved, thousands | µs an event | Lookup p99, ms | Valkey beside it, µs |
+|---|---|---|---|---|
+| `4ba40f58`: flat call, rows and hints, lookup thread, first write window | 212, 149, 223 | 34, 44, 30 | 1,385, 7,353, 1,627 | 23.9, 23.3, 23.2 |
+| `2a1f6259` | 316, 400, 399 | 25.4, 16.3, 15.1 | 284, 6.1, 7.3 | 24.3, 23.2, 19.9 |
+
+**What we got wrong.** Every stage had gained when timed alone, and the whole still collapsed on six nodes. We blamed placement, since one loop was 86% busy and the average 59%.
+In fact lookups that had to wait took their connections to that loop, which made more of them wait. The write window also aimed at a wait that six nodes could barely meet with empty queues.
+Three nodes had not shown the cause, so measure in the target's layout early.
+
+**What is left.** The figures are from different runs, and only roughly add up.
+
+| Part | µs an event | Next |
+|---|---|---|
+| The loop | 8 | Many small costs, two thirds of them in running committed writes. It limits the rate, so use several loops in a node |
+| Lookups | 4.2 | Half is the kernel's. Overlap the cache misses of one poll's lookups |
+| Parsing and HTTP | 1.4 | |
+| The compiler, in the second minute | 1 to 2 | Warm the code before a node serves |
+| Log and checkpoints, off the loop | 0.9 | |
+
+At 700,000 a second the cluster still collapses. Offered 1.4 million with only 30,000 lookups a second, it saved 511,000. So we suspect the lookups: each that finds its replica behind asks the home by itself,
+and messages between nodes rose three to six times in the collapses that were counted. They should share one question.
