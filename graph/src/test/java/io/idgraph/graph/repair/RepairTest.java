@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.answer.Hotspots;
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
@@ -17,6 +18,7 @@ import io.idgraph.graph.rules.LocalTenant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepairTest {
     private static final String KIOSK = "device:kiosk";
@@ -176,6 +178,21 @@ class RepairTest {
         tenant.repair();
 
         assertEveryoneIsWhole(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "every piece inherits the waiting split", withExceptions = AssertionError.class)
+    void aRemovalRetriesNothingForAPieceThatWasInNoSplit() {
+        int size = tenant.home.policy().maxProfileSize();
+        tenant.home.changePolicy(LocalTenant.maxProfileSize(1));
+        tenant.apply(link(1, "cookie:bystander", "login:bob"), link(1, "login:ada", "cookie:held"));
+        tenant.home.changePolicy(LocalTenant.maxProfileSize(size));
+        tenant.apply(link(2, "login:ada", KIOSK));
+        tenant.apply(event(Op.BLOCK, "b", 0, KIOSK));
+        tenant.apply(link(3, "login:ada", "cookie:bystander"));
+        tenant.apply(new Event(Op.ERASE, "e", 4, List.of(Identifier.of("login:ada")), Flags.ONLY_NAMED));
+
+        assertThat(tenant.repair()).isEmpty();
     }
 
     /** Each person browses first, which puts their cookie in the kiosk's profile, and then logs in. */
