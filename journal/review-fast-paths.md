@@ -60,3 +60,5 @@ In the first of two runs, two default lookups counted as over 8 seconds with a s
 | `OperatorCallsTest`, and `calls` in `statements` | Another method gets the 405, since `DELETE` now exists |
 
 `DestroyedClusterTest` could destroy its cluster before a slow sender had made its export, and then asked for a restore to position 0. It now waits for the exports.
+
+A second reader (model-labelled) found the flood of pairs in `across.ts`, and the wait for the export in `DestroyedClusterTest`, as strict as before: every assertion stays.

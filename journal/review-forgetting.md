@@ -14,11 +14,24 @@ No request was refused, and each 10 seconds' p99 to acknowledge was between 67 a
 After the first 40 seconds the directory swung between 1,000 and 2,300 MiB. The number of identifiers rose ever more slowly, but had not levelled off after about 3.5 times what the nodes can hold.
 The cause was not looked into. The rate was above the 25,000 removals a second of one node's sweeps, and which nodes led the two homes was not noted.
 
-## Not tried
+## Erasure and deletion under faults
 
-Erasure, purges and deletion have not been tried on real nodes under kills, pauses or restores in this review. Nor did it read the tests that changed with them.
+One run at `cd04e259`, on three nodes upgraded from 0.4.0, beside field traffic. A whole and a spread tenant each had 300 people and a profile of 3,001 erased, while their events were sent again, one node was paused and another killed.
+
+| Trial | Result |
+|---|---|
+| 7,425 answered lookups of erased identifiers | All 404 |
+| Exports and later pages of `log` | No erased value, and all 300 other people in each export |
+| A tenant deleted while a node was down, and its name used again | Its key got 401 and its data 404, on every node |
+| A restore of the whole tenant from the archive | Nobody came back, even with redelivery |
+| Cold copies from before the erasures, with `mark-restored` and `tenant recover` | 503 until recovered, and then nobody came back. Nor did the deleted tenant |
+| A lone snapshot from before the erasures | Everybody came back, and the command said to send the erasures again |
+| A search of the nodes' files | **Not conclusive.** It found values, but one tenant's purge had not ended, and both had been sent the same values again |
+
+The Java client, the console and the archive's purge were not tried, and the tests that changed with erasure were not read.
 
 ## Open
 
 The HTTP call erases a profile with several logins without asking, though the command refuses it. An erasure cannot be undone, so the call should refuse too.
 The check belongs in the rules, since the profile can change between the command's lookup and its erasure.
+It also ignores unknown fields, so `"scopes": "identifier"` erases the whole profile, and `"supress": true` suppresses nothing.
