@@ -15,7 +15,13 @@ A held pair is counted at both ends, and those counts decide doubts, intact cuts
 | Let an epoch fetch the held partners' profiles too | A blocked hub has no bound on those, and an epoch that was drafted earlier would lack the newest |
 
 Instead the `expire` entry names the held partners. A held pair goes if both ends are named and one is due, and an identifier goes once it has none left. A hub takes many entries.
-This departs from the plan, in which naming the identifier is enough. The difference shows only between two entries for one hub: a link that comes just then keeps it alive without some of its held pairs, which it was about to lose anyway.
+This departs from the plan, in which naming the identifier is enough. The difference shows in two cases.
+
+- A link that comes between two entries for one hub keeps it alive without some of its held pairs, which it was about to lose anyway.
+- A block or part that comes between the search and its entry makes a held partner that the entry does not name. The identifier then stays until the next sweep, which starts within 6 hours.
+
+Seed 2303414 found the second case. A block at position 312 held a pair, the entry at 318 removed nothing, and an equal entry at 336 removed the identifier.
+The checker took that for a redelivery that had changed a profile. It now notes which due identifiers an entry left, and lets an equal entry remove those and no others.
 An erasure is sent by a user, so it cannot work this way without a search before it.
 
 Partners beyond a member's list are found by the walk of the pair table that old retractions need anyway. That also covers those which earlier editions never listed.

@@ -1,10 +1,10 @@
 # Five of 5,000 seeds fail since seeds erase and expire
 
-`./idgraph simulate seeds 5000 --from 2300000` at `cd04e259` passed 4,995. None of the five has been fixed.
+`./idgraph simulate seeds 5000 --from 2300000` at `cd04e259` passed 4,995.
 
 | Seed | Failure | What is known |
 |---|---|---|
 | 2300209, 2304636 | A retry that was not due | They look like [a removal that passes on a retry](bug-removal-passes-on-retry.md), but were not traced. The first is in a restored copy |
 | 2303397 | `backup status` never reaches the log's end | The home moved away and back with no write between. `LogSurvey.join` then waits for the other shard to have archived up to the arrival, though that shard had no records. The first shard's span shows the whole log as archived |
 | 2302803 | The same message | Not traced |
-| 2303414 | An `expire` entry counts as a redelivery that changed a profile | Positions 318 and 336 have the same entry, and no link between them names its identifier. The product and the model agree, so it may be the rule or the check |
+| 2303414 | An `expire` entry counts as a redelivery that changed a profile | Settled: [the check was wrong](expiry.md#held-pairs) |

@@ -7,9 +7,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ public final class Checker {
     private final Violations violations = new Violations();
     private final IdNames names = new IdNames(violations);
     private final Set<Event> delivered = new HashSet<>();
+    private final Map<Event, Set<String>> leftDue = new HashMap<>();
     private final List<LogEntry> log;
 
     private Checker(History history) {
@@ -99,12 +102,26 @@ public final class Checker {
 
     /** The system could agree with the model, and both break this promise. */
     private void verifyRedelivery(LogEntry logged, Model model, int heldBefore) {
-        if (logged.entry() instanceof Event event
-                && event.op() != Op.DETACH
-                && !delivered.add(event.op() == Op.LINK || event.op() == Op.EXPIRE ? event : event.withoutTs())
-                && (!model.lastChanges().isEmpty() || model.heldCount() != heldBefore)) {
+        if (!(logged.entry() instanceof Event event) || event.op() == Op.DETACH) {
+            return;
+        }
+        boolean isFirst = delivered.add(event.op() == Op.LINK || event.op() == Op.EXPIRE ? event : event.withoutTs());
+        boolean finishesExpiry = event.op() == Op.EXPIRE && finishesExpiry(event, model);
+        if (!isFirst && !finishesExpiry && (!model.lastChanges().isEmpty() || model.heldCount() != heldBefore)) {
             violations.add(Promise.ONCE, logged + " was a redelivery, and changed holds or " + model.lastChanges());
         }
+    }
+
+    /**
+     * An {@code expire} entry leaves a due identifier that has a held partner which it does not name. The sweep may name
+     * that identifier again in an equal entry, which may remove it and nothing else.
+     */
+    private boolean finishesExpiry(Event expiry, Model model) {
+        Set<String> left = leftDue.put(expiry, model.dueUnder(expiry));
+        return left != null
+                && !left.isEmpty()
+                && model.lastChanges().stream()
+                        .allMatch(change -> !change.removed().isEmpty() && left.containsAll(change.removed()));
     }
 
     /** A lagging replica may be asked for an ID that its client learned at a later position. */

@@ -256,12 +256,9 @@ public final class Model {
 
     /** Repair is not told of the splits, so nobody gains what a removed member had. */
     private Outcome expire(Event event) {
-        String type = Objects.requireNonNull(event.id());
-        horizons.raise(type, event.ts());
+        horizons.raise(Objects.requireNonNull(event.id()), event.ts());
         List<Member> named = stored(event).toList();
-        List<Member> due = named.stream()
-                .filter(member -> Horizons.typeOf(member.key).equals(type) && member.seen < event.ts())
-                .toList();
+        List<Member> due = due(event).toList();
         // An entry reads only what it names, so a member stays until entries have named all its held partners.
         due.stream()
                 .flatMap(member -> named.stream().map(member.claims::get))
@@ -273,6 +270,16 @@ public final class Model {
                 .toList();
         remove(leaving);
         return Outcome.of(Status.APPLIED);
+    }
+
+    /** The stored identifiers that an {@code expire} entry names, and that were last seen before it. */
+    public Set<String> dueUnder(Event expiry) {
+        return due(expiry).map(member -> member.name).collect(Collectors.toSet());
+    }
+
+    private Stream<Member> due(Event expiry) {
+        return stored(expiry)
+                .filter(member -> Horizons.typeOf(member.key).equals(expiry.id()) && member.seen < expiry.ts());
     }
 
     private Outcome erase(Event event, List<String> keys) {

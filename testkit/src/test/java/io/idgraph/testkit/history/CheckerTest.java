@@ -144,6 +144,18 @@ class CheckerTest {
     }
 
     @Test
+    void anEqualExpiryMayRemoveWhatAHeldPairKept() {
+        Event expiry = Event.expire("cookie", 10, List.of(C));
+        save(5, Event.of(Op.BLOCK, "b", A), Status.APPLIED);
+        log(6, expiry);
+        read(new Read.Counts(2, 2, 1));
+        save(7, unlink("u", 11, A, C), Status.APPLIED);
+        log(8, expiry);
+        read(new Read.Counts(1, 1, 0));
+        assertBreaks();
+    }
+
+    @Test
     void halfOfAMerge() {
         read(new Read.Resolved(List.of(A, C), List.of(MERGED, C_ALONE)));
         assertBreaks(Promise.PREFIX);
