@@ -54,6 +54,25 @@ class BackupScheduleTest extends BackupFixture {
     }
 
     @Test
+    void aHomeThatMovesAwayAndBackWithNoWriteStaysArchived() {
+        TenantEntry tenant = cluster.put("t", 1);
+        long id = set(WEEK);
+        eventually(() -> snapshots(id, tenant).size() == 1);
+        long position = write(tenant, 20);
+
+        int first = tenant.home();
+        for (int home : List.of(first % 3 + 1, first)) {
+            cluster.wish(tenant, home, List.of(home));
+            cluster.world.runFor(10_000);
+        }
+        cluster.world.runFor(20_000);
+
+        assertThat(status().tenants())
+                .extracting(BackupStatus.Tenant::archivedTo)
+                .containsExactly(position);
+    }
+
+    @Test
     void idleTenantsCostTheArchiveAlmostNoCalls() {
         List<TenantEntry> tenants =
                 IntStream.range(0, 300).mapToObj(i -> cluster.put("t" + i, 1)).toList();

@@ -37,19 +37,28 @@ record HomeLogs(Shards shards) {
             if (home != null) {
                 int id = tenant.ref().id();
                 var span = parts.containsKey(id) ? marks.spanOf(id) : new ArchiveMarks.Span(id, 0, 0);
-                long arrivedAt = home.formerHomes().stream()
-                        .mapToLong(FormerHome::throughPosition)
-                        .max()
-                        .orElse(0);
                 parts.put(
                         id,
                         new LogSurvey.Part(
                                 span,
                                 home.rules().position(),
-                                arrivedAt,
+                                lastRecordElsewhere(shard, home),
                                 home.rules().counters().barsChangedAt));
             }
         }
         return List.copyOf(parts.values());
+    }
+
+    /** A home that passed the tenant on without an entry has nothing to archive, and this shard's own part is in its span. */
+    private static long lastRecordElsewhere(Shard shard, HomeReplica home) {
+        long last = 0;
+        long before = 0;
+        for (FormerHome former : home.formerHomes()) {
+            if (former.shard() != shard.id() && former.throughPosition() > before) {
+                last = former.throughPosition();
+            }
+            before = Math.max(before, former.throughPosition());
+        }
+        return last;
     }
 }

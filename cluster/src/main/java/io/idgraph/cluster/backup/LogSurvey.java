@@ -41,7 +41,7 @@ final class LogSurvey {
      * What one shard knows of a tenant's log.
      *
      * @param position null unless the home is there now
-     * @param arrivedAt the position at which it came from another shard
+     * @param arrivedAt the last position that another shard ordered
      */
     record Part(ArchiveMarks.Span span, @Nullable Long position, long arrivedAt, long barsChangedAt) {
         static Part read(ByteReader in) {
