@@ -14,6 +14,8 @@ An erased person must stay away through redeliveries, restores and returning nod
 | Freed cells | Not wiped, since checkpoints and snapshots copy only live records | Wiping on every free |
 | Going back | The archive keeps the resolved floors apart from the log, and a restore erases by those | Replaying the `erase` events, which at an earlier position would find other profiles |
 | `mark-restored` and `accept-loss` | The census sets aside a tenant that lacks an archived removal | Applying removals while it serves |
+| A profile that may be several people | The rules refuse it if the erasure has `if_one_person`, which the command, console and Java client send by default | The command's own lookup, which a merge could overtake. Or refusing a plain `erase` too: a profile passes the tenant's limits only by a `release` or an earlier policy, so that would turn down just those whose accounts an operator had joined, inside a 200 that a forwarding program may not read |
+| An unknown field of `erase` or `unsuppress` | Refused | Skipped as for other ops, by which `"scopes": "identifier"` erased the whole profile |
 
 An `unsure` link now gives its full time as the seen time, so that the floor covers it.
 

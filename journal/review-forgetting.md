@@ -35,3 +35,5 @@ The Java client, the console and the archive's purge were not tried, and the tes
 The HTTP call erases a profile with several logins without asking, though the command refuses it. An erasure cannot be undone, so the call should refuse too.
 The check belongs in the rules, since the profile can change between the command's lookup and its erasure.
 It also ignores unknown fields, so `"scopes": "identifier"` erases the whole profile, and `"supress": true` suppresses nothing.
+
+Both are settled [in the erasure's decisions](erasure.md#decisions): the rules have the check, for erasures that ask for it, and unknown fields are refused.

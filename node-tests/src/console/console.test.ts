@@ -122,6 +122,20 @@ test("an operator answers an access request, erases, and lifts the suppression",
   await tab.sees("Not suppressed");
 });
 
+test("a profile of several people is erased only after a second question", async (context) => {
+  const { tab } = await withLinks(context, "admin", [["login:ada", "login:bob"]]);
+  await tab.open("Held links");
+  await tab.act("Release login:ada and login:bob");
+  await tab.lookUp("login:ada");
+  await tab.page.getByRole("button", { name: "Erase login:ada" }).click();
+  const inDialog = (name: string) => tab.page.getByRole("dialog").getByRole("button", { name, exact: true });
+  await inDialog("Erase").click();
+  await tab.sees("Nothing was erased");
+  await inDialog("Erase them all login:ada").click();
+  await inDialog("Erase them all").click();
+  await tab.sees("Erased 2 identifiers");
+});
+
 test("an action whose answer was lost is sent again and counts once", async (context) => {
   const { tab } = await withLinks(context, "admin", ADA);
   await tab.page.route(EVENTS_URL, (route) => route.fetch().then(() => route.abort()), { times: 1 });

@@ -5,19 +5,20 @@ import { outcomeOf } from "./outcomes.js";
 import { leftByBlock, needsRejoin, rejoin } from "./rejoin.js";
 import { visible } from "./text.js";
 import { identifierLabel } from "./view.js";
-import { announce, button, errorNotice, hint, row } from "./widgets.js";
+import { announce, button, errorNotice, hint, notice, row } from "./widgets.js";
 
 /**
  * @import { Hold, Op } from "./api.js"
  * @import { Child } from "./dom.js"
  * @import { View } from "./view.js"
  * @typedef {{verb: string, question: string, effect: string}} Wording
- * @typedef {{afterwards?: () => void, ts?: number, suppress?: boolean}} Options `afterwards` brings the page up to date
+ * @typedef {{afterwards?: () => void, ts?: number, suppress?: boolean, severalPeople?: boolean}} Options `afterwards`
+ *   brings the page up to date
  */
 
 const REREAD_MS = 1000;
 
-/** @type {Record<Op | "rejoin" | "suppress", Wording>} */
+/** @type {Record<Op | "rejoin" | "suppress" | "severalPeople", Wording>} */
 const ACTIONS = {
   unlink: {
     verb: "Retract",
@@ -57,6 +58,11 @@ const ACTIONS = {
     effect:
       "The whole profile goes, and this cannot be undone. Later links to this identifier, and to the profile's logins and emails, are dropped.",
   },
+  severalPeople: {
+    verb: "Erase them all",
+    question: "Erase what may be several people?",
+    effect: "Everybody in the profile goes. This cannot be undone.",
+  },
   unsuppress: {
     verb: "Unsuppress",
     question: "Let this identifier be linked again?",
@@ -77,9 +83,12 @@ const ACTIONS = {
  * @param {Options} [options]
  */
 export function actionButton(view, op, identifiers, options) {
-  return adminButton(view, ACTIONS[options?.suppress ? "suppress" : op], identifiers, () =>
-    confirmAction(view, op, identifiers, options),
-  );
+  return adminButton(view, wordingOf(op, options), identifiers, () => confirmAction(view, op, identifiers, options));
+}
+
+/** @param {Op} op @param {Options} options */
+function wordingOf(op, { suppress, severalPeople } = {}) {
+  return severalPeople ? ACTIONS.severalPeople : ACTIONS[suppress ? "suppress" : op];
 }
 
 /** @param {View} view @param {string} identifier */
@@ -106,10 +115,17 @@ function adminButton(view, { verb }, identifiers, onClick) {
  * @param {string[]} identifiers
  * @param {Options} options
  */
-export function confirmAction(view, op, identifiers, { afterwards = reload, ts, suppress } = {}) {
-  ask(view, ACTIONS[suppress ? "suppress" : op], identifiers, afterwards, async (id) => {
-    const event = { op, id, identifiers, ts, suppress };
+export function confirmAction(view, op, identifiers, options = {}) {
+  const { afterwards = reload, ts, suppress, severalPeople } = options;
+  ask(view, wordingOf(op, options), identifiers, afterwards, async (id) => {
+    const event = { op, id, identifiers, ts, suppress, if_one_person: op === "erase" ? !severalPeople : undefined };
     const [result] = await view.tenant.send([event]);
+    if (result.reason === "several_people") {
+      return [
+        notice("warning", "Nothing was erased", "This profile may be several people. Split it first, or confirm."),
+        actionButton(view, op, identifiers, { suppress, severalPeople: true, afterwards: () => {} }),
+      ];
+    }
     const read = () => outcomeOf(view, event, result);
     const [first = ""] = identifiers;
     const mayRejoin =

@@ -8,8 +8,9 @@
  * @typedef {{identifier: string, partners: number, blocked: boolean}} Hub
  * @typedef {{received_at: number, source: string, id: string | null, reason: string, identifier?: string}} Refusal
  * @typedef {"unlink" | "release" | "retry" | "block" | "unblock" | "erase" | "unsuppress"} Op
- * @typedef {{op: Op, id: string, identifiers: string[], ts?: number, suppress?: boolean}} Event
- * @typedef {{status: string, position?: number, held?: HeldPair[], message?: string, removed?: number,
+ * @typedef {{op: Op, id: string, identifiers: string[], ts?: number, suppress?: boolean,
+ *   if_one_person?: boolean}} Event
+ * @typedef {{status: string, position?: number, held?: HeldPair[], reason?: string, message?: string, removed?: number,
  *   held_partners?: string[]}} Result
  * @typedef {{id: string, url: string, state: string, zone: string, bytes: number}} ClusterNode
  * @typedef {{leader: string | null, replicas: string[]}} Group

@@ -16,7 +16,8 @@ public record Event(
         List<String> identifiers,
         @Nullable Boolean confirmed,
         @Nullable String scope,
-        @Nullable Boolean suppress) {
+        @Nullable Boolean suppress,
+        @Nullable Boolean ifOnePerson) {
     public Event {
         identifiers = List.copyOf(identifiers);
     }
@@ -27,7 +28,7 @@ public record Event(
 
     public Event(
             String op, @Nullable String id, @Nullable Long ts, List<String> identifiers, @Nullable Boolean confirmed) {
-        this(op, id, ts, identifiers, confirmed, null, null);
+        this(op, id, ts, identifiers, confirmed, null, null, null);
     }
 
     /** Says that the identifiers were seen together. Give the event's own time, not the time of sending. */
@@ -58,9 +59,12 @@ public record Event(
         return new Event("unblock", id, null, List.of(identifiers));
     }
 
-    /** Removes the identifiers' whole profiles for good. No link that was sent before brings them back. */
+    /**
+     * Removes the identifiers' whole profiles for good. No link that was sent before brings them back. It is refused, as
+     * {@code several_people}, if a profile may be more than one person: see {@link #evenIfSeveralPeople}.
+     */
     public static Event erase(String id, String... identifiers) {
-        return new Event("erase", id, null, List.of(identifiers));
+        return new Event("erase", id, null, List.of(identifiers), null, null, null, true);
     }
 
     /** Undoes {@link #suppressing} for these identifiers. */
@@ -70,17 +74,22 @@ public record Event(
 
     /** This erasure, sparing the other members of the profiles. */
     public Event onlyNamed() {
-        return new Event(op, id, ts, identifiers, confirmed, "identifier", suppress);
+        return new Event(op, id, ts, identifiers, confirmed, "identifier", suppress, ifOnePerson);
     }
 
     /** This erasure, keeping its identifiers and the erased logins and emails out of all later links too. */
     public Event suppressing() {
-        return new Event(op, id, ts, identifiers, confirmed, scope, true);
+        return new Event(op, id, ts, identifiers, confirmed, scope, true, ifOnePerson);
+    }
+
+    /** This erasure, whatever the profiles hold. */
+    public Event evenIfSeveralPeople() {
+        return new Event(op, id, ts, identifiers, confirmed, scope, suppress, null);
     }
 
     /** This event with another time. */
     public Event at(long millis) {
-        return new Event(op, id, millis, identifiers, confirmed, scope, suppress);
+        return new Event(op, id, millis, identifiers, confirmed, scope, suppress, ifOnePerson);
     }
 
     /** This link, vouching that its emails are the person's own, so that a second one is not held as unconfirmed. */

@@ -43,7 +43,11 @@ class ErasureCommandsTest {
         Tenant tenant = SharedCluster.newTenant("merged", Map.of());
         tenant.send(List.of(Event.release("r", "login:ada", "login:bob", "cookie:c")));
 
-        assertThat(run("erase -t merged login:ada").err()).contains("nothing was erased", "2 logins");
+        assertThat(run("erase -t merged login:ada").err()).contains("several people", "--yes");
+        assertThat(tenant.send(List.of(Event.erase("y", "login:ada")))
+                        .getFirst()
+                        .reason())
+                .isEqualTo("several_people");
         assertThat(tenant.send(List.of(Event.erase("x", "cookie:c").onlyNamed()))
                         .getFirst()
                         .removed())

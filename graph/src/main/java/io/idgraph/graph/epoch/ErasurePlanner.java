@@ -87,6 +87,8 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
 
     private record Named(Identifier identifier, boolean alone) {}
 
+    private record Target(Profile profile, int member, boolean alone) {}
+
     public ErasurePlanner(Home home, Placement placement, List<EventBatch> batches, int pairsMax) {
         this.home = home;
         this.batches = List.copyOf(batches);
@@ -163,22 +165,48 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
     }
 
     private void fetchTargets() {
+        Map<Long, List<Named>> seekers = seekersByHandle();
+        Map<Long, Profile> records = new HashMap<>();
+        for (long handle : seekers.keySet()) {
+            copyProfile(handle, record -> {
+                Profile profile = Profile.read(keys, record);
+                records.put(handle, profile);
+                IntStream.range(0, mayHoldLinks ? profile.size() : 0)
+                        .forEach(member -> copyIndex(profile.members().get(member)));
+            });
+        }
+        rounds.whenAnswered(() -> searchTargets(seekers, records));
+    }
+
+    private void searchTargets(Map<Long, List<Named>> seekers, Map<Long, Profile> records) {
         if (home.position() != rounds.position) { // Another leader's epoch is changing the giants.
             throw new OvertakenException();
         }
         ProfileReader giants = new ProfileReader();
-        seekersByHandle().forEach((handle, seekers) -> {
-            copyProfile(handle, record -> {
-                Profile profile = Profile.read(keys, record);
-                findHolders(profile, seekers);
-                IntStream.range(0, mayHoldLinks ? profile.size() : 0)
-                        .forEach(member -> copyIndex(profile.members().get(member)));
-            });
-            if (Slice.isGiant(handle) && giants.look(home.giants(), handle)) {
-                tooLarge |= mayHoldLinks;
-                findHolders(giants.unpack(new Profile(keys)), seekers);
+        List<Target> targets = new ArrayList<>();
+        seekers.forEach((handle, named) -> {
+            boolean isGiant = Slice.isGiant(handle) && giants.look(home.giants(), handle);
+            Profile record = isGiant ? giants.unpack(new Profile(keys)) : records.get(handle);
+            tooLarge |= isGiant && mayHoldLinks;
+            for (Named seeker : named) {
+                int member = record == null
+                        ? IdentifierList.ABSENT
+                        : record.members().indexOf(seeker.identifier);
+                if (record != null && member != IdentifierList.ABSENT) {
+                    targets.add(new Target(record.holderOf(member), member, seeker.alone));
+                }
             }
         });
+        if (!isLoneRefusal(targets)) {
+            findHolders(targets);
+        }
+    }
+
+    /** An erasure that the rules will refuse reads no held pairs, and none may be detached for it. */
+    private boolean isLoneRefusal(List<Target> targets) {
+        return EventBatch.count(batches) == 1
+                && erasures.stream().anyMatch(erasure -> erasure.is(Flags.IF_ONE_PERSON))
+                && targets.stream().map(Target::profile).anyMatch(home.limits()::mayBeSeveralPeople);
     }
 
     /** The targets, and all that the other events could merge with them. */
@@ -209,16 +237,15 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
         }
     }
 
-    private void findHolders(Profile record, List<Named> seekers) {
+    private void findHolders(List<Target> targets) {
         Set<Long> searched = new HashSet<>();
-        for (Named seeker : seekers) {
-            int found = record.members().indexOf(seeker.identifier);
-            Profile profile = found == IdentifierList.ABSENT ? null : record.holderOf(found);
-            if (profile != null && profile.heldEnds() > 0 && (seeker.alone || searched.add(profile.id()))) {
-                IntStream targets = seeker.alone
-                        ? IntStream.of(found)
+        for (Target target : targets) {
+            Profile profile = target.profile;
+            if (profile.heldEnds() > 0 && (target.alone || searched.add(profile.id()))) {
+                IntStream members = target.alone
+                        ? IntStream.of(target.member)
                         : IntStream.range(0, profile.members().slots()).filter(profile::has);
-                targets.filter(member ->
+                members.filter(member ->
                                 !tooLarge && profile.holds().of(member).held() > 0 && holders.add(profile.age(member)))
                         .forEach(member -> findPairs(HeldPartners.of(profile, member)));
             }

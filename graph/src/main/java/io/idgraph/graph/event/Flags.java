@@ -22,6 +22,9 @@ public final class Flags {
     /** An erasure keeps its identifiers, and the erased logins and emails, out of later links too. */
     public static final int SUPPRESS = 32;
 
+    /** An erasure of whole profiles does nothing if one of them may be several people. */
+    public static final int IF_ONE_PERSON = 128;
+
     static final int KNOWN = CONFIRMED | RECEIVED | UNSURE | ONLY_NAMED | SUPPRESS;
 
     private Flags() {}

@@ -157,6 +157,25 @@ public final class Limits {
         return false;
     }
 
+    /**
+     * Whether the profile has more logins or emails than their limits, or more members than the default allows. A type
+     * without a limit has the default's.
+     */
+    public boolean mayBeSeveralPeople(Tally profile) {
+        int hashes = matchesHashes ? profile.countHashes(Kind.EMAIL) : 0;
+        return profile.size() > Policy.DEFAULT.maxProfileSize()
+                || profile.count(Kind.LOGIN) > mostOfOnePerson(Kind.LOGIN)
+                || Math.max(hashes, profile.count(Kind.EMAIL) - hashes) > mostOfOnePerson(Kind.EMAIL);
+    }
+
+    private int mostOfOnePerson(Kind kind) {
+        return Arrays.stream(typeLimits)
+                .filter(limit -> limit.kind == kind)
+                .mapToInt(TypeLimit::most)
+                .min()
+                .orElse(Objects.requireNonNull(Policy.DEFAULT.limits().get(kind.type())));
+    }
+
     /** Whether the profile has emails, and the other has them all in their other spellings. */
     public boolean hasOnlyEmailsOf(Tally profile, Tally other) {
         Set<Identifier> own = matchesHashes && profile.count(Kind.EMAIL) > 0 && other.count(Kind.EMAIL) > 0

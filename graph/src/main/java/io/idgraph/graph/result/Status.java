@@ -11,7 +11,9 @@ public enum Status {
     /** All of its identifiers were below their horizons. */
     EXPIRED,
     /** It named an erased login or email, or nothing but what is erased or expired. */
-    ERASED;
+    ERASED,
+    /** An erasure that was meant for one person met what may be several, and did nothing. */
+    SEVERAL_PEOPLE;
 
     private final String text = name().toLowerCase(Locale.ROOT);
 

@@ -32,6 +32,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -234,9 +235,14 @@ public final class Rules {
     }
 
     private void applyInFull(EventCursor event, long[] identifierKeys) {
-        if (event.op().isRemembered() && !event.is(Flags.STATED) && !remember(event)) {
+        OpHash opHash = event.op().isRemembered() && !event.is(Flags.STATED) ? opHash(slice.keys(), event) : null;
+        if (opHash != null && slice.hasOp(opHash)) {
             outcomes.add(Status.DUPLICATE);
             return;
+        }
+        // One that is refused leaves its ID free, for the same request once it is confirmed.
+        if (opHash != null && !event.is(Flags.IF_ONE_PERSON)) {
+            slice.addOp(opHash);
         }
         leftOut = home.mayRemove() ? Admission.screen(home, event, leftOut) : 0;
         if (leftOut != 0 && !Admission.admit(home, event, leftOut, outcomes)) {
@@ -252,6 +258,10 @@ public final class Rules {
 
     private void loadAndApply(Decision decision, EventCursor event, long[] identifierKeys) {
         decision.workspace().load(event, identifierKeys, leftOut);
+        if (event.is(Flags.IF_ONE_PERSON) && meetsSeveralPeople(decision.workspace())) {
+            outcomes.add(Status.SEVERAL_PEOPLE);
+            return;
+        }
         // The look-ahead's guess depends on where a replica paused. What a repeat writes must not.
         if (applyRepeat(event, decision.workspace().handleOfAllEnds())) {
             outcomes.add(Status.APPLIED);
@@ -262,6 +272,9 @@ public final class Rules {
             new Splitter(decision).separate(twin);
             decision.steps().once(() -> loadAndApply(decision, event, identifierKeys));
             return;
+        }
+        if (event.is(Flags.IF_ONE_PERSON)) {
+            slice.addOp(opHash(slice.keys(), event));
         }
         prepare(decision, event.op());
         Objects.requireNonNull(rulebook).apply(event);
@@ -283,13 +296,9 @@ public final class Rules {
         }
     }
 
-    /** Returns false if the event has been saved before. */
-    private boolean remember(EventCursor event) {
-        OpHash hash = opHash(slice.keys(), event);
-        if (slice.hasOp(hash)) {
-            return false;
-        }
-        slice.addOp(hash);
-        return true;
+    private boolean meetsSeveralPeople(Workspace workspace) {
+        return IntStream.range(0, workspace.endCount())
+                .mapToObj(workspace::end)
+                .anyMatch(end -> end.exists() && home.limits().mayBeSeveralPeople(end.profile()));
     }
 }

@@ -95,7 +95,8 @@ abstract class EpochFixture {
                 random.ints(1 + random.nextInt(2), 0, identifiers)
                         .mapToObj(number -> LocalTenant.identifier(spell(number)))
                         .toList(),
-                (random.nextBoolean() ? Flags.ONLY_NAMED : 0) | (random.nextInt(6) == 0 ? Flags.SUPPRESS : 0));
+                (random.nextBoolean() ? Flags.ONLY_NAMED : now % 2 == 0 ? Flags.IF_ONE_PERSON : 0)
+                        | (random.nextInt(6) == 0 ? Flags.SUPPRESS : 0));
     }
 
     void disturb() {

@@ -10,6 +10,7 @@ import io.idgraph.graph.result.Status;
 import io.idgraph.server.http.BodySink;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
+import io.idgraph.server.intake.RefusalReason;
 import io.idgraph.server.intake.Remark;
 import io.idgraph.server.intake.Submission;
 import io.idgraph.wire.ByteWriter;
@@ -162,6 +163,11 @@ final class EventResults {
             throws IOException {
         ByteWriter out = sink.bytes();
         Status status = all.status(event);
+        if (status == Status.SEVERAL_PEOPLE) {
+            writeRefused(new Remark(0, null, RefusalReason.SEVERAL_PEOPLE, List.of()), out);
+            sink.passOnIfFull();
+            return;
+        }
         boolean showStatus = status == Status.HELD || status == Status.EXPIRED || !discreet;
         boolean showHeld = status == Status.HELD && !discreet;
         Erasure erasure = all.erasure(event);

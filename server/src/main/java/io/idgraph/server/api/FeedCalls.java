@@ -173,6 +173,9 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
                     json.writeStringField("scope", event.is(Flags.ONLY_NAMED) ? "identifier" : "profile");
                     json.writeBooleanField("suppress", event.is(Flags.SUPPRESS));
                 }
+                if (event.is(Flags.IF_ONE_PERSON)) {
+                    json.writeBooleanField("if_one_person", true);
+                }
                 if (event.is(Flags.UNSURE)) {
                     json.writeBooleanField("unsure", true);
                 }

@@ -102,8 +102,8 @@ final class NativeFormat implements EventFormat {
             events.refuse(RefusalReason.UNKNOWN_OP);
         } else if (linksOnly && op != Op.LINK) {
             events.refuse(RefusalReason.FORBIDDEN_OP);
-        } else if (op == Op.ERASE) {
-            erasure.finish(ts, events);
+        } else if (op == Op.ERASE || op == Op.UNSUPPRESS) {
+            erasure.finish(op, ts, events);
         } else if (isUnsure && op == Op.LINK) {
             events.acceptUnsureLink(ts);
         } else {

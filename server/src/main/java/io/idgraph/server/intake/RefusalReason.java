@@ -28,7 +28,11 @@ public enum RefusalReason {
     OTHER_TENANT("the event's \"tenant\" names another tenant than the one that it was sent to"),
     IN_ENVELOPE(
             "the event seems to lie in an envelope's \"payload\", \"after\", \"data\", \"message\" or the like, as Kafka Connect, Debezium and CloudEvents put it; send it alone"),
-    INVALID_OPTION("an erasure's scope is profile or identifier, and suppress is true or false");
+    INVALID_OPTION("an erasure's scope is profile or identifier, and suppress and if_one_person are true or false"),
+    UNKNOWN_FIELD(
+            "an erase takes only op, id, ts, tenant, identifiers, scope, suppress and if_one_person, and an unsuppress the first five; check the spelling"),
+    SEVERAL_PEOPLE(
+            "nothing was erased, since a profile has more logins, emails or members than one person would; split it, erase with the scope identifier, or confirm by leaving out if_one_person");
 
     private final String code = name().toLowerCase(Locale.ROOT);
     private final String explanation;

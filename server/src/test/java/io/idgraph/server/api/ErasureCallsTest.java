@@ -4,8 +4,10 @@ import static io.idgraph.server.TestClient.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.graph.epoch.ErasurePlanner;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -82,6 +84,61 @@ class ErasureCallsTest {
                 .isIn("invalid_option", "ts_in_seconds");
         assertThat(send(admin, ERASE + ",scope:'identifier'}").at("/0/removed").asInt())
                 .isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"scopes:'identifier'", "supress:true", "dry_run:true", "options:{scope:'identifier'}"})
+    void anUnknownFieldChangesNothing(String field) {
+        send(admin, ADA);
+        String erasure = ERASE + "," + field + "}";
+
+        assertThat(send(admin, erasure, erasure.replace("erase", "unsuppress")).findValuesAsText("reason"))
+                .containsExactly("unknown_field", "unknown_field");
+        assertThat(get("").get("identifiers").asInt()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aMergeJustAheadStopsTheErasureOfOnePerson(int partitions) {
+        tenant = cluster.newTenant("{partitions:" + partitions + "}");
+        String merge = "{op:'release',id:'r',identifiers:['login:ada','login:bob']}";
+
+        JsonNode refused = send(admin, ADA, merge, ERASE + ",suppress:true,if_one_person:true}")
+                .get(2);
+
+        assertThat(refused.get("status").asText()).isEqualTo("refused");
+        assertThat(refused.get("reason").asText()).isEqualTo("several_people");
+        assertThat(send(admin, ADA).at("/0/status").asText()).isEqualTo("applied");
+        assertThat(send(admin, ERASE + "}").at("/0/removed").asInt()).isEqualTo(4);
+    }
+
+    @Test
+    void onePersonHasWhatTheTenantAllowsAndHerLoggedErasureIsADuplicate() {
+        tenant = cluster.newTenant("{limits:{login:2}}");
+        send(admin, ADA, "{ts:1700000000000,identifiers:['login:ada','login:work']}");
+
+        JsonNode result = send(admin, ERASE + ",if_one_person:true}").get(0);
+        JsonNode logged =
+                get("/log?after=" + (result.get("position").asLong() - 1)).findParent("if_one_person");
+
+        assertThat(result.get("removed").asInt()).isEqualTo(4);
+        assertThat(send(admin, logged.toString()).at("/0/status").asText()).isEqualTo("duplicate");
+    }
+
+    @Test
+    void aRefusedErasureDetachesNoHeldPair() {
+        tenant = cluster.newTenant("{partitions:3,auto_repair:false}");
+        send(admin, ADA, "{op:'release',id:'r',identifiers:['login:ada','login:bob']}");
+        int crowd = ErasurePlanner.HELD_PAIRS_MAX + 1;
+        send(
+                admin,
+                IntStream.range(0, crowd)
+                        .mapToObj(i -> BOB.replace("bob", "guest" + i))
+                        .toArray(String[]::new));
+
+        assertThat(send(admin, ERASE + ",if_one_person:true}").at("/0/reason").asText())
+                .isEqualTo("several_people");
+        assertThat(get("").get("held").asInt()).isEqualTo(crowd);
     }
 
     @Test
