@@ -21,16 +21,16 @@ final class NodeBalancer {
     }
 
     private void lighten(Host host) {
-        // A nearly full node sheds data at any price. Its targets have room, so nothing comes back.
+        // A nearly full node sheds data at any price but a zone. Its targets have room, so nothing comes back.
         boolean mustShed = host.isAbove(Fill.AMPLE);
-        boolean keepsZones = !host.isAbove(Fill.TIGHT) || canShedWithinZones(host);
+        
         Move best = null;
         for (PlannedShard shard : host.shards) {
             boolean relieves = mustShed && shard.weight.takesMemory();
             if (shard.takesTenants() && shard.isSound() && layout.canSend(shard)) {
                 double gainMin = relieves ? Double.NEGATIVE_INFINITY : 0;
                 Move move = bestMove(
-                        shard, host, best == null ? gainMin : Math.max(gainMin, best.gain()), keepsZones || !relieves);
+                        shard, host, best == null ? gainMin : Math.max(gainMin, best.gain()));
                 best = move == null ? best : move;
             }
         }
@@ -39,18 +39,7 @@ final class NodeBalancer {
         }
     }
 
-    /** Counts nodes that are busy or briefly away, since a zone is worth waiting for. */
-    private static boolean canShedWithinZones(Host from) {
-        return from.shards.stream()
-                .filter(shard -> shard.takesTenants() && shard.weight.takesMemory())
-                .anyMatch(shard -> shard.cell.members().stream()
-                        .anyMatch(to -> !shard.hosts.contains(to)
-                                && !to.shunned
-                                && keepsZones(shard, from, to)
-                                && to.shareOf(to.replicas.load().plus(shard.weight)) <= Fill.AMPLE.share));
-    }
-
-    private @Nullable Move bestMove(PlannedShard shard, Host from, double gainMin, boolean keepsZones) {
+    private @Nullable Move bestMove(PlannedShard shard, Host from, double gainMin) {
         double offer = from.replicas.offerFor(shard.weight);
         // A node that is neither hot nor full gives up only what it would if no shard had any work.
         boolean mayShed = from.effort.mayShedWork() || from.isAbove(Fill.AMPLE);
@@ -62,7 +51,7 @@ final class NodeBalancer {
             if (gain > (best == null ? gainMin : best.gain())
                     && (mayShed || to.replicas.costOf(idle) < from.replicas.offerFor(idle))
                     && layout.canReceive(to)
-                    && (!keepsZones || keepsZones(shard, from, to))) {
+                    && keepsZones(shard, from, to)) {
                 best = new Move(shard, to, gain);
             }
         }

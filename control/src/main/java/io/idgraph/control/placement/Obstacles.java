@@ -97,7 +97,7 @@ final class Obstacles {
         if (!full.isEmpty() && layout.sizing.hasSpareNodes() && layout.changes.isEmpty()) {
             add(
                     NO_ROOM,
-                    "the memory or the heap of %s is nearly full, and no other node has room for what they hold. Add a node, or raise their --memory or -Xmx. Only -Xmx helps with profiles of over 1,024 members, which stay together"
+                    "the memory or the heap of %s is nearly full, and no other node has room for what they hold without giving up a zone. Add a node in their zone, or raise their --memory or -Xmx. Only -Xmx helps with profiles of over 1,024 members, which stay together"
                             .formatted(full));
         }
     }

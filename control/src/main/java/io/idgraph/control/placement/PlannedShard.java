@@ -92,7 +92,11 @@ final class PlannedShard {
         return id() == ShardEntry.CONTROL_GROUP || host.cell.equals(cell);
     }
 
-    boolean hasHostAbove(Fill fill) {
+    boolean spansAsManyZonesAs(PlannedShard other) {
+return Host.zoneCount(hosts) >= Host.zoneCount(other.hosts);
+}
+
+boolean hasHostAbove(Fill fill) {
         return hosts.stream().anyMatch(host -> host.isAbove(fill));
     }
 

@@ -172,7 +172,7 @@ class RoomTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"c", ""})
-    void theOnlyNodeOfAZoneTakesWhatItHasRoomFor(String zone) {
+    void aFullZoneIsListedAndNeverGivenUp(String zone) {
         cluster.addNodes(6, 1, "a", "b").addNodes(1, 1, zone).settle();
         cluster.addTenants(21);
         for (int step = 1; step <= 20; step++) {
@@ -180,9 +180,9 @@ class RoomTest {
                 cluster.tenantBytes.put("t" + i, step * 0.0025 * NODE_BYTES);
             }
             cluster.settle();
-            assertThat(fullest()).isLessThan(0.64);
+            assertEveryTenantIsInThreeZones();
         }
-        assertThat(cluster.problems().toString()).contains("two replicas in one zone");
+        assertThat(cluster.problems().toString()).contains("no_room", "[n6] is nearly full");
 
         cluster.addNodes(2, 1, "c").settle();
         assertThat(cluster.problems()).isEmpty();
@@ -245,7 +245,28 @@ class RoomTest {
         assertThat(cluster.problems()).isEmpty();
     }
 
-    private void fill(int tenants, double shareOfNode) {
+    @Test
+void aFloodMovesNoNeighbourToAShardInFewerZones() {
+cluster.addNodes(2, 1, "a", "b").addNodes(1, 1, "c").settle();
+fill(12, 0.02);
+cluster.tenantBytes.put("t0", 0.5 * NODE_BYTES);
+
+cluster.addNodes(4, 1, "a", "b").settle();
+
+IntStream.range(1, 12).forEach(i -> assertIsInThreeZones("t" + i));
+}
+
+private void assertEveryTenantIsInThreeZones() {
+cluster.tenantBytes.keySet().forEach(this::assertIsInThreeZones);
+}
+
+private void assertIsInThreeZones(String tenant) {
+for (int shard : cluster.tenant(tenant).wantedShards()) {
+assertThat(cluster.catalog.group(shard).replicas()).as(tenant).map(node -> cluster.catalog.node(node).info().zone()).doesNotHaveDuplicates();
+}
+}
+
+private void fill(int tenants, double shareOfNode) {
         cluster.addTenants(tenants);
         IntStream.range(0, tenants).forEach(i -> cluster.tenantBytes.put("t" + i, shareOfNode * NODE_BYTES));
     }
