@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** The tenants' keys. Only {@link #find} may be called off the loop. */
 public final class ApiKeys {
     public static final int PER_TENANT_MAX = 1_000;
-    public static final int TOTAL_MAX = 100_000;
+    public static final int TOTAL_MAX = 400_000;
+static final int OLD_TOTAL_MAX = 100_000;
     private static final int REVOKED_KEPT = TOTAL_MAX;
 
     private final Map<KeyHash, KeyEntry> byHash = new ConcurrentHashMap<>();
@@ -53,7 +54,11 @@ public final class ApiKeys {
     }
 
     void add(KeyEntry key) {
-        boolean hasRoom = byHash.size() < TOTAL_MAX
+add(key, TOTAL_MAX);
+}
+
+void add(KeyEntry key, int totalMax) {
+        boolean hasRoom = byHash.size() < totalMax
                 && byTenant.getOrDefault(key.tenant(), List.of()).size() < PER_TENANT_MAX;
         if (hasRoom && !isRevoked(key.hash()) && byHash.putIfAbsent(key.hash(), key) == null) {
             byTenant.computeIfAbsent(key.tenant(), _ -> new ArrayList<>()).add(key);

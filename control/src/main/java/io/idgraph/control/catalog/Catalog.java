@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * {@link ApiKeys#find} may be called off the loop.
  */
 public final class Catalog {
-    public static final int TENANTS_MAX = 50_000;
+    public static final int TENANTS_MAX = 100_000;
+
+private static final int OLD_TENANTS_MAX = 50_000;
     private static final int FORMAT = 4;
 
     private static final int HAS_EARLIER_GENERATIONS = 2;
@@ -343,7 +345,8 @@ public final class Catalog {
             case Change.Marked(long drawn) -> mark = mark == 0 ? drawn : mark;
             case Change.ReplicasWanted(int id, var wanted) ->
                 groups.computeIfPresent(id, (_, old) -> old.withWanted(wanted));
-            case Change.TenantAsked asked -> ask(asked);
+            case Change.TenantAsked asked -> ask(asked, TENANTS_MAX);
+case Change.OldTenantAsked(var asked) -> ask(asked, OLD_TENANTS_MAX);
             case Change.PartitionsAsked(int id, int partitions) -> widen(tenant(id), partitions);
             case Change.HomeSeen(int id, int home, int moves) -> {
                 TenantRecord old = tenant(id);
@@ -385,6 +388,7 @@ public final class Catalog {
             }
             case Change.BackupSet(var setting) -> backup = setting;
             case Change.KeyCreated(var key) -> keys.add(key);
+case Change.OldKeyCreated(var key) -> keys.add(key, ApiKeys.OLD_TOTAL_MAX);
             case Change.KeyRevoked(var hash) -> keys.revoke(hash);
         }
 
@@ -443,11 +447,11 @@ public final class Catalog {
         nodes.computeIfPresent(id, (_, node) -> node.standing() == from ? node.with(to) : node);
     }
 
-    private void ask(Change.TenantAsked asked) {
+    private void ask(Change.TenantAsked asked, int tenantsMax) {
         TenantRecord old = tenant(asked.name());
         if (old != null) {
             widen(old, asked.partitions());
-        } else if (tenants.size() < TENANTS_MAX) {
+        } else if (tenants.size() < tenantsMax) {
             int home = asked.home();
             var entry = new TenantEntry(takeTenantId(), asked.name(), asked.seed(), home, home, List.of(home));
             put(new TenantRecord(entry, asked.partitions(), 0));

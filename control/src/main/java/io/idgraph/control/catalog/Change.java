@@ -46,9 +46,22 @@ public sealed interface Change {
     record ReplicasWanted(int shard, List<String> nodes) implements Change {}
 
     /** Creates the tenant if it is new. Otherwise only {@code partitions} counts, and only upwards. */
-    record TenantAsked(String name, long seed, int home, int partitions) implements Change {}
+    record TenantAsked(String name, long seed, int home, int partitions) implements Change {
+static TenantAsked read(ByteReader in) {
+return new TenantAsked(in.string(), in.i64(), in.smallVarint(), in.smallVarint());
+}
 
-    /** By number, so that it makes no tenant of a name that has just been deleted. */
+void writeFields(ByteWriter out) {
+out.string(name).i64(seed).varint(home).varint(partitions);
+}
+}
+
+    /** As logged up to release 0.4.0, like the next. They did nothing beyond that release's lower limits. */
+record OldTenantAsked(TenantAsked asked) implements Change {}
+
+record OldKeyCreated(KeyEntry key) implements Change {}
+
+/** By number, so that it makes no tenant of a name that has just been deleted. */
     record PartitionsAsked(int tenant, int partitions) implements Change {}
 
     record HomeSeen(int tenant, int home, int homeMoves) implements Change {}
@@ -134,12 +147,14 @@ public sealed interface Change {
             case 3 -> new ShardCreated(ShardEntry.readWithoutGeneration(in));
             case 4 -> new ReplicasSeen(in.smallVarint(), Lists.readNodes(in));
             case 5 -> new ReplicasWanted(in.smallVarint(), Lists.readNodes(in));
-            case 6 -> new TenantAsked(in.string(), in.i64(), in.smallVarint(), in.smallVarint());
+            case 6 -> new OldTenantAsked(TenantAsked.read(in));
             case 7 -> new HomeSeen(in.smallVarint(), in.smallVarint(), in.smallVarint());
             case 8 -> new PlacementWanted(in.smallVarint(), in.smallVarint(), Lists.readShards(in));
-            case 9 -> new KeyCreated(KeyEntry.readUnnamed(in));
+            case 9 -> new OldKeyCreated(KeyEntry.readUnnamed(in));
             case 10 -> new KeyRevoked(KeyHash.read(in));
-            case 11 -> new KeyCreated(KeyEntry.read(in));
+            case 11 -> new OldKeyCreated(KeyEntry.read(in));
+case 13 -> TenantAsked.read(in);
+case 14 -> new KeyCreated(KeyEntry.read(in));
             case 20 -> new StandInAsked(in.smallVarint(), in.smallVarint());
             case 21 -> new TenantReplaced(in.smallVarint(), in.smallVarint());
             case 12 -> new CellAssigned(in.smallVarint(), Lists.readNodes(in), Lists.readShards(in));
@@ -206,15 +221,16 @@ public sealed interface Change {
                         .varint(lossSeconds);
             case ReplicasWanted(int shard, var nodes) ->
                 Lists.writeNodes(nodes, out.u8(5).varint(shard));
-            case TenantAsked(var name, long seed, int home, int partitions) ->
-                out.u8(6).string(name).i64(seed).varint(home).varint(partitions);
+            case TenantAsked asked -> asked.writeFields(out.u8(13));
+case OldTenantAsked(var asked) -> asked.writeFields(out.u8(6));
             case HomeSeen(int tenant, int home, int moves) ->
                 out.u8(7).varint(tenant).varint(home).varint(moves);
             case PlacementWanted(int tenant, int home, var shards) ->
                 Lists.writeShards(shards, out.u8(8).varint(tenant).varint(home));
             case CellAssigned(int cell, var nodes, var shards) ->
                 Lists.writeShards(shards, out.u8(12).varint(cell).strings(nodes));
-            case KeyCreated(var key) -> key.writeTo(out.u8(11));
+            case KeyCreated(var key) -> key.writeTo(out.u8(14));
+case OldKeyCreated(var key) -> key.writeTo(out.u8(11));
             case StandInAsked(int tenant, int inPlaceOf) ->
                 out.u8(20).varint(tenant).varint(inPlaceOf);
             case TenantReplaced(int tenant, int standIn) ->
