@@ -167,7 +167,7 @@ public final class Capacity {
     public static ServiceException outOfRoom() {
         return new ServiceException(
                 Failure.OVERLOADED,
-                "a shard of this tenant is out of memory or disk; add nodes, or raise --memory and -Xmx if it has profiles of over 1,024 members");
+                "a shard of this tenant is out of memory or disk; add nodes, or raise --memory and -Xmx if it has profiles of over 1,024 members, or a node has tens of thousands of tenants");
     }
 
     private Room room(int shard, int tenant, List<String> ignoredNodes) {

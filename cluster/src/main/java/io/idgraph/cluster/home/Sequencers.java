@@ -1,5 +1,6 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.Shard;
@@ -92,7 +93,15 @@ public final class Sequencers {
         return termOf(shard).sequencers::get;
     }
 
-    WriteQueue.NodeBudget budget() {
+    /** Even an empty tenant takes some of the heap. */
+void requireRoomForTenant(Shard shard, int tenant) {
+context.capacity().requireDiskFor(shard.id());
+if (context.capacity().room(shard.id(), tenant, true) <= 0) {
+throw Capacity.outOfRoom();
+}
+}
+
+WriteQueue.NodeBudget budget() {
         return budget;
     }
 

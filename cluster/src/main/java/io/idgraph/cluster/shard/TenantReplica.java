@@ -421,11 +421,13 @@ public final class TenantReplica extends WorkScheduler.Worker {
         uncountedWork = 0;
         HomeReplica home = ownership.active();
         homeBytes = ownership.bytes();
-        long bytes = slice.records().bytes() + homeBytes;
+        long recordBytes = slice.records().bytes();
+long objectBytes = TenantObjects.heapBytes(recordBytes, home != null);
+long bytes = recordBytes + homeBytes + objectBytes;
         shard.tally().bytes += bytes - size.bytes();
         size.set(
                 bytes,
-                slice.records().heapBytes() + homeBytes,
+                slice.records().heapBytes() + homeBytes + objectBytes,
                 home != null && home.rules().giants().heapBytes() > 0);
     }
 

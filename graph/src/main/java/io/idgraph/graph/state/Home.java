@@ -382,7 +382,7 @@ public final class Home implements AutoCloseable {
     }
 
     public long bytes() {
-        return giants.bytes() + spareGiant.bytes() + blocklist.bytes() + repairs.bytes() + erasures.bytes();
+        return giants.bytes() + spareGiant.bytes() + blocklist.bytes() + repairs.bytes() + erasures.bytes() + largestProfiles.bytes() + busiestHubs.bytes();
     }
 
     @Override

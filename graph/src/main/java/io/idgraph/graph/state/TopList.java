@@ -58,7 +58,11 @@ public final class TopList {
         return count >= floor;
     }
 
-    long prefetch() {
+    long bytes() {
+return (2L * Long.BYTES + Integer.BYTES) * keys.length + identifiers.length;
+}
+
+long prefetch() {
         return floor;
     }
 
