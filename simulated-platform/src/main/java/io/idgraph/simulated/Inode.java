@@ -14,6 +14,8 @@ final class Inode {
     private Contents cached = new Contents();
     private Contents durable = new Contents();
     private long changes;
+    private boolean hasLostChanges;
+    private boolean wasSynced;
     private int badPosition = -1;
 
     Inode(World world, long identity) {
@@ -62,7 +64,12 @@ final class Inode {
             if (persisted) {
                 change.applyTo(durable);
             }
+            hasLostChanges |= !persisted;
         }
+        if (unsynced.isEmpty() && !hasLostChanges && !wasSynced) {
+            durable = cached.copy(); // Many files are synced only once, and then take half the memory.
+        }
+        wasSynced = true;
     }
 
     void losePower() {
@@ -142,11 +149,14 @@ final class Inode {
     private static final class Contents {
         byte[] bytes = new byte[0];
         int size;
+        /** Whether a copy may have the same array. */
+        boolean isShared;
 
         void write(int position, byte[] source, int offset, int length) {
             if (length == 0) {
                 return;
             }
+            own();
             size = Math.max(size, position + length);
             if (size > bytes.length) {
                 bytes = Arrays.copyOf(bytes, Math.max(size, bytes.length * 2));
@@ -156,6 +166,7 @@ final class Inode {
 
         void truncate(int newSize) {
             if (newSize < size) {
+                own();
                 Arrays.fill(bytes, newSize, size, (byte) 0);
                 size = newSize;
             }
@@ -163,14 +174,23 @@ final class Inode {
 
         void flipBit(int position, int bit) {
             if (position < size) {
+                own();
                 bytes[position] ^= (byte) (1 << bit);
             }
         }
 
         Contents copy() {
             Contents copy = new Contents();
-            copy.write(0, bytes, 0, size);
+            copy.bytes = bytes;
+            copy.size = size;
+            copy.isShared = true;
+            isShared = true;
             return copy;
+        }
+
+        private void own() {
+            bytes = isShared ? bytes.clone() : bytes;
+            isShared = false;
         }
     }
 }

@@ -70,15 +70,35 @@ public final class Main {
 
     @Command(description = "Runs one seed, and prints its faults, calls and log lines.")
     int replay(@Parameters(paramLabel = "SEED") long seed) {
-        Report report = kind().run(seed, System.out::println);
+        return conclude(kind().run(seed, System.out::println));
+    }
+
+    @Command(
+            description =
+                    "Forms a large cluster, fills it with tenants, and cuts its power. The defaults need 32 GB of heap.")
+    int large(
+            @Option(names = "--nodes", defaultValue = "1000", description = "At least 4.") int nodes,
+            @Option(names = "--tenants", defaultValue = "100000", description = "How many to make.") int tenants,
+            @Option(names = "--seed", defaultValue = "1", description = "The run's seed.") long seed) {
+        long began = System.nanoTime();
+        Report report = Simulation.large(
+                seed,
+                nodes,
+                tenants,
+                line -> System.out.printf("%4d s  %s%n", (System.nanoTime() - began) / 1_000_000_000, line));
+        report.counts().forEach((what, count) -> System.out.printf("%,12d  %s%n", count, what));
+        return conclude(report);
+    }
+
+    private static int conclude(Report report) {
         Throwable failure = report.failure();
         if (failure != null) {
             failure.printStackTrace(System.out);
         }
         System.out.printf(
                 "seed %d %s, trace hash %016x%n",
-                seed, report.failure() == null ? "passed" : "FAILED", report.traceHash());
-        return report.failure() == null ? 0 : 1;
+                report.seed(), failure == null ? "passed" : "FAILED", report.traceHash());
+        return failure == null ? 0 : 1;
     }
 
     private Simulation.Kind kind() {

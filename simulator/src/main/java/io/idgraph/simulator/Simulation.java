@@ -50,6 +50,11 @@ public final class Simulation {
         return run(seed, trace, (world, observer) -> new Drill(world, observer, seed).play());
     }
 
+    /** Runs a {@link LargeCluster} instead. */
+    public static Report large(long seed, int nodes, int tenants, Consumer<String> progress) {
+        return run(seed, null, (world, observer) -> new LargeCluster(world, observer, nodes, tenants, progress).play());
+    }
+
     private static Report run(long seed, @Nullable Consumer<String> trace, BiConsumer<World, Observer> play) {
         var world = new World(seed);
         var observer = new Observer(world, trace);

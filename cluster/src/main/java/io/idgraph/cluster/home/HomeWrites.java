@@ -108,10 +108,10 @@ public final class HomeWrites {
         }
         var command = Command.of(Command.Kind.POLICY, ref, body).carrying(List.of(new RequestPart(id, 0, 1)));
         boolean isNew = mayCreate && withHomeHere(shard, ref.id()) == null;
-if (isNew && shard.tenantInAnyState(ref.id()) == null) {
-sequencers.requireRoomForTenant(shard, ref.id());
-}
-CompletableFuture<?> saved = isNew
+        if (isNew && shard.tenantInAnyState(ref.id()) == null) {
+            sequencers.requireRoomForTenant(shard, ref.id());
+        }
+        CompletableFuture<?> saved = isNew
                 ? shard.propose(command)
                 : home(shard, ref.id()).thenCompose(tenant -> commitUnlessSaved(shard, tenant, id, command, limit));
         return saved.thenApply(_ -> new ByteWriter());

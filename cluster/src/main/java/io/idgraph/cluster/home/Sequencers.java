@@ -94,14 +94,14 @@ public final class Sequencers {
     }
 
     /** Even an empty tenant takes some of the heap. */
-void requireRoomForTenant(Shard shard, int tenant) {
-context.capacity().requireDiskFor(shard.id());
-if (context.capacity().room(shard.id(), tenant, true) <= 0) {
-throw Capacity.outOfRoom();
-}
-}
+    void requireRoomForTenant(Shard shard, int tenant) {
+        context.capacity().requireDiskFor(shard.id());
+        if (context.capacity().room(shard.id(), tenant, true) <= 0) {
+            throw Capacity.outOfRoom();
+        }
+    }
 
-WriteQueue.NodeBudget budget() {
+    WriteQueue.NodeBudget budget() {
         return budget;
     }
 

@@ -422,8 +422,8 @@ public final class TenantReplica extends WorkScheduler.Worker {
         HomeReplica home = ownership.active();
         homeBytes = ownership.bytes();
         long recordBytes = slice.records().bytes();
-long objectBytes = TenantObjects.heapBytes(recordBytes, home != null);
-long bytes = recordBytes + homeBytes + objectBytes;
+        long objectBytes = TenantObjects.heapBytes(recordBytes, home != null);
+        long bytes = recordBytes + homeBytes + objectBytes;
         shard.tally().bytes += bytes - size.bytes();
         size.set(
                 bytes,

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ApiKeys {
     public static final int PER_TENANT_MAX = 1_000;
     public static final int TOTAL_MAX = 400_000;
-static final int OLD_TOTAL_MAX = 100_000;
+    static final int OLD_TOTAL_MAX = 100_000;
     private static final int REVOKED_KEPT = TOTAL_MAX;
 
     private final Map<KeyHash, KeyEntry> byHash = new ConcurrentHashMap<>();
@@ -54,10 +54,10 @@ static final int OLD_TOTAL_MAX = 100_000;
     }
 
     void add(KeyEntry key) {
-add(key, TOTAL_MAX);
-}
+        add(key, TOTAL_MAX);
+    }
 
-void add(KeyEntry key, int totalMax) {
+    void add(KeyEntry key, int totalMax) {
         boolean hasRoom = byHash.size() < totalMax
                 && byTenant.getOrDefault(key.tenant(), List.of()).size() < PER_TENANT_MAX;
         if (hasRoom && !isRevoked(key.hash()) && byHash.putIfAbsent(key.hash(), key) == null) {

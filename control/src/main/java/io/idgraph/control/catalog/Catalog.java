@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
     public static final int TENANTS_MAX = 100_000;
 
-private static final int OLD_TENANTS_MAX = 50_000;
+    private static final int OLD_TENANTS_MAX = 50_000;
     private static final int FORMAT = 4;
 
     private static final int HAS_EARLIER_GENERATIONS = 2;
@@ -346,7 +346,7 @@ private static final int OLD_TENANTS_MAX = 50_000;
             case Change.ReplicasWanted(int id, var wanted) ->
                 groups.computeIfPresent(id, (_, old) -> old.withWanted(wanted));
             case Change.TenantAsked asked -> ask(asked, TENANTS_MAX);
-case Change.OldTenantAsked(var asked) -> ask(asked, OLD_TENANTS_MAX);
+            case Change.OldTenantAsked(var asked) -> ask(asked, OLD_TENANTS_MAX);
             case Change.PartitionsAsked(int id, int partitions) -> widen(tenant(id), partitions);
             case Change.HomeSeen(int id, int home, int moves) -> {
                 TenantRecord old = tenant(id);
@@ -388,7 +388,7 @@ case Change.OldTenantAsked(var asked) -> ask(asked, OLD_TENANTS_MAX);
             }
             case Change.BackupSet(var setting) -> backup = setting;
             case Change.KeyCreated(var key) -> keys.add(key);
-case Change.OldKeyCreated(var key) -> keys.add(key, ApiKeys.OLD_TOTAL_MAX);
+            case Change.OldKeyCreated(var key) -> keys.add(key, ApiKeys.OLD_TOTAL_MAX);
             case Change.KeyRevoked(var hash) -> keys.revoke(hash);
         }
 

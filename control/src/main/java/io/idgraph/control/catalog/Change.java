@@ -47,21 +47,21 @@ public sealed interface Change {
 
     /** Creates the tenant if it is new. Otherwise only {@code partitions} counts, and only upwards. */
     record TenantAsked(String name, long seed, int home, int partitions) implements Change {
-static TenantAsked read(ByteReader in) {
-return new TenantAsked(in.string(), in.i64(), in.smallVarint(), in.smallVarint());
-}
+        static TenantAsked read(ByteReader in) {
+            return new TenantAsked(in.string(), in.i64(), in.smallVarint(), in.smallVarint());
+        }
 
-void writeFields(ByteWriter out) {
-out.string(name).i64(seed).varint(home).varint(partitions);
-}
-}
+        void writeFields(ByteWriter out) {
+            out.string(name).i64(seed).varint(home).varint(partitions);
+        }
+    }
 
     /** As logged up to release 0.4.0, like the next. They did nothing beyond that release's lower limits. */
-record OldTenantAsked(TenantAsked asked) implements Change {}
+    record OldTenantAsked(TenantAsked asked) implements Change {}
 
-record OldKeyCreated(KeyEntry key) implements Change {}
+    record OldKeyCreated(KeyEntry key) implements Change {}
 
-/** By number, so that it makes no tenant of a name that has just been deleted. */
+    /** By number, so that it makes no tenant of a name that has just been deleted. */
     record PartitionsAsked(int tenant, int partitions) implements Change {}
 
     record HomeSeen(int tenant, int home, int homeMoves) implements Change {}
@@ -153,8 +153,8 @@ record OldKeyCreated(KeyEntry key) implements Change {}
             case 9 -> new OldKeyCreated(KeyEntry.readUnnamed(in));
             case 10 -> new KeyRevoked(KeyHash.read(in));
             case 11 -> new OldKeyCreated(KeyEntry.read(in));
-case 13 -> TenantAsked.read(in);
-case 14 -> new KeyCreated(KeyEntry.read(in));
+            case 13 -> TenantAsked.read(in);
+            case 14 -> new KeyCreated(KeyEntry.read(in));
             case 20 -> new StandInAsked(in.smallVarint(), in.smallVarint());
             case 21 -> new TenantReplaced(in.smallVarint(), in.smallVarint());
             case 12 -> new CellAssigned(in.smallVarint(), Lists.readNodes(in), Lists.readShards(in));
@@ -222,7 +222,7 @@ case 14 -> new KeyCreated(KeyEntry.read(in));
             case ReplicasWanted(int shard, var nodes) ->
                 Lists.writeNodes(nodes, out.u8(5).varint(shard));
             case TenantAsked asked -> asked.writeFields(out.u8(13));
-case OldTenantAsked(var asked) -> asked.writeFields(out.u8(6));
+            case OldTenantAsked(var asked) -> asked.writeFields(out.u8(6));
             case HomeSeen(int tenant, int home, int moves) ->
                 out.u8(7).varint(tenant).varint(home).varint(moves);
             case PlacementWanted(int tenant, int home, var shards) ->
@@ -230,7 +230,7 @@ case OldTenantAsked(var asked) -> asked.writeFields(out.u8(6));
             case CellAssigned(int cell, var nodes, var shards) ->
                 Lists.writeShards(shards, out.u8(12).varint(cell).strings(nodes));
             case KeyCreated(var key) -> key.writeTo(out.u8(14));
-case OldKeyCreated(var key) -> key.writeTo(out.u8(11));
+            case OldKeyCreated(var key) -> key.writeTo(out.u8(11));
             case StandInAsked(int tenant, int inPlaceOf) ->
                 out.u8(20).varint(tenant).varint(inPlaceOf);
             case TenantReplaced(int tenant, int standIn) ->

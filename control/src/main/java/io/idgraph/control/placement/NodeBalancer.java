@@ -23,14 +23,13 @@ final class NodeBalancer {
     private void lighten(Host host) {
         // A nearly full node sheds data at any price but a zone. Its targets have room, so nothing comes back.
         boolean mustShed = host.isAbove(Fill.AMPLE);
-        
+
         Move best = null;
         for (PlannedShard shard : host.shards) {
             boolean relieves = mustShed && shard.weight.takesMemory();
             if (shard.takesTenants() && shard.isSound() && layout.canSend(shard)) {
                 double gainMin = relieves ? Double.NEGATIVE_INFINITY : 0;
-                Move move = bestMove(
-                        shard, host, best == null ? gainMin : Math.max(gainMin, best.gain()));
+                Move move = bestMove(shard, host, best == null ? gainMin : Math.max(gainMin, best.gain()));
                 best = move == null ? best : move;
             }
         }

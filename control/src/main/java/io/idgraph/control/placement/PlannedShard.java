@@ -93,10 +93,10 @@ final class PlannedShard {
     }
 
     boolean spansAsManyZonesAs(PlannedShard other) {
-return Host.zoneCount(hosts) >= Host.zoneCount(other.hosts);
-}
+        return Host.zoneCount(hosts) >= Host.zoneCount(other.hosts);
+    }
 
-boolean hasHostAbove(Fill fill) {
+    boolean hasHostAbove(Fill fill) {
         return hosts.stream().anyMatch(host -> host.isAbove(fill));
     }
 

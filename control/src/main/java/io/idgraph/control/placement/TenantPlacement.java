@@ -101,14 +101,17 @@ final class TenantPlacement {
     }
 
     private boolean adopt(PlannedTenant tenant, int count) {
-        List<PlannedShard> safe = targets.stream().filter(to -> to.spansAsManyZonesAs(tenant.home)).toList();
-List<PlannedShard> slices = new SlicePicker(tenant, List.of(), count).pick(count, safe, Fill.AMPLE);
+        List<PlannedShard> safe = targets.stream()
+                .filter(to -> to.spansAsManyZonesAs(tenant.home))
+                .toList();
+        List<PlannedShard> slices = new SlicePicker(tenant, List.of(), count).pick(count, safe, Fill.AMPLE);
         if (slices.size() < count) {
             return false;
         }
         PlannedShard home = tenant.isWhole()
                 ? slices.getFirst()
-                : Collections.min(safe,
+                : Collections.min(
+                        safe,
                         Comparator.comparingDouble(
                                 shard -> shard.costOf(tenant.ordering().weight())));
         return tenant.fits(home, slices, Fill.AMPLE) && layout.changes.add(tenant.wish(home, slices));
@@ -299,8 +302,8 @@ List<PlannedShard> slices = new SlicePicker(tenant, List.of(), count).pick(count
             PlannedTenant.Part part, PlannedShard from, Predicate<PlannedShard> isWorthwhile, Fill fill) {
         return targets.stream()
                 .filter(isWorthwhile)
-// Only a replica that would else be lost is worth a zone.
-.filter(to -> fill == Fill.FULL || to.spansAsManyZonesAs(from))
+                // Only a replica that would else be lost is worth a zone.
+                .filter(to -> fill == Fill.FULL || to.spansAsManyZonesAs(from))
                 .filter(to -> !to.equals(from)
                         && !(part.isSlice() && part.tenant().slices.contains(to)))
                 .sorted(Comparator.comparingDouble(to -> to.costOf(part.weight())))

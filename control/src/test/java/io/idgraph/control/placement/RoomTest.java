@@ -246,27 +246,30 @@ class RoomTest {
     }
 
     @Test
-void aFloodMovesNoNeighbourToAShardInFewerZones() {
-cluster.addNodes(2, 1, "a", "b").addNodes(1, 1, "c").settle();
-fill(12, 0.02);
-cluster.tenantBytes.put("t0", 0.5 * NODE_BYTES);
+    void aFloodMovesNoNeighbourToAShardInFewerZones() {
+        cluster.addNodes(2, 1, "a", "b").addNodes(1, 1, "c").settle();
+        fill(12, 0.02);
+        cluster.tenantBytes.put("t0", 0.5 * NODE_BYTES);
 
-cluster.addNodes(4, 1, "a", "b").settle();
+        cluster.addNodes(4, 1, "a", "b").settle();
 
-IntStream.range(1, 12).forEach(i -> assertIsInThreeZones("t" + i));
-}
+        IntStream.range(1, 12).forEach(i -> assertIsInThreeZones("t" + i));
+    }
 
-private void assertEveryTenantIsInThreeZones() {
-cluster.tenantBytes.keySet().forEach(this::assertIsInThreeZones);
-}
+    private void assertEveryTenantIsInThreeZones() {
+        cluster.tenantBytes.keySet().forEach(this::assertIsInThreeZones);
+    }
 
-private void assertIsInThreeZones(String tenant) {
-for (int shard : cluster.tenant(tenant).wantedShards()) {
-assertThat(cluster.catalog.group(shard).replicas()).as(tenant).map(node -> cluster.catalog.node(node).info().zone()).doesNotHaveDuplicates();
-}
-}
+    private void assertIsInThreeZones(String tenant) {
+        for (int shard : cluster.tenant(tenant).wantedShards()) {
+            assertThat(cluster.catalog.group(shard).replicas())
+                    .as(tenant)
+                    .map(node -> cluster.catalog.node(node).info().zone())
+                    .doesNotHaveDuplicates();
+        }
+    }
 
-private void fill(int tenants, double shareOfNode) {
+    private void fill(int tenants, double shareOfNode) {
         cluster.addTenants(tenants);
         IntStream.range(0, tenants).forEach(i -> cluster.tenantBytes.put("t" + i, shareOfNode * NODE_BYTES));
     }

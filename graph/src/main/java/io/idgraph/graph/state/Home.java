@@ -382,7 +382,13 @@ public final class Home implements AutoCloseable {
     }
 
     public long bytes() {
-        return giants.bytes() + spareGiant.bytes() + blocklist.bytes() + repairs.bytes() + erasures.bytes() + largestProfiles.bytes() + busiestHubs.bytes();
+        return giants.bytes()
+                + spareGiant.bytes()
+                + blocklist.bytes()
+                + repairs.bytes()
+                + erasures.bytes()
+                + largestProfiles.bytes()
+                + busiestHubs.bytes();
     }
 
     @Override

@@ -59,10 +59,10 @@ public final class TopList {
     }
 
     long bytes() {
-return (2L * Long.BYTES + Integer.BYTES) * keys.length + identifiers.length;
-}
+        return (2L * Long.BYTES + Integer.BYTES) * keys.length + identifiers.length;
+    }
 
-long prefetch() {
+    long prefetch() {
         return floor;
     }
 

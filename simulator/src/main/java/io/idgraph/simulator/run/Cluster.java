@@ -52,11 +52,29 @@ public final class Cluster {
             Machine machine = addNode().machine();
             if (i < FOUNDERS) {
                 founders.put(machine.name(), machine.address());
-                format(machine);
+                format(world, machine);
             }
         }
         nodes.values().forEach(SimulatedNode::start);
         watchForGroups();
+    }
+
+    /** Running nodes with the default settings. The watches would cost a run of a thousand more than the nodes do. */
+    public static List<SimulatedNode> unwatched(World world, Observer observer, int size, int zones) {
+        world.network().requireAddresses();
+        Map<String, String> founders = new TreeMap<>();
+        List<SimulatedNode> nodes = new ArrayList<>();
+        for (int i = 0; i < size; i++) {
+            Machine machine = world.addMachine("node-" + i);
+            nodes.add(new SimulatedNode(world, observer, machine, founders, NodeSettings.defaults()));
+            nodes.getLast().zone = "zone-" + i % zones;
+            if (i < FOUNDERS) {
+                founders.put(machine.name(), machine.address());
+                format(world, machine);
+            }
+        }
+        nodes.forEach(SimulatedNode::start);
+        return nodes;
     }
 
     /** A group must be known before all its replicas stop answering, or the cluster would pass for whole without it. */
@@ -72,11 +90,11 @@ public final class Cluster {
     /** Empties every disk, and prepares the founders' for a new cluster. No node may be running. */
     public void foundAgain() {
         nodes().forEach(node -> node.changeDisk(Drive::wipe));
-        founders.keySet().forEach(founder -> format(node(founder).machine()));
+        founders.keySet().forEach(founder -> format(world, node(founder).machine()));
         forgetGroups();
     }
 
-    private void format(Machine founder) {
+    private static void format(World world, Machine founder) {
         world.await(Control.format(founder.start().disk()), 1_000);
         founder.kill();
     }

@@ -42,6 +42,7 @@ public final class SimulatedNode {
     private final Map<String, String> seeds;
     private final NodeSettings settings;
     private final SortedMap<Integer, CompletableFuture<?>> openCalls = new TreeMap<>();
+    String zone = "";
     private @Nullable Running running;
     private long memoryBytes = AMPLE_MEMORY_BYTES;
     private int disturbances;
@@ -142,7 +143,7 @@ public final class SimulatedNode {
         trace("starts");
         starts++;
         Platform platform = machine.start();
-        var info = new NodeInfo(name(), machine.address(), "http://" + name(), "", 1, memoryBytes);
+        var info = new NodeInfo(name(), machine.address(), "http://" + name(), zone, 1, memoryBytes);
         platform.loop().execute(() -> {
             try {
                 var node = new Node(platform, info, seeds, settings);
