@@ -111,12 +111,12 @@ final class FieldOptions {
         }
         boolean timed = load.schedule().timed().isPositive();
         require(
-                load.schedule().drivers() == 1 || (start != null && traffic.round() > 0),
+                !timed || load.schedule().drivers() == 1 || (start != null && traffic.round() > 0),
                 "several drivers need one --start, and a --round after a backfill with --seconds 0");
         return target.run(terminal, (api, _, _) -> {
             var bench = new FieldBench(api, population, mix, terminal::remark);
             if (traffic.round() == 0) {
-                bench.backfill(spread);
+                bench.backfill(spread, load.schedule().driver(), load.schedule().drivers());
             }
             if (!timed) {
                 return true;

@@ -11,6 +11,7 @@ import io.idgraph.testkit.http.AsyncApi;
 import io.idgraph.testkit.http.ClusterView;
 import io.idgraph.testkit.http.Replicas;
 import io.idgraph.testkit.http.Request;
+import io.idgraph.testkit.load.BatchOrder;
 import io.idgraph.testkit.load.Driver;
 import io.idgraph.testkit.load.Load;
 import io.idgraph.testkit.load.Measurement;
@@ -53,8 +54,12 @@ public final class FieldBench {
         this.progress = progress;
     }
 
-    /** Makes the tenants, with the {@code spread} largest on several shards, and sends their people. */
     public void backfill(int spread) throws IOException {
+        backfill(spread, 0, 1);
+    }
+
+    /** Makes the tenants, with the {@code spread} largest on several shards, and sends one driver's share of their people. */
+    public void backfill(int spread, int driver, int drivers) throws IOException {
         List<Tenant> tenants = population.tenants();
         double peoplePerNode = tenants.stream().mapToDouble(Tenant::people).sum()
                 / ClusterView.of(api.require(Request.cluster())).nodes().size();
@@ -69,7 +74,8 @@ public final class FieldBench {
         });
         var people = new KnownVisitors(population);
         var sent = new Measurement();
-        new Driver(api, new Driver.Settings(CALLS_AT_ONCE, true, false), Observer.NONE).run(Load.all(people), sent);
+        var share = new Load(people, BatchOrder.counting(driver, people.size(), drivers), 0, 0, Load.NO_LIMIT);
+        new Driver(api, new Driver.Settings(CALLS_AT_ONCE, true, false), Observer.NONE).run(share, sent);
         progress.accept("backfilled %,d events in %.0f s".formatted(sent.events.sum(), sent.seconds()));
     }
 

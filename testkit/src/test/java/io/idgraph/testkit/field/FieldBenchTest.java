@@ -69,6 +69,15 @@ class FieldBenchTest {
         return bench.run(load, 0, violations, waits);
     }
 
+    @Test
+    void driversShareABackfill() throws IOException {
+        var other = new FieldBench(api, new Population(1, "u", 2, 20), FieldTraffic.Mix.PLAIN, _ -> {});
+        other.backfill(0, 0, 2);
+        assertThat(cluster.saved()).isStrictlyBetween(backfilled, 2 * backfilled);
+        other.backfill(0, 1, 2);
+        assertThat(cluster.saved()).isEqualTo(2 * backfilled);
+    }
+
     @ParameterizedTest
     @EnumSource
     void aCorrectClusterPassesWithEveryRequestTimed(Shape shape) throws IOException {
