@@ -20,3 +20,11 @@ It is what remained of [the directory's save](bug-directory-saved-on-the-loop.md
   `LateAnswersTest.aConnectionOnTheLoopKeepsToItsLimitsWhileTheLoopWaitsForADisk` is expected to fail.
 
 Single lookups no longer go to the loop, so [their connections](lookup-thread.md) keep their limits. Writes, and batches of lookups that must wait, still do not.
+
+## Settled
+
+A replica now takes no chunk of a checkpoint while 8 MiB of history wait for the disk, and no entry once 24 MiB of commands wait too (`StateMachine.awaitsDisk`).
+Checkpoints are opened in the queue of renames and deletes, so no open is late. `AwaitingDiskTest` and `CheckpointTest.aMachineThatAwaitsItsDiskIsGivenNeitherChunksNorEntries` show the first.
+The scratch file keeps its last resort, for a single step that makes over 24 MiB of history. A starting node still reads its log on the loop, before it is ready.
+
+The test in `LateAnswersTest` stops the loop by hand, so no change to the disk's handling can make it pass. It stays, as `…WhileTheLoopStandsStill`, under [the node with no CPU](bug-k11-late-after-start.md).

@@ -12,3 +12,17 @@
   their rate while it was slow, ran at 20,000 for 15 seconds once it nearly kept pace, and it was then `up`. Every write got 200, within 0.42 seconds while paced.
 - **Still open:** a slower voter is not waited for. Nor is one that has yet to reach the entries of this leader's term, or of the last 8 minutes.
 - **Tests:** `LaggingReplicaTest`. `andWhileTheyComeTwiceAsFast` is expected to fail.
+
+## Settled
+
+A machine that is too slow cannot both keep its replica and leave the others their rate. So there are now two cases:
+
+- **Another follower keeps up.** `LagWatch` names a voter that was about 8 seconds behind a minute ago and has gained nothing since, and the planner moves that replica.
+  The node gets no new ones for half an hour. A plain limit on the lag was rejected: a large shard replays for minutes after a restart, and would be copied every time.
+  With no node to move it to, it stays `recovering` while two replicas serve.
+- **None does.** The leader is then the only replica that could serve, so `Pacer` lowers the writes to half of the best follower's rate, with up to 2 seconds for each.
+  One that applies under a tenth of the writes counts as stuck, and is not waited for.
+
+`andWhileTheyComeTwiceAsFast` asked for the pacing in the first case too, which would let one machine slow all its shards. It is replaced by
+`andWhileTheyComeTwiceAsFastIfNoOtherFollowerCouldTakeOver`, with the same rates and 90 seconds from the other follower's death,
+`otherwiseItsLeaderNamesItForReplacementUntilItRecovers`, and `PlannerTest.aLaggardLosesOneReplicaAtATimeAndGetsNoneBack`. Neither case has been run on real nodes.

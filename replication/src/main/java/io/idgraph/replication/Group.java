@@ -74,6 +74,9 @@ public interface Group {
     /** Whether there are three voters, on the wanted nodes, none known to be recovering, and no change under way. */
     boolean isSettled();
 
+    /** The voters that this leader has seen far behind for a minute and gaining nothing, while another keeps up. */
+    List<String> laggards();
+
     /**
      * Asks this leader to move the replicas to these three nodes, one safe step at a time. It is forgotten with the
      * leadership, so the caller repeats it. A forgetful disk catches up in place without being asked.

@@ -13,6 +13,11 @@ public interface StateMachine {
         return false;
     }
 
+    /** Whether more chunks or entries would only pile up in memory behind its disk. It is given none meanwhile. */
+    default boolean awaitsDisk() {
+        return false;
+    }
+
     /** The state as of the entries applied so far. Later entries are applied while it is being read. */
     Snapshot snapshot();
 

@@ -91,6 +91,25 @@ class CheckpointTest {
     }
 
     @Test
+    void aMachineThatAwaitsItsDiskIsGivenNeitherChunksNorEntries() {
+        cluster.write(1000);
+        cluster.machine("b").kill();
+        Ledger old = cluster.ledger("b", 0);
+        cluster.start("b");
+        cluster.await("b's new state", () -> !old.equals(cluster.ledger("b", 0)));
+        for (int stall = 0; stall < 2; stall++) {
+            int before = cluster.ledger("b", 0).size();
+            cluster.ledger("b", 0).setAwaitsDisk(true);
+            cluster.write(3);
+            cluster.world.runFor(2000);
+            assertThat(cluster.ledger("b", 0).size()).isEqualTo(before);
+            cluster.ledger("b", 0).setAwaitsDisk(false);
+            cluster.awaitAgreement();
+        }
+        assertThat(cluster.ledger("b", 0).restored()).isPositive();
+    }
+
+    @Test
     void aFollowerBehindTheLogCatchesUpFromACheckpoint() {
         cluster.machine("c").pause();
         cluster.write(0, 1000, 1000);

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restarted replica that stores entries as they come, and is far from having applied them. */
 class LaggingReplicaTest {
@@ -53,26 +52,67 @@ class LaggingReplicaTest {
 
     @Test
     void aLaggardCatchesUpWhileWritesComeAsFastAsItAppliesThem() {
-        assertCatchesUp(500);
+        TestCluster cluster = withSlowB(500);
+        writeTwiceASecond(cluster, 90);
+
+        assertThat(cluster.group("b", 0).isCaughtUp()).isTrue();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "waiting for it would let one machine slow all its shards",
-            withExceptions = AssertionError.class)
-    void andWhileTheyComeTwiceAsFast() {
-        assertCatchesUp(1_000);
+    void andWhileTheyComeTwiceAsFastIfNoOtherFollowerCouldTakeOver() {
+        TestCluster cluster = withSlowB(1_000);
+        while (cluster.group("b", 0) == null) {
+            writeTwiceASecond(cluster, 1);
+        }
+        assertThat(cluster.group("b", 0).isCaughtUp()).isFalse();
+        cluster.machine("c").kill();
+        for (int second = 0; second < 90 && !cluster.group("b", 0).isCaughtUp(); second++) {
+            assertThat(writeTwiceASecond(cluster, 1).getMax()).isLessThan(2_100);
+        }
+        assertThat(cluster.group("b", 0).isCaughtUp()).isTrue();
+
+        for (int second = 0; second < 200; second++) {
+            writeTwiceASecond(cluster, 1);
+            assertThat(cluster.group("b", 0).stalenessMillis()).isLessThan(30_000);
+            assertThat(cluster.group("a", 0).laggards()).isEmpty();
+        }
     }
 
-    private static void assertCatchesUp(long millisPerValue) {
+    @Test
+    void otherwiseItsLeaderNamesItForReplacementUntilItRecovers() {
+        TestCluster cluster = withSlowB(1_000);
+        cluster.await("b to have loaded", () -> !cluster.host("b").isLoading());
+        writeTwiceASecond(cluster, 50);
+        assertThat(cluster.group("a", 0).laggards()).isEmpty();
+        writeTwiceASecond(cluster, 15);
+        assertThat(cluster.group("a", 0).laggards()).containsExactly("b");
+
+        cluster.ledger("b", 0).setMillisPerValue(0);
+        writeTwiceASecond(cluster, 10);
+        assertThat(cluster.group("a", 0).laggards()).isEmpty();
+    }
+
+    @Test
+    void oneThatHasFarToGoButGainsIsNotNamed() {
+        TestCluster cluster = withSlowB(0);
+        cluster.awaitAgreement();
+        cluster.machine("b").pause();
+        writeTwiceASecond(cluster, 200);
+        cluster.ledger("b", 0).setMillisPerValue(300);
+        cluster.machine("b").resume();
+        for (int second = 0; second < 150; second++) {
+            writeTwiceASecond(cluster, 1);
+            assertThat(cluster.group("a", 0).laggards()).isEmpty();
+        }
+        assertThat(cluster.group("b", 0).isCaughtUp()).isFalse();
+    }
+
+    private static TestCluster withSlowB(long millisPerValue) {
         TestCluster cluster = withLaggingB(1);
         writeTwiceASecond(cluster, 20);
         cluster.ledger("b", 0).setMillisPerValue(millisPerValue);
         cluster.ledger("b", 0).setBacklog(false);
-
-        writeTwiceASecond(cluster, 90);
-
-        assertThat(cluster.group("b", 0).isCaughtUp()).isTrue();
+        return cluster;
     }
 
     @ParameterizedTest

@@ -18,6 +18,7 @@ final class Ledger implements StateMachine {
     private boolean closed;
     private boolean leading;
     private boolean hasBacklog;
+    private boolean awaitsDisk;
     private long millisPerValue;
     private long busyUntilMillis;
     private int restored;
@@ -67,6 +68,15 @@ final class Ledger implements StateMachine {
     @Override
     public long replayBytes() {
         return replayBytes;
+    }
+
+    void setAwaitsDisk(boolean awaits) {
+        awaitsDisk = awaits;
+    }
+
+    @Override
+    public boolean awaitsDisk() {
+        return awaitsDisk;
     }
 
     void setBacklog(boolean has) {
@@ -163,6 +173,7 @@ final class Ledger implements StateMachine {
     }
 
     private void add(long value) {
+        require(!awaitsDisk);
         history.applied(values.size(), value, world.millis());
         values.add(value);
     }

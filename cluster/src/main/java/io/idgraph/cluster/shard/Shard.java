@@ -314,6 +314,11 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public boolean awaitsDisk() {
+        return !context.scratch().caughtUp().isDone() && (!isRunning() || context.scheduler().isHalfFull());
+    }
+
+    @Override
     public boolean isMidLongWork() {
         return context.scheduler()
                 .hasUnfinished(worker -> worker instanceof TenantReplica tenant && tenant.isMidLongWorkOn(this));

@@ -110,6 +110,11 @@ public final class WorkScheduler {
         }
     }
 
+    /** Whether the commands that wait are half way to what {@link #wake} runs at once, whatever the disk does. */
+    boolean isHalfFull() {
+        return backlogBytes > WriteLimits.NODE_BYTES / 2;
+    }
+
     void changeBacklog(int bytes) {
         backlogBytes += bytes;
     }

@@ -32,6 +32,7 @@ final class LoneShard {
 
     private final World world = new World(1);
     private final Deque<Runnable> turns = new ArrayDeque<>();
+    private final Shards shards;
     private final LongSupplier nanoClock;
     private long requests;
 
@@ -46,18 +47,18 @@ final class LoneShard {
         try {
             var scratch = new ScratchFile(platform.disk());
             var scheduler = new WorkScheduler(new TurnLoop(), scratch, memory, settings.workPerTurn());
-            shard = new Shards(new ShardContext(
+            shards = new Shards(new ShardContext(
                             platform.loop(),
                             platform.beat(),
                             settings,
                             memory,
                             scratch,
                             scheduler,
-                            new RecentResults()))
-                    .create(1);
+                            new RecentResults()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        shard = shards.create(1);
         start();
     }
 
@@ -71,6 +72,11 @@ final class LoneShard {
                     case "isLeader" -> false;
                     default -> throw new AssertionError("the replica called " + method.getName());
                 }));
+    }
+
+    /** Another replica on the same node, as it is before its checkpoint is loaded. */
+    Shard unstarted() {
+        return shards.create(2);
     }
 
     void create(int tenant) {

@@ -147,7 +147,7 @@ final class Reports {
         for (Report report : recent(now)) {
             leadsOf(report)
                     .forEach(lead -> leaders.put(
-                            lead.group(), new Leadership(report.info().id(), lead.settled())));
+                            lead.group(), new Leadership(report.info().id(), lead.settled(), lead.laggards())));
         }
         return Observations.ofNodes(health, leaders);
     }

@@ -38,8 +38,9 @@ public record Report(
      *
      * @param voters only as far as that is committed
      * @param members every node that the group may still need
+     * @param laggards the voters that cannot keep up with its writes
      */
-    public record Lead(int group, long generation, List<String> voters, List<String> members, boolean settled) {}
+    public record Lead(int group, long generation, List<String> voters, List<String> members, boolean settled, List<String> laggards) {}
 
     public static Report read(ByteReader in) {
         return new Report(
@@ -49,7 +50,7 @@ public record Report(
                 in.bool(),
                 in.bool(),
                 in.list(lead -> new Lead(
-                        lead.smallVarint(), lead.varint(), Lists.readNodes(lead), Lists.readNodes(lead), lead.bool())),
+                        lead.smallVarint(), lead.varint(), Lists.readNodes(lead), Lists.readNodes(lead), lead.bool(), Lists.readNodes(lead))),
                 in.list(Problem::read),
                 in.varint(),
                 in.optional(NodeLoad::read));
@@ -66,7 +67,7 @@ public record Report(
                         .varint(lead.generation())
                         .strings(lead.voters())
                         .strings(lead.members())
-                        .bool(lead.settled()));
+                        .bool(lead.settled()).strings(lead.laggards()));
         out.list(problems, Problem::writeTo).varint(controlGeneration).optional(load, NodeLoad::writeTo);
     }
 

@@ -150,7 +150,7 @@ final class Layout {
                 entry,
                 cells.computeIfAbsent(catalog.cells().ofShard(entry.id()), Cell::new),
                 lead == null ? null : hostsById.get(lead.node()),
-                lead != null && lead.settled(),
+                lead,
                 size == null ? null : Weight.of(size));
         groups.add(shard);
         if (entry.id() != ShardEntry.CONTROL_GROUP) {

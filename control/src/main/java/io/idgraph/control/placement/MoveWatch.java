@@ -23,6 +23,9 @@ public final class MoveWatch {
     private static final int TURNS = 4;
     private static final long SHUNNED_MILLIS = 60_000;
 
+    /** Or the balancer would soon give a slow node back what was taken from it. */
+    private static final long LAGGARD_SHUNNED_MILLIS = 1_800_000;
+
     /** Each failure doubles a shard's time, so that a copy which is merely slow ends at last. */
     private static final int DOUBLINGS_MAX = 8;
 
@@ -42,7 +45,7 @@ public final class MoveWatch {
      *
      * @param overdue the shards whose moves take too long
      * @param hopeless those of them for which nothing is left to try
-     * @param shunned the nodes that such moves have lately been heading for
+     * @param shunned the nodes that such moves have lately been heading for, or that could not keep up with a shard
      * @param leaderless the moving shards that have had no leader for longer than an election or a restart takes
      */
     public record Delays(Set<Integer> overdue, Set<Integer> hopeless, Set<String> shunned, Set<Integer> leaderless) {
@@ -70,6 +73,9 @@ public final class MoveWatch {
                 }
             }
         }
+        seen.leaders().values().stream()
+                .flatMap(lead -> lead.laggards().stream())
+                .forEach(node -> shunnedUntil.merge(node, now + LAGGARD_SHUNNED_MILLIS, Math::max));
         shunnedUntil.values().removeIf(end -> end <= now);
         return new Delays(overdue, hopeless, new HashSet<>(shunnedUntil.keySet()), leaderless);
     }

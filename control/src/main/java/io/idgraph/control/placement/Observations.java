@@ -31,8 +31,12 @@ public record Observations(
         MoveWatch.Delays delays) {
     public static final Observations NONE = ofNodes(Map.of(), Map.of());
 
-    /** Who leads a shard, and whether its replicas are all in place. */
-    public record Leadership(String node, boolean settled) {}
+    /** Who leads a shard, whether its replicas are all in place, and which of them cannot keep up. */
+    public record Leadership(String node, boolean settled, List<String> laggards) {
+        public Leadership(String node, boolean settled) {
+            this(node, settled, List.of());
+        }
+    }
 
     /**
      * A tenant's total size, its rates, and the shards that hold its data now.

@@ -42,14 +42,18 @@ final class PlannedShard {
     /** How many of the nodes that have it now are down. */
     int silentReplicas;
 
+    /** The nodes whose replicas cannot keep up with its writes. */
+    final List<String> laggards;
+
     private final boolean settled;
 
-    PlannedShard(ShardEntry entry, Cell cell, @Nullable Host leader, boolean settled, @Nullable Weight reported) {
+    PlannedShard(ShardEntry entry, Cell cell, @Nullable Host leader, Observations.@Nullable Leadership lead, @Nullable Weight reported) {
         this.cell = cell;
         this.reported = reported;
         this.entry = entry;
         this.leader = leader;
-        this.settled = settled;
+        settled = lead != null && lead.settled();
+        laggards = lead == null ? List.of() : lead.laggards();
         moving = entry.isMoving();
     }
 

@@ -8,7 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Moves the replicas that cannot stay: on a node that is gone or draining, in a zone with another, or in another cell. */
+/** Moves the replicas that cannot stay: on a node that is gone, draining or too slow, in a zone with another, or in another cell. */
 final class ReplicaRepair {
     private final Layout layout;
 
@@ -28,6 +28,7 @@ final class ReplicaRepair {
                 .forEach(shard -> layout.changes.add(new Change.ReplicasWanted(shard.id(), shard.entry.replicas())));
         open.forEach(this::rebuild);
         open.forEach(this::drain);
+        open.forEach(this::replaceLaggard);
         open.forEach(this::separateZones);
         open.forEach(this::returnToCell);
         retireEmptyNodes(open);
@@ -65,6 +66,18 @@ final class ReplicaRepair {
                         && shard.hostsWithout(host).stream().allMatch(Host::isReporting))
                 .findFirst()
                 .ifPresent(leaving -> replaceAnywhere(shard, leaving));
+    }
+
+    /** One shard of a node at a time, since it may keep up with the rest. */
+    private void replaceLaggard(PlannedShard shard) {
+        for (Host host : List.copyOf(shard.hosts)) {
+            if (shard.laggards.contains(host.id())
+                    && shard.hosts.stream().allMatch(Host::isReporting)
+                    && layout.groups.stream()
+                            .noneMatch(other -> other.moving && other.entry.replicas().contains(host.id()))) {
+                replaceInCell(shard, host, Fill.AMPLE, Host.zoneCount(shard.hosts));
+            }
+        }
     }
 
     private void separateZones(PlannedShard shard) {

@@ -49,6 +49,27 @@ class PlannerTest {
     }
 
     @Test
+    void aLaggardLosesOneReplicaAtATimeAndGetsNoneBack() {
+        cluster.addNodes(3, 2).settle();
+        cluster.addNodes(1, 2);
+        cluster.health.put("n2", Health.RECOVERING);
+        Observations seen = cluster.observe();
+        assertThat(Planner.repair(cluster.catalog, seen, cluster.settings)).isEmpty();
+        seen.leaders().replaceAll((_, lead) -> new Observations.Leadership(lead.node(), true, List.of("n2")));
+        var watch = new MoveWatch();
+        seen = seen.with(watch.look(cluster.catalog, seen, 0));
+
+        List<Change> first = Planner.repair(cluster.catalog, seen, cluster.settings);
+        assertThat(first).containsExactly(new Change.ReplicasWanted(1, List.of("n0", "n1", "n3")));
+        first.forEach(cluster.catalog::apply);
+        assertThat(Planner.repair(cluster.catalog, seen, cluster.settings)).isEmpty();
+
+        cluster.carryOut(first);
+        cluster.health.put("n2", Health.UP);
+        assertThat(watch.look(cluster.catalog, cluster.observe(), 1_000_000).shunned()).containsExactly("n2");
+    }
+
+    @Test
     void aMoveIsCalledOffIfItsTargetOrAStayingReplicaFallsSilent() {
         cluster.addNodes(3, 1).settle();
         cluster.addNodes(1, 1);

@@ -1,5 +1,6 @@
 package io.idgraph.replication.checkpoint;
 
+import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.BackgroundIo;
 import io.idgraph.replication.model.CommitPoint;
@@ -19,10 +20,10 @@ public final class CheckpointLoad {
     private long offset;
 
     /** The callback says that {@link #isReady} has come true. */
-    public CheckpointLoad(BackgroundIo io, int group, Runnable onReady) throws IOException {
-        this.io = io;
+    public CheckpointLoad(NodeStore store, int group, Runnable onReady) {
+        this.io = store.io();
         this.onReady = onReady;
-        io.run(CheckpointReader.opening(io.disk(), group), this::opened, this::failed);
+        io.await(CheckpointReader.open(store, CheckpointFiles.name(group), group), this::opened, this::failed);
     }
 
     /** Known once a frame has been restored. */

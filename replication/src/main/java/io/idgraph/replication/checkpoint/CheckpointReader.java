@@ -1,7 +1,8 @@
 package io.idgraph.replication.checkpoint;
 
+import io.idgraph.replication.log.NodeStore;
+import java.util.concurrent.CompletableFuture;
 import io.idgraph.platform.Disk;
-import io.idgraph.platform.DiskFile;
 import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.FrameFile;
 import io.idgraph.replication.model.CommitPoint;
@@ -25,14 +26,20 @@ public final class CheckpointReader implements AutoCloseable {
     }
 
     public static CheckpointReader open(Disk disk, int group) throws IOException {
-        return opening(disk, group).call();
+        return open(disk, CheckpointFiles.name(group), group);
     }
 
-    /** Takes hold of the present file, which may be deleted or replaced next. The result reads its head, off the loop. */
-    static Disk.Blocking<CheckpointReader> opening(Disk disk, int group) throws IOException {
-        String name = CheckpointFiles.name(group);
-        DiskFile file = disk.open(name);
-        return () -> readHead(FrameFile.of(file, name), group);
+    /** Opens it off the loop, and before any later delete or rename. */
+    static CompletableFuture<CheckpointReader> open(NodeStore store, String name, int group) {
+        Disk disk = store.io().disk();
+        return store.changes().run(() -> open(disk, name, group));
+    }
+
+    private static CheckpointReader open(Disk disk, String name, int group) throws IOException {
+        if (!disk.list().contains(name)) {
+            throw new CorruptFileException("the file is missing"); // Opening would create it.
+        }
+        return readHead(FrameFile.open(disk, name), group);
     }
 
     private static CheckpointReader readHead(FrameFile file, int group) throws IOException {

@@ -1,6 +1,5 @@
 package io.idgraph.replication.checkpoint;
 
-import io.idgraph.platform.Disk;
 import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
@@ -49,7 +48,6 @@ final class CheckpointServer {
     }
 
     void serve(String node, FetchCheckpoint fetch) {
-        try {
             if (fetch.offset() == 0) {
                 open(node, fetch.minIndex());
                 return;
@@ -58,9 +56,6 @@ final class CheckpointServer {
             if (download != null && download.reader().fileId() == fetch.fileId()) {
                 sendFrame(node, download.reader(), fetch.offset());
             }
-        } catch (IOException e) {
-            failed(node, e);
-        }
     }
 
     void heartbeat() {
@@ -102,7 +97,7 @@ final class CheckpointServer {
         }
     }
 
-    private void open(String node, long minIndex) throws IOException {
+    private void open(String node, long minIndex) {
         // A checkpoint from before the last change of members could make its receiver believe it is the only voter.
         StoredEntry change = store.log().lastMemberChange(store.commitIndex());
         long needed =
@@ -115,13 +110,10 @@ final class CheckpointServer {
             return;
         }
         end(node);
-        Disk.Blocking<CheckpointReader> head =
-                CheckpointReader.opening(context.platform().disk(), store.id());
         opening.add(node);
         context.store()
                 .io()
-                .run(
-                        head,
+                .await(CheckpointReader.open(context.store(), CheckpointFiles.name(store.id()), store.id()),
                         reader -> {
                             opening.remove(node);
                             byte[] position =

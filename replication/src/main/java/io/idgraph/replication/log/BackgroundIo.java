@@ -1,5 +1,7 @@
 package io.idgraph.replication.log;
 
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import java.io.IOException;
@@ -9,8 +11,15 @@ import java.util.function.Consumer;
 public record BackgroundIo(Loop loop, Disk disk) {
     /** Either callback runs as a task of its own, so that no future can swallow what it throws. */
     public <T> void run(Disk.Blocking<T> calls, Consumer<T> then, Consumer<IOException> otherwise) {
-        disk.offLoop(calls)
-                .whenComplete((result, failure) -> loop.execute(
-                        failure instanceof IOException e ? () -> otherwise.accept(e) : () -> then.accept(result)));
+        await(disk.offLoop(calls), then, otherwise);
+    }
+
+    /** The same for calls that are under way. */
+    public <T> void await(CompletableFuture<T> calls, Consumer<T> then, Consumer<IOException> otherwise) {
+        calls
+                .whenComplete((result, thrown) -> {
+            Throwable failure = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+            loop.execute(failure instanceof IOException e ? () -> otherwise.accept(e) : () -> then.accept(result));
+        });
     }
 }

@@ -181,13 +181,13 @@ final class Applier implements AppliedState {
             return;
         }
         StateMachine loaded = machine();
-        if (loaded == null) {
+        if ((machine != null && machine.awaitsDisk()) || (loaded != null && isFarBehind() && loaded.hasBacklog())) {
+            stepScheduled = true;
+            context.loop().schedule(1, this::step);
+        } else if (loaded == null) {
             if (loadSome()) {
                 wake();
             }
-        } else if (isFarBehind() && loaded.hasBacklog()) {
-            stepScheduled = true;
-            context.loop().schedule(1, this::step);
         } else {
             applySome(loaded);
             wake();
@@ -213,10 +213,10 @@ final class Applier implements AppliedState {
         }
     }
 
-    private void beginLoading() throws IOException {
+    private void beginLoading() {
         index = store.checkpointIndex();
         if (index > 0) {
-            loading = new CheckpointLoad(context.store().io(), store.id(), this::wake);
+            loading = new CheckpointLoad(context.store(), store.id(), this::wake);
         }
         machine = context.machines().create(store.id());
         if (loading == null) {

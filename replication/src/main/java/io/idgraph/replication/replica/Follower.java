@@ -6,6 +6,8 @@ import io.idgraph.replication.model.Message.Stamp;
 
 /** What a leader has heard from one follower. */
 final class Follower {
+    final LagWatch lag = new LagWatch();
+
     long heardAtMillis;
     long round;
     long appliedIndex;

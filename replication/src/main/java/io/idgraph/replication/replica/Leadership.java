@@ -12,7 +12,6 @@ import io.idgraph.replication.raft.RaftCore;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -207,7 +206,7 @@ final class Leadership {
                 successor = null;
             }
             reconcile();
-            pacer.heartbeat(slowestAppliedIndex(), context.now());
+            watchLag();
             slowHeartbeats = successors().anyMatch(this::isMuchFaster) ? slowHeartbeats + 1 : 0;
             handOverIfUnfit();
             wake();
@@ -293,13 +292,38 @@ final class Leadership {
         }
     }
 
-    /** Of the voters that answer and have their state loaded. */
-    private OptionalLong slowestAppliedIndex() {
-        return store.members().voters().stream()
-                .filter(voter -> isOtherVoter(voter) && rounds.isAnswering(voter))
-                .mapToLong(voter -> rounds.follower(voter).appliedIndex)
-                .filter(applied -> applied > 0)
-                .min();
+    /** The voters that cannot keep up with the writes while another can, and so would be better off elsewhere. */
+    List<String> laggards() {
+        return applyingVoters().anyMatch(this::isCaughtUp)
+                ? applyingVoters()
+                        .filter(voter -> rounds.follower(voter).lag.isLosingGround())
+                        .toList()
+                : List.of();
+    }
+
+    private void watchLag() {
+        for (String voter : store.members().without(context.self()).voters()) {
+            Follower follower = rounds.follower(voter);
+            if (isApplying(voter) && follower.fitness.mayLead()) {
+                follower.lag.observe(store.commitIndex(), follower.appliedIndex, context.now());
+            } else {
+                follower.lag.reset();
+            }
+        }
+        pacer.heartbeat(
+                applyingVoters()
+                        .mapToLong(voter -> rounds.follower(voter).appliedIndex)
+                        .summaryStatistics(),
+                context.now());
+    }
+
+    private Stream<String> applyingVoters() {
+        return store.members().voters().stream().filter(this::isApplying);
+    }
+
+    /** Whether it answers, and has its state loaded. */
+    private boolean isApplying(String voter) {
+        return isOtherVoter(voter) && rounds.isAnswering(voter) && rounds.follower(voter).appliedIndex > 0;
     }
 
     private void reconcile() {

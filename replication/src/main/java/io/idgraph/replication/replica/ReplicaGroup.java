@@ -117,6 +117,12 @@ final class ReplicaGroup implements Group {
     }
 
     @Override
+    public List<String> laggards() {
+        Leadership leadership = replica.openLeadership();
+        return leadership == null ? List.of() : leadership.laggards();
+    }
+
+    @Override
     public void moveTo(List<String> nodes) {
         if (nodes.size() > Membership.VOTERS || nodes.stream().distinct().count() != nodes.size()) {
             throw new IllegalArgumentException("a group needs at most three different nodes, not " + nodes);

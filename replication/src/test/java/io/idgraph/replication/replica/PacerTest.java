@@ -2,7 +2,6 @@ package io.idgraph.replication.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -31,7 +30,7 @@ class PacerTest {
             if (pacer.dueMillis(now) > now) {
                 return true;
             }
-            pacer.heartbeat(OptionalLong.of(appliedAfterHeartbeats.applyAsLong(heartbeats)), now);
+            pacer.heartbeat(LongStream.of(appliedAfterHeartbeats.applyAsLong(heartbeats), INDEX_AT_ELECTION + heartbeats).summaryStatistics(), now);
         }
         return false;
     }

@@ -31,7 +31,7 @@ class LateAnswersTest {
 
     @Test
     @ExpectedToFail(value = "only the loop can move a connection off it", withExceptions = AssertionError.class)
-    void aConnectionOnTheLoopKeepsToItsLimitsWhileTheLoopWaitsForADisk() throws IOException {
+    void aConnectionOnTheLoopKeepsToItsLimitsWhileTheLoopStandsStill() throws IOException {
         var isOnLoop = new AtomicBoolean();
         node.answer("fixedSpelling", _ -> {
             isOnLoop.set(node.loop.eventLoop().inEventLoop());
