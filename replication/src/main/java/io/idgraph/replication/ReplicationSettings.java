@@ -13,6 +13,7 @@ package io.idgraph.replication;
  * @param reservedDiskBytes free space below which the log takes no more proposals
  * @param syncIntervalMillis the least time between two syncs of a busy log; a lone writer never waits for it
  * @param trustsDisk the operator's word, in advance, that the disk never goes back, so that a reboot needs no roll call
+ * @param loops how many logs share the disk
  */
 public record ReplicationSettings(
         long heartbeatMillis,
@@ -24,18 +25,19 @@ public record ReplicationSettings(
         long catchUpBytesPerSecond,
         long reservedDiskBytes,
         long syncIntervalMillis,
-        boolean trustsDisk) {
+        boolean trustsDisk,
+        int loops) {
     private static final long MIB = 1 << 20;
     private static final long SYNC_INTERVAL_MILLIS_MAX = 50;
 
     public static ReplicationSettings defaults() {
         return new ReplicationSettings(
-                250, 32 * MIB, 256 * MIB, 2048 * MIB, 1024, 32 * MIB, 64 * MIB, 64 * MIB, 2, false);
+                250, 32 * MIB, 256 * MIB, 2048 * MIB, 1024, 32 * MIB, 64 * MIB, 64 * MIB, 2, false, 1);
     }
 
     /** The default times with sizes so small that a short test meets every kind of checkpoint and truncation. */
     public static ReplicationSettings tiny() {
-        return new ReplicationSettings(250, 16 << 10, 64 << 10, 256 << 10, 50, 4 << 10, 4 * MIB, 4 << 10, 4, false);
+        return new ReplicationSettings(250, 16 << 10, 64 << 10, 256 << 10, 50, 4 << 10, 4 * MIB, 4 << 10, 4, false, 1);
     }
 
     public ReplicationSettings withSyncIntervalMillis(long millis) {
@@ -43,14 +45,18 @@ public record ReplicationSettings(
             throw new IllegalArgumentException(
                     "the sync interval must be from 0 to " + SYNC_INTERVAL_MILLIS_MAX + " ms");
         }
-        return with(millis, trustsDisk);
+        return with(millis, trustsDisk, loops);
     }
 
     public ReplicationSettings withTrustedDisk() {
-        return with(syncIntervalMillis, true);
+        return with(syncIntervalMillis, true, loops);
     }
 
-    private ReplicationSettings with(long syncInterval, boolean trusts) {
+    public ReplicationSettings withLoops(int count) {
+        return with(syncIntervalMillis, trustsDisk, count);
+    }
+
+    private ReplicationSettings with(long syncInterval, boolean trusts, int loopCount) {
         return new ReplicationSettings(
                 heartbeatMillis,
                 segmentBytes,
@@ -61,7 +67,7 @@ public record ReplicationSettings(
                 catchUpBytesPerSecond,
                 reservedDiskBytes,
                 syncInterval,
-                trusts);
+trusts, loopCount);
     }
 
     /** From this size on, a leader has one follower pass an append on to the other. */

@@ -64,7 +64,7 @@ class LibraryWorkaroundsTest {
     @Test
     void aRestartJustBeforeTheWindowTurnsLeavesNoHoleInIt() {
         TestCluster small =
-                TestCluster.ofThree(new ReplicationSettings(250, 1 << 20, 1, 1 << 30, 500, 0, 1 << 20, 0, 0, false));
+                TestCluster.ofThree(new ReplicationSettings(250, 1 << 20, 1, 1 << 30, 500, 0, 1 << 20, 0, 0, false, 1));
         small.write(470);
         small.machine("c").kill();
         small.write(15);

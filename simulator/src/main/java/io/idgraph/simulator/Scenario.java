@@ -32,7 +32,7 @@ record Scenario(
 
     /** Checkpoints at nearly every heartbeat, so that restarts and catching up go through them. */
     private static final ReplicationSettings RESTLESS =
-            new ReplicationSettings(250, 2 << 10, 1 << 10, 8 << 10, 50, 1 << 10, 4 << 20, 4 << 10, 0, false);
+            new ReplicationSettings(250, 2 << 10, 1 << 10, 8 << 10, 50, 1 << 10, 4 << 20, 4 << 10, 0, false, 1);
 
     /** Seeds in a row begin with each fault in turn, so that meeting them all takes no luck. */
     static Scenario draw(World world, long seed) {

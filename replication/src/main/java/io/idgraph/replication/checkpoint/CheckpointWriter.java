@@ -31,6 +31,7 @@ public final class CheckpointWriter {
     private @Nullable CompletableFuture<FrameFile> file;
     private long size;
     private long syncedSize;
+    private long countedSize;
     private boolean closed;
 
     public CheckpointWriter(Platform platform, NodeStore store, int group, CommitPoint position, Runnable onFailure) {
@@ -69,6 +70,7 @@ public final class CheckpointWriter {
     }
 
     private CompletableFuture<Void> written(FrameFile draft, long end) throws IOException {
+        count(end);
         size = end;
         frame.resize(FrameFile.FRAME_HEADER_BYTES);
         if (size - syncedSize < SYNC_BYTES) {
@@ -93,11 +95,19 @@ public final class CheckpointWriter {
     /** Deletes the draft, unless it was finished. */
     public void close() {
         if (!closed) {
+            count(0);
             closed = true;
             store.discard(CheckpointFiles.draftName(group));
             if (file != null) {
                 file.thenAccept(FrameFile::close);
             }
+        }
+    }
+
+    private void count(long draftBytes) {
+        if (!closed) {
+            store.countDraftBytes(draftBytes - countedSize);
+            countedSize = draftBytes;
         }
     }
 

@@ -1,5 +1,7 @@
 package io.idgraph.replication.checkpoint;
 
+import io.idgraph.replication.log.StoredEntry;
+import java.util.stream.LongStream;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.GroupStore;
@@ -162,11 +164,18 @@ public final class Checkpoints {
                 context.loop().cpuNanos());
     }
 
-    /** The log may go up to this index. Followers that lag are waited for, but only while the disk allows it. */
+    /** The log may go up to this index. Replicas that lag are waited for, each for as long as the disk allows it. */
     public long keepAfterIndex() {
-        long checkpoint = store.checkpointIndex();
-        long kept = Math.min(checkpoint, Math.min(server.oldestServedIndex(), owner.slowestMatchIndex()));
-        return context.store().bytesPinnedBy(store, kept) > context.store().logBytesMax() ? checkpoint : kept;
+        long bytesMax = context.store().logBytesMax();
+        return LongStream.of(server.oldestServedIndex(), owner.slowestMatchIndex(), learnerAddedIndex())
+                .filter(index -> index < store.checkpointIndex() && context.store().bytesPinnedBy(store, index) <= bytesMax)
+                .reduce(store.checkpointIndex(), Math::min);
+    }
+
+    /** A learner fetches a checkpoint from no earlier than this, and any voter may lead by the time that it has it. */
+    private long learnerAddedIndex() {
+        StoredEntry change = store.log().lastMemberChange(store.commitIndex());
+        return change == null || store.members().learners().isEmpty() ? Long.MAX_VALUE : change.index() - 1;
     }
 
     public boolean isFetching() {

@@ -32,6 +32,7 @@ public final class NodeStore {
     /** Nothing is ever added to a formatted disk's first segment, so its salt need not be secret. */
     private static final long FORMAT_SALT = 0x1D6A_4F00_D15CL;
 
+    private static final long DELETED_AT_ONCE_BYTES = 256 << 20;
     private static final int LOG_PER_STATE = 2;
     private static final int SHORT_BELOW_RESERVES = 4;
     private static final int RESERVES_KEPT_FROM_CHECKPOINTS = 2;
@@ -60,6 +61,7 @@ public final class NodeStore {
     private boolean hasDamagedFiles;
     private long lastLeftSegment = Segment.NO_NUMBER;
     private long freeBytes;
+    private long draftBytes;
     private boolean isFull;
 
     public NodeStore(Platform platform, ReplicationSettings settings) {
@@ -223,12 +225,17 @@ public final class NodeStore {
      * lowered when the disk is short of space.
      */
     public long logBytesMax() {
-        long third = freeBytes / 3 + bytesFrom(0) / 3;
+        long room = freeBytes / settings.loops() + draftBytes / settings.loops() + bytesFrom(0);
         LongSummaryStatistics state =
                 groups.values().stream().mapToLong(GroupStore::checkpointBytes).summaryStatistics();
-        // The growth must leave room for the next checkpoint, beside the one that it replaces.
-        long grown = Math.min(LOG_PER_STATE * state.getSum(), 3 * third - 3 * Math.max(0, state.getMax()));
-        return Math.min(Math.max(settings.logBytesMax(), grown), Math.max(2 * settings.segmentBytes(), third));
+        // The growth must leave room for the next checkpoint, which may be larger, beside the one that it replaces.
+        long grown = Math.min(LOG_PER_STATE * state.getSum(), room - Math.max(0, state.getMax()) * 3 / 2);
+        return Math.min(Math.max(settings.logBytesMax(), grown), Math.max(2 * settings.segmentBytes(), room / 3));
+    }
+
+    /** Drafts count as free in the log's limit, which has left room for them, or each would make the next one due. */
+    public void countDraftBytes(long change) {
+        draftBytes += change;
     }
 
     /** How much of the log's limit is taken by what only new checkpoints can free. */
@@ -281,7 +288,9 @@ public final class NodeStore {
         if (segments.size() < 2 || log.isFailing()) {
             return;
         }
-        long first = segments.getLast().number;
+        // A large checkpoint frees hundreds of segments, and deleting them at once would hold up the loop and the syncs.
+        int atOnce = Math.clamp(DELETED_AT_ONCE_BYTES / settings.segmentBytes(), 1, segments.size() - 1);
+        long first = segments.get(atOnce).number;
         for (GroupStore group : groups.values()) {
             first = Math.min(first, group.log().segmentAfter(keepAfter.applyAsLong(group)));
         }
