@@ -67,7 +67,8 @@ public record ReplicationSettings(
                 catchUpBytesPerSecond,
                 reservedDiskBytes,
                 syncInterval,
-trusts, loopCount);
+                trusts,
+                loopCount);
     }
 
     /** From this size on, a leader has one follower pass an append on to the other. */

@@ -13,8 +13,8 @@ class LargeGroupTest {
     private static final int VALUES = 40_000;
     private static final int STATE_BYTES = VALUES * Long.BYTES;
     private static final int ENTRY_BYTES = 4_000;
-    private static final ReplicationSettings SETTINGS =
-            new ReplicationSettings(250, 8 << 10, 16 << 10, 64 << 10, 50, 4 << 10, STATE_BYTES / 20, 1 << 10, 0, false, 1);
+    private static final ReplicationSettings SETTINGS = new ReplicationSettings(
+            250, 8 << 10, 16 << 10, 64 << 10, 50, 4 << 10, STATE_BYTES / 20, 1 << 10, 0, false, 1);
 
     private final TestCluster cluster = new TestCluster(1, 4, 1, SETTINGS);
     private final Set<Long> filesSent = new HashSet<>();

@@ -315,7 +315,8 @@ public final class Shard implements StateMachine {
 
     @Override
     public boolean awaitsDisk() {
-        return !context.scratch().caughtUp().isDone() && (!isRunning() || context.scheduler().isHalfFull());
+        return !context.scratch().caughtUp().isDone()
+                && (!isRunning() || context.scheduler().isHalfFull());
     }
 
     @Override

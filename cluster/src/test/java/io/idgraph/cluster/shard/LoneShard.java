@@ -48,13 +48,7 @@ final class LoneShard {
             var scratch = new ScratchFile(platform.disk());
             var scheduler = new WorkScheduler(new TurnLoop(), scratch, memory, settings.workPerTurn());
             shards = new Shards(new ShardContext(
-                            platform.loop(),
-                            platform.beat(),
-                            settings,
-                            memory,
-                            scratch,
-                            scheduler,
-                            new RecentResults()));
+                    platform.loop(), platform.beat(), settings, memory, scratch, scheduler, new RecentResults()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -40,7 +40,13 @@ public record Report(
      * @param members every node that the group may still need
      * @param laggards the voters that cannot keep up with its writes
      */
-    public record Lead(int group, long generation, List<String> voters, List<String> members, boolean settled, List<String> laggards) {}
+    public record Lead(
+            int group,
+            long generation,
+            List<String> voters,
+            List<String> members,
+            boolean settled,
+            List<String> laggards) {}
 
     public static Report read(ByteReader in) {
         return new Report(
@@ -50,7 +56,12 @@ public record Report(
                 in.bool(),
                 in.bool(),
                 in.list(lead -> new Lead(
-                        lead.smallVarint(), lead.varint(), Lists.readNodes(lead), Lists.readNodes(lead), lead.bool(), Lists.readNodes(lead))),
+                        lead.smallVarint(),
+                        lead.varint(),
+                        Lists.readNodes(lead),
+                        Lists.readNodes(lead),
+                        lead.bool(),
+                        Lists.readNodes(lead))),
                 in.list(Problem::read),
                 in.varint(),
                 in.optional(NodeLoad::read));
@@ -67,7 +78,8 @@ public record Report(
                         .varint(lead.generation())
                         .strings(lead.voters())
                         .strings(lead.members())
-                        .bool(lead.settled()).strings(lead.laggards()));
+                        .bool(lead.settled())
+                        .strings(lead.laggards()));
         out.list(problems, Problem::writeTo).varint(controlGeneration).optional(load, NodeLoad::writeTo);
     }
 

@@ -72,7 +72,8 @@ public final class LocalReplicas {
                                 group.generation(),
                                 sorted(group.committedVoters()),
                                 sorted(group.members()),
-group.isSettled(), group.laggards()))
+                                group.isSettled(),
+                                group.laggards()))
                         .toList(),
                 problems,
                 copy.catalog().generationOf(ShardEntry.CONTROL_GROUP),

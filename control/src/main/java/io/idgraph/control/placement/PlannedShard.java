@@ -47,7 +47,12 @@ final class PlannedShard {
 
     private final boolean settled;
 
-    PlannedShard(ShardEntry entry, Cell cell, @Nullable Host leader, Observations.@Nullable Leadership lead, @Nullable Weight reported) {
+    PlannedShard(
+            ShardEntry entry,
+            Cell cell,
+            @Nullable Host leader,
+            Observations.@Nullable Leadership lead,
+            @Nullable Weight reported) {
         this.cell = cell;
         this.reported = reported;
         this.entry = entry;

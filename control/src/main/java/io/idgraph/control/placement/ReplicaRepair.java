@@ -74,7 +74,8 @@ final class ReplicaRepair {
             if (shard.laggards.contains(host.id())
                     && shard.hosts.stream().allMatch(Host::isReporting)
                     && layout.groups.stream()
-                            .noneMatch(other -> other.moving && other.entry.replicas().contains(host.id()))) {
+                            .noneMatch(other ->
+                                    other.moving && other.entry.replicas().contains(host.id()))) {
                 replaceInCell(shard, host, Fill.AMPLE, Host.zoneCount(shard.hosts));
             }
         }

@@ -66,7 +66,8 @@ class PlannerTest {
 
         cluster.carryOut(first);
         cluster.health.put("n2", Health.UP);
-        assertThat(watch.look(cluster.catalog, cluster.observe(), 1_000_000).shunned()).containsExactly("n2");
+        assertThat(watch.look(cluster.catalog, cluster.observe(), 1_000_000).shunned())
+                .containsExactly("n2");
     }
 
     @Test

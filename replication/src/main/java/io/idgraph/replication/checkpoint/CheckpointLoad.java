@@ -1,8 +1,8 @@
 package io.idgraph.replication.checkpoint;
 
-import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.BackgroundIo;
+import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.wire.ByteReader;
 import java.io.IOException;

@@ -1,14 +1,14 @@
 package io.idgraph.replication.checkpoint;
 
-import io.idgraph.replication.log.NodeStore;
-import java.util.concurrent.CompletableFuture;
 import io.idgraph.platform.Disk;
 import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.FrameFile;
+import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.MalformedException;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads a checkpoint: a frame with its group and position, then frames of the state machine's chunks, then an empty

@@ -48,14 +48,14 @@ final class CheckpointServer {
     }
 
     void serve(String node, FetchCheckpoint fetch) {
-            if (fetch.offset() == 0) {
-                open(node, fetch.minIndex());
-                return;
-            }
-            Download download = downloads.get(node);
-            if (download != null && download.reader().fileId() == fetch.fileId()) {
-                sendFrame(node, download.reader(), fetch.offset());
-            }
+        if (fetch.offset() == 0) {
+            open(node, fetch.minIndex());
+            return;
+        }
+        Download download = downloads.get(node);
+        if (download != null && download.reader().fileId() == fetch.fileId()) {
+            sendFrame(node, download.reader(), fetch.offset());
+        }
     }
 
     void heartbeat() {
@@ -113,7 +113,8 @@ final class CheckpointServer {
         opening.add(node);
         context.store()
                 .io()
-                .await(CheckpointReader.open(context.store(), CheckpointFiles.name(store.id()), store.id()),
+                .await(
+                        CheckpointReader.open(context.store(), CheckpointFiles.name(store.id()), store.id()),
                         reader -> {
                             opening.remove(node);
                             byte[] position =

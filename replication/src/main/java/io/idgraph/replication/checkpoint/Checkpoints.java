@@ -1,15 +1,15 @@
 package io.idgraph.replication.checkpoint;
 
-import io.idgraph.replication.log.StoredEntry;
-import java.util.stream.LongStream;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.GroupStore;
+import io.idgraph.replication.log.StoredEntry;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message.CheckpointChunk;
 import io.idgraph.replication.model.Message.FetchCheckpoint;
 import io.idgraph.replication.node.NodeContext;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when one replica writes or fetches a checkpoint. It never does both at once: they share a file. */
@@ -168,7 +168,8 @@ public final class Checkpoints {
     public long keepAfterIndex() {
         long bytesMax = context.store().logBytesMax();
         return LongStream.of(server.oldestServedIndex(), owner.slowestMatchIndex(), learnerAddedIndex())
-                .filter(index -> index < store.checkpointIndex() && context.store().bytesPinnedBy(store, index) <= bytesMax)
+                .filter(index ->
+                        index < store.checkpointIndex() && context.store().bytesPinnedBy(store, index) <= bytesMax)
                 .reduce(store.checkpointIndex(), Math::min);
     }
 

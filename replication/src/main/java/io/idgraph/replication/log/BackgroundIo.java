@@ -1,10 +1,10 @@
 package io.idgraph.replication.log;
 
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /** Keeps the loop from ever waiting for a disk to read or write. */
@@ -16,8 +16,7 @@ public record BackgroundIo(Loop loop, Disk disk) {
 
     /** The same for calls that are under way. */
     public <T> void await(CompletableFuture<T> calls, Consumer<T> then, Consumer<IOException> otherwise) {
-        calls
-                .whenComplete((result, thrown) -> {
+        calls.whenComplete((result, thrown) -> {
             Throwable failure = thrown instanceof CompletionException ? thrown.getCause() : thrown;
             loop.execute(failure instanceof IOException e ? () -> otherwise.accept(e) : () -> then.accept(result));
         });

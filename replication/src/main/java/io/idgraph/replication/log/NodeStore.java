@@ -288,7 +288,8 @@ public final class NodeStore {
         if (segments.size() < 2 || log.isFailing()) {
             return;
         }
-        // A large checkpoint frees hundreds of segments, and deleting them at once would hold up the loop and the syncs.
+        // A large checkpoint frees hundreds of segments, and deleting them at once would hold up the loop and the
+        // syncs.
         int atOnce = Math.clamp(DELETED_AT_ONCE_BYTES / settings.segmentBytes(), 1, segments.size() - 1);
         long first = segments.get(atOnce).number;
         for (GroupStore group : groups.values()) {

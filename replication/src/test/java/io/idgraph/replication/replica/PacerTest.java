@@ -30,7 +30,10 @@ class PacerTest {
             if (pacer.dueMillis(now) > now) {
                 return true;
             }
-            pacer.heartbeat(LongStream.of(appliedAfterHeartbeats.applyAsLong(heartbeats), INDEX_AT_ELECTION + heartbeats).summaryStatistics(), now);
+            pacer.heartbeat(
+                    LongStream.of(appliedAfterHeartbeats.applyAsLong(heartbeats), INDEX_AT_ELECTION + heartbeats)
+                            .summaryStatistics(),
+                    now);
         }
         return false;
     }
