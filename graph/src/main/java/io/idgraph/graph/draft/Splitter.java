@@ -45,8 +45,7 @@ public final class Splitter {
 
     /** Hears of each piece just before it is saved. */
     public interface PieceWatcher {
-        /** The position is the {@link Profile#splitAt} of the profile from which it came. */
-        void pieceMade(Profile piece, long splitAt);
+        void pieceMade(Profile piece, Draft source);
     }
 
     /** Each member once, in the order in which they came loose. */
@@ -285,7 +284,7 @@ public final class Splitter {
         }
         Profile profile = piece.profile;
         profile.setVersion(home.counters().position);
-        watcher.pieceMade(profile, source.profile.splitAt());
+        watcher.pieceMade(profile, source);
         profiles.save(piece);
         work.addRecordWritten();
         if (!keepsId) {

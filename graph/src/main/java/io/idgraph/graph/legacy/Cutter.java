@@ -53,7 +53,7 @@ final class Cutter {
                 retract(workspace.end(i), workspace.end(j), ts);
             }
         }
-        splitter.splitAndSaveAll(this::queueForRepair);
+        splitter.splitAndSaveAll((piece, _) -> queueForRepair(piece));
         steps.once(() -> outcomes.addUnlink(splitter.endsAreTogether()));
     }
 
@@ -69,7 +69,7 @@ final class Cutter {
                 holdAllLinks(end);
             }
         });
-        splitter.splitAndSaveAll(this::queueForRepair);
+        splitter.splitAndSaveAll((piece, _) -> queueForRepair(piece));
         steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
@@ -130,7 +130,7 @@ final class Cutter {
         splitter.isolate(blocked);
     }
 
-    private void queueForRepair(Profile piece, long splitAt) {
+    private void queueForRepair(Profile piece) {
         if (!home.policy().autoRepair() || piece.heldEnds() == 0) {
             return;
         }

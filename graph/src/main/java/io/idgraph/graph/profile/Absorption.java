@@ -18,7 +18,7 @@ public final class Absorption {
     public Absorption(Profile host, Profile guest) {
         this.host = host;
         this.guest = guest;
-        host.setSplitAt(Math.max(host.splitAt(), guest.splitAt()));
+        takeSplit(host, guest);
         base = host.members().slots();
         numbers = guest.hasHoles() ? new int[guest.members().slots()] : null;
         host.members()
@@ -30,9 +30,9 @@ public final class Absorption {
         IdentifierList source = guest.members();
         for (int left = members; left > 0 && nextMember < source.slots(); left--, nextMember++) {
             if (numbers == null) {
-                host.addCopy(guest, nextMember);
+                copy(nextMember);
             } else if (!source.isHole(nextMember)) {
-                numbers[nextMember] = host.addCopy(guest, nextMember);
+                numbers[nextMember] = copy(nextMember);
             }
         }
         if (nextMember < source.slots()) {
@@ -50,5 +50,28 @@ public final class Absorption {
             twins.notePairs(host, edges.size());
         }
         return end == edges.slots();
+    }
+
+    /** For a merge in which no member moves. */
+    static void keepSplitsOfTwin(Profile host, Profile twin) {
+        takeSplit(host, twin);
+        int end = host.splitAt() == twin.splitAt() ? 0 : twin.members().slots();
+        for (int member = twin.nextMember(0); member < end; member = twin.nextMember(member + 1)) {
+            host.holds().keepSplit(member, twin.splitAt(), host.splitAt());
+        }
+    }
+
+    /** Earlier editions marked whole profiles. Now the guest's split is taken only where it marks nobody else. */
+    private static void takeSplit(Profile host, Profile guest) {
+        if (host.splitAt() != guest.splitAt()
+                && (guest.hasHistories() ? host.heldEnds() == 0 : host.splitAt() < guest.splitAt())) {
+            host.setSplitAt(guest.splitAt());
+        }
+    }
+
+    private int copy(int member) {
+        int number = host.addCopy(guest, member);
+        host.holds().keepSplit(number, guest.splitAt(), host.splitAt());
+        return number;
     }
 }

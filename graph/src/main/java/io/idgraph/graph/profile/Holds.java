@@ -29,6 +29,7 @@ public final class Holds {
     private long heldEnds;
     private long cutEnds;
     private int intactMembers;
+    private int membersWithOwnSplit;
     private long waitingEnds;
     private long contentBytes;
     private long listBytes;
@@ -77,6 +78,22 @@ public final class Holds {
     /** How many members may have an intact pair. */
     int intactMembers() {
         return intactMembers;
+    }
+
+    /** Whether a member has brought a split along from another profile. */
+    public boolean hasOwnSplits() {
+        return membersWithOwnSplit > 0;
+    }
+
+    /** Keeps a member's last split as it passes between profiles whose own are as given. */
+    void keepSplit(int member, long ofOldProfile, long ofNewProfile) {
+        if (ofOldProfile != ofNewProfile && stored(member) instanceof Partners partners && partners.held() > 0) {
+            set(
+                    member,
+                    partners.edit()
+                            .setSplitAt(partners.splitAt(ofOldProfile), ofNewProfile)
+                            .done());
+        }
     }
 
     long sum(ToLongFunction<MemberHolds> count, IntPredicate ofMember) {
@@ -136,6 +153,7 @@ public final class Holds {
         heldEnds = 0;
         cutEnds = 0;
         intactMembers = 0;
+        membersWithOwnSplit = 0;
         waitingEnds = 0;
         contentBytes = 0;
         listBytes = 0;
@@ -177,6 +195,7 @@ public final class Holds {
             case Partners partners -> {
                 cutEnds += sign * partners.get(Partners.Count.CUTS);
                 intactMembers += partners.get(Partners.Count.INTACT_SINCE) == 0 ? 0 : sign;
+                membersWithOwnSplit += partners.get(Partners.Count.OWN_SPLIT) == 0 ? 0 : sign;
             }
             case UnlinkedPairs former -> waitingEnds += sign * (former.cuts() + former.reservations());
         }

@@ -33,7 +33,11 @@ public final class Partners implements MemberHolds {
         /** Of all that were filed since the pages were last empty. It tells which page is being filled. */
         FILED_BYTES,
         /** The held partners that are neither listed nor filed, since an earlier edition dropped its list. */
-        UNLISTED;
+        UNLISTED,
+        /** A {@link Profile#splitAt()} that does not count for this member, which joined or got its held pairs later. */
+        MISSED_SPLIT,
+        /** What counts in its place. */
+        OWN_SPLIT;
 
         /** For a login, an email or a phone. */
         public static Count confirmed(Kind kind) {
@@ -89,6 +93,11 @@ public final class Partners implements MemberHolds {
     @Override
     public long held() {
         return get(Count.HELD);
+    }
+
+    /** The last split that left this member with held pairs, or 0, in a profile whose last split is as given. */
+    long splitAt(long ofProfile) {
+        return held() == 0 ? 0 : ofProfile > get(Count.MISSED_SPLIT) ? ofProfile : get(Count.OWN_SPLIT);
     }
 
     public List<Identifier> listed() {
@@ -174,6 +183,12 @@ public final class Partners implements MemberHolds {
 
         public Editor add(Count count, long more) {
             return set(count, get(count) + more);
+        }
+
+        /** It holds until the profile's next split, which so marks all members without visiting any. */
+        public Editor setSplitAt(long own, long ofProfile) {
+            boolean differs = own != ofProfile;
+            return set(Count.MISSED_SPLIT, differs ? ofProfile : 0).set(Count.OWN_SPLIT, differs ? own : 0);
         }
 
         public void noteArrivals(long mark, int more) {

@@ -99,9 +99,14 @@ public final class Profile implements LargeRecord, Tally {
         this.version = version;
     }
 
-    /** The position of the last split that left these members with held pairs, or 0. Automatic repair reads it. */
+    /** The position of the last split that left this profile with held pairs, or 0. Members may have joined since. */
     public long splitAt() {
         return splitAt;
+    }
+
+    /** The position of the last split that left this member with held pairs, or 0. Automatic repair reads it. */
+    public long splitAt(int member) {
+        return holds.of(member).splitAt(splitAt);
     }
 
     public void setSplitAt(long position) {
@@ -319,7 +324,7 @@ public final class Profile implements LargeRecord, Tally {
     /** Takes in copies of all the members and edges of another profile, which must not be changed afterwards. */
     public void absorb(Profile other) {
         if (other.equals(twin())) {
-            splitAt = Math.max(splitAt, other.splitAt);
+            Absorption.keepSplitsOfTwin(this, other);
             takeBackTwin();
         } else {
             new Absorption(this, other).advance(Integer.MAX_VALUE);

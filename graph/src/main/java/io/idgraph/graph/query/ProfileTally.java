@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record ProfileTally(
         long id,
-        long splitAt,
         int size,
         int linkedPairs,
         List<Integer> counts,
@@ -38,8 +37,8 @@ public record ProfileTally(
         implements Tally {
     private static final int COUNTS_PER_KIND = 3;
 
-    /** A member that was asked for, as the profile spells it. */
-    public record End(Identifier shown, Member member) {}
+    /** A member that was asked for, as the profile spells it, with its {@link Profile#splitAt(int)}. */
+    public record End(Identifier shown, long splitAt, Member member) {}
 
     private record RemoteParty(ProfileTally profile, Identifier shown, Member member) implements Party {
         @Override
@@ -66,10 +65,7 @@ public record ProfileTally(
     }
 
     static void write(Profile profile, IntList ends, ByteReader question, ByteWriter out) {
-        out.varint(profile.id())
-                .varint(profile.splitAt())
-                .varint(profile.size())
-                .varint(profile.linkedPairs());
+        out.varint(profile.id()).varint(profile.size()).varint(profile.linkedPairs());
         out.varint((long) COUNTS_PER_KIND * Kind.values().length);
         for (Kind kind : Kind.values()) {
             out.varint(profile.count(kind)).varint(profile.countHashes(kind)).varint(profile.countVendors(kind));
@@ -82,12 +78,11 @@ public record ProfileTally(
         out.list(
                 ends,
                 (end, to) -> Member.in(profile, end)
-                        .writeTo(to.raw(profile.members().get(end).packed())));
+                        .writeTo(to.raw(profile.members().get(end).packed()).varint(profile.splitAt(end))));
     }
 
     private static ProfileTally read(ByteReader in, List<String> types) {
         ProfileTally tally = new ProfileTally(
-                in.varint(),
                 in.varint(),
                 in.smallVarint(),
                 in.smallVarint(),
@@ -97,13 +92,17 @@ public record ProfileTally(
                 Member.read(in),
                 new HashMap<>());
         types.forEach(type -> tally.ownTypes.put(type, in.smallVarint()));
-        in.list(from -> new End(Identifier.read(from), Member.read(from)))
+        in.list(from -> new End(Identifier.read(from), from.varint(), Member.read(from)))
                 .forEach(end -> tally.ends.put(end.shown.canonical(), end));
         return tally;
     }
 
     public Identifier shown(Identifier canonical) {
         return Objects.requireNonNull(ends.get(canonical)).shown;
+    }
+
+    public long splitAt(Identifier canonical) {
+        return Objects.requireNonNull(ends.get(canonical)).splitAt;
     }
 
     public Party party(Identifier canonical) {

@@ -14,11 +14,10 @@ import io.idgraph.graph.table.Keys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** Finds, a bounded number at a time, the held pairs that a range of tasks calls for. A pair may come more than once. */
@@ -28,7 +27,6 @@ final class DuePairs {
 
     static final int PAIRS_PER_STEP = 2048;
 
-    private static final long ANY_SPLIT = 0;
     private static final long NO_SWEEP = Long.MAX_VALUE;
     private static final int TASKS_PER_STEP = 256;
     private static final int FIRST_PART_BYTES = 4 << 10;
@@ -41,14 +39,14 @@ final class DuePairs {
     private record Holder(HeldPartners partners, long splitFrom, long nextPage) {}
 
     /** A piece with too many such members for one reply. */
-    private record Rest(Identifier member, long fromAge) {}
+    private record Rest(Identifier member, long splitFrom, long fromAge) {}
 
     private record Version(long id, long version) {}
 
     private final long endTask;
     private final Deque<Holder> holders = new ArrayDeque<>();
     private final Deque<Rest> rests = new ArrayDeque<>();
-    private final Set<Version> piecesRead = new HashSet<>();
+    private final Map<Version, Long> piecesRead = new HashMap<>();
     private final Map<Identifier, Long> unlisted = new TreeMap<>();
     private long nextTask;
     private long sweepFrom = NO_SWEEP;
@@ -65,7 +63,7 @@ final class DuePairs {
 
     /**
      * Fills the map as the slices answer. Each pair, in its canonical spelling, comes with {@link #UNBLOCKED}, or else with
-     * the position from which one of its profiles must have been split for it to count.
+     * the position from which one of its ends must have been in a split for it to count.
      */
     void findSome(Rounds rounds, Map<Pair, Long> due) {
         rounds.whenAnswered(() -> readHolders(rounds, due));
@@ -74,7 +72,7 @@ final class DuePairs {
         }
         if (!rests.isEmpty()) {
             Rest rest = rests.remove();
-            findPieces(rounds, List.of(rest.member), rest.fromAge, LATER_PART_BYTES);
+            findPieces(rounds, Map.of(rest.member, rest.splitFrom), rest.fromAge, LATER_PART_BYTES);
         } else if (nextTask < endTask) {
             long first = nextTask;
             nextTask = Math.min(endTask, first + TASKS_PER_STEP);
@@ -92,7 +90,7 @@ final class DuePairs {
         tasks.stream()
                 .filter(task -> task.cause() == RepairTask.Cause.SWEEP)
                 .forEach(task -> sweepFrom = Math.min(sweepFrom, task.position()));
-        findPieces(rounds, membersOf(tasks, RepairTask.Cause.SPLIT), 0, FIRST_PART_BYTES);
+        findPieces(rounds, RepairTask.earliestSplits(tasks), 0, FIRST_PART_BYTES);
         Finder.findAll(
                 rounds,
                 () -> new Finder<>(rounds, ReadOp.Detail.HELD_PARTNERS, in -> in.list(HeldPartners::read)),
@@ -111,24 +109,32 @@ final class DuePairs {
                 .toList();
     }
 
-    private void findPieces(Rounds rounds, List<Identifier> members, long fromAge, int bytesMax) {
+    private void findPieces(Rounds rounds, Map<Identifier, Long> splits, long fromAge, int bytesMax) {
         byte[] question = HeldPartners.OfProfile.question(fromAge, bytesMax);
         Finder.findAll(
                 rounds,
                 () -> new Finder<>(rounds, ReadOp.Detail.HELD_PARTNERS_OF_ALL, question, HeldPartners.OfProfile::read),
-                members,
+                splits.keySet(),
                 found -> found.forEach((member, piece) -> {
+                    long splitFrom = Objects.requireNonNull(splits.get(member));
                     boolean isLarge = piece.nextAge() != HeldPartners.OfProfile.END
                             || piece.members().size() >= HOLDERS_REMEMBERED_FROM
                             || piece.members().stream().anyMatch(each -> each.pages() > 0);
-                    if (fromAge == 0 && isLarge && !piecesRead.add(new Version(piece.id(), piece.version()))) {
+                    if (fromAge == 0 && isLarge && !noteRead(new Version(piece.id(), piece.version()), splitFrom)) {
                         return;
                     }
-                    piece.members().forEach(partners -> add(partners, ANY_SPLIT));
+                    piece.members().forEach(partners -> add(partners, splitFrom));
                     if (piece.nextAge() != HeldPartners.OfProfile.END) {
-                        rests.add(new Rest(member, piece.nextAge()));
+                        rests.add(new Rest(member, splitFrom, piece.nextAge()));
                     }
                 }));
+    }
+
+    /** False if the piece has been read for a split that was no later. */
+    private boolean noteRead(Version piece, long splitFrom) {
+        boolean isNews = splitFrom < piecesRead.getOrDefault(piece, Long.MAX_VALUE);
+        piecesRead.merge(piece, splitFrom, Math::min);
+        return isNews;
     }
 
     private void add(HeldPartners partners, long splitFrom) {

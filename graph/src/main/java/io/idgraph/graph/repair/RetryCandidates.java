@@ -79,7 +79,8 @@ final class RetryCandidates {
         Trial trial = new Trial(limits, claim, inOrder ? a : b, inOrder ? b : a, ofA.id() != ofB.id());
         long splitFrom = Objects.requireNonNull(due.get(pair));
         if (splitFrom == DuePairs.UNBLOCKED
-                || (Math.max(ofA.splitAt(), ofB.splitAt()) >= splitFrom && trial.reasonToHold(false) == null)) {
+                || (Math.max(ofA.splitAt(pair.a()), ofB.splitAt(pair.b())) >= splitFrom
+                        && trial.reasonToHold(false) == null)) {
             taker.accept(new Retry(
                     shown,
                     claim.is(Claim.CUT),

@@ -258,6 +258,11 @@ final class Claims {
         } else if (change.from == null && change.to != null && after.get(Count.INTACT_SINCE) == 0) {
             after.set(Count.INTACT_SINCE, change.to.cutAt());
         }
+        if (after.get(Count.HELD) == 0) {
+            after.setSplitAt(0, 0);
+        } else if (before.held() == 0) {
+            after.setSplitAt(0, end.profile().splitAt());
+        }
         end.profile().holds().set(end.member, after.done());
         return page;
     }

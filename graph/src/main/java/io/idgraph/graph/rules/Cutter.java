@@ -44,7 +44,7 @@ final class Cutter {
         outcomes = decision.outcomes();
         steps = decision.steps();
         splitter = new Splitter(decision);
-        retries = new SplitRetries(home);
+        retries = new SplitRetries(decision, splitter);
     }
 
     void unlink(long ts) {
@@ -53,7 +53,7 @@ final class Cutter {
                 retract(workspace.end(i), workspace.end(j), ts);
             }
         }
-        splitter.splitAndSaveAll((piece, _) -> retries.queue(piece, home.position()));
+        retries.splitAndQueue();
         steps.once(() -> outcomes.addUnlink(splitter.endsAreTogether()));
     }
 
@@ -65,7 +65,7 @@ final class Cutter {
                 cutAllLinks(end);
             }
         });
-        splitter.splitAndSaveAll((piece, _) -> retries.queue(piece, home.position()));
+        retries.splitAndQueue();
         steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
@@ -78,7 +78,7 @@ final class Cutter {
             steps.repeat(
                     members.size(), n -> holdAsShared(end, neighbourOf(end, members.getInt(members.size() - 1 - n))));
         });
-        splitter.splitAndSaveAll(retries::passOnEarlierSplit);
+        retries.splitAndPassOn();
         steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
@@ -114,6 +114,7 @@ final class Cutter {
     }
 
     private void holdAsShared(End a, End b) {
+        retries.noteWaiting(a.draft());
         Claim linked = Objects.requireNonNull(claims.of(a, b));
         claims.hold(a, b, linked, linked.heldAs(HoldReason.SHARED, 0).with(LinkFlags.PROVISIONAL, false));
         removeEdge(a, b);

@@ -49,7 +49,7 @@ final class Remover {
         steps = decision.steps();
         work = decision.work();
         splitter = new Splitter(decision);
-        retries = new SplitRetries(home);
+        retries = new SplitRetries(decision, splitter);
         partnerRate = new PartnerRate(home);
     }
 
@@ -79,7 +79,7 @@ final class Remover {
 
     /** Adds the steps that split and save what is left of the event's profiles. */
     void saveAll() {
-        splitter.splitAndSaveAll(retries::passOnEarlierSplit);
+        retries.splitAndPassOn();
     }
 
     /** Adds the steps that remove all members, none of which has a held pair. Nothing is left whose edges would need mending. */
@@ -128,6 +128,7 @@ final class Remover {
 
     /** Adds the steps that remove a member which has no held pair. */
     void remove(End leaver) {
+        retries.noteWaiting(leaver.draft());
         profiles.willChange(leaver.draft());
         Edges edges = leaver.profile().edges();
         steps.repeat(edges.neighbours().degree(leaver.member), i -> {

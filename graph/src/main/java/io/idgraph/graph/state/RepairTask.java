@@ -3,6 +3,10 @@ package io.idgraph.graph.state;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +21,7 @@ public record RepairTask(Cause cause, @Nullable Identifier member, long position
         /** The member is contested, and has provisional links. */
         CONTEST,
         UNBLOCK,
-        /** The member's profile is a piece of a split. */
+        /** The member's profile has members that were in the split. */
         SPLIT,
         /** An earlier edition had no room to name the pieces of the splits since the position. */
         SWEEP,
@@ -33,6 +37,19 @@ public record RepairTask(Cause cause, @Nullable Identifier member, long position
 
     public void writeTo(ByteWriter out) {
         out.constant(cause).optional(member, Identifier::writeTo).varint(position);
+    }
+
+    /** For each member that these name for a split, in its canonical spelling, the lowest position. */
+    public static Map<Identifier, Long> earliestSplits(List<RepairTask> tasks) {
+        Map<Identifier, Long> splits = new LinkedHashMap<>();
+        tasks.forEach(task -> task.addSplitTo(splits));
+        return splits;
+    }
+
+    void addSplitTo(Map<Identifier, Long> splits) {
+        if (cause == Cause.SPLIT) {
+            splits.merge(Objects.requireNonNull(member).canonical(), position, Math::min);
+        }
     }
 
     int bytes() {

@@ -1,17 +1,27 @@
 package io.idgraph.graph.state;
 
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Profile;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Tasks of automatic repair, numbered from 0 in the order in which they came. */
 public final class TaskList {
+    private static final int BYTES_PER_INDEXED_SPLIT = 80;
+
     private final ArrayList<RepairTask> tasks = new ArrayList<>(0);
     private long done;
     private long earliest = Long.MAX_VALUE;
     private long bytes;
+    /** Built only when a piece loses a member or is parted while its task waits. */
+    private @Nullable Map<Identifier, Long> splits;
 
     TaskList() {}
 
@@ -34,6 +44,24 @@ public final class TaskList {
         tasks.add(task);
         earliest = Math.min(earliest, task.position());
         bytes += task.bytes();
+        if (splits != null) {
+            task.addSplitTo(splits);
+        }
+    }
+
+    /** The lowest position among the splits that name one of this profile's members, or {@link Long#MAX_VALUE}. */
+    public long earliestSplitOf(Profile profile) {
+        Map<Identifier, Long> named = splits == null ? RepairTask.earliestSplits(tasks) : splits;
+        splits = named;
+        IdentifierList members = profile.members();
+        IntStream candidates = named.size() < members.slots()
+                ? named.keySet().stream().mapToInt(members::indexOf)
+                : IntStream.range(0, members.slots());
+        return candidates
+                .filter(member -> member != IdentifierList.ABSENT && profile.has(member))
+                .mapToLong(member -> named.getOrDefault(members.get(member).canonical(), Long.MAX_VALUE))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** For members that have been removed. If one came back, its new pairs would be retried. */
@@ -43,6 +71,7 @@ public final class TaskList {
             if (such.test(task)) {
                 tasks.set(i, new RepairTask(RepairTask.Cause.WITHDRAWN, null, task.position()));
                 bytes += tasks.get(i).bytes() - task.bytes();
+                splits = null;
             }
         }
     }
@@ -58,7 +87,7 @@ public final class TaskList {
     }
 
     long bytes() {
-        return bytes;
+        return bytes + (splits == null ? 0 : (long) BYTES_PER_INDEXED_SPLIT * splits.size());
     }
 
     void dropBelow(long number) {
@@ -90,6 +119,7 @@ public final class TaskList {
         done = firstNumber;
         earliest = Long.MAX_VALUE;
         bytes = 0;
+        splits = null;
         staying.forEach(this::add);
     }
 }

@@ -18,7 +18,6 @@ import io.idgraph.graph.rules.LocalTenant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepairTest {
     private static final String KIOSK = "device:kiosk";
@@ -181,7 +180,6 @@ class RepairTest {
     }
 
     @Test
-    @ExpectedToFail(value = "every piece inherits the waiting split", withExceptions = AssertionError.class)
     void aRemovalRetriesNothingForAPieceThatWasInNoSplit() {
         int size = tenant.home.policy().maxProfileSize();
         tenant.home.changePolicy(LocalTenant.maxProfileSize(1));

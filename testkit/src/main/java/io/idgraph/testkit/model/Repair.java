@@ -54,15 +54,13 @@ final class Repair {
         Stream.of(lastUnblock, lastSplit).forEach(Map::clear);
     }
 
-    /** A piece may have merged since its split, and then the whole profile's pairs are looked at. */
+    /** Only the pair's own ends count, and not whom they have merged with since. */
     OptionalLong causeOf(Claim claim, Policy policy) {
         if (!claim.isHeld() || blocks.hasAnEndOf(claim)) {
             return OptionalLong.empty();
         }
         Stream<Long> unblocks = claim.ends().stream().map(lastUnblock::get);
-        Stream<Long> splits = couldLink(claim, policy)
-                ? claim.ends().stream().flatMap(end -> end.profile.all.stream()).map(lastSplit::get)
-                : Stream.empty();
+        Stream<Long> splits = couldLink(claim, policy) ? claim.ends().stream().map(lastSplit::get) : Stream.empty();
         return Stream.concat(unblocks, splits)
                 .filter(Objects::nonNull)
                 .mapToLong(Long::longValue)
