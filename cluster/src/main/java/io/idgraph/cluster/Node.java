@@ -79,7 +79,7 @@ public final class Node {
     private final ExportPins exports;
     private final Backups backups;
     private final Gateway gateway;
-    private final SweepPace sweeps;
+    private final Sequencers sequencers;
 
     /** Call it on the loop. The seeds map node IDs to peer addresses; a founder's are the three founders. */
     public Node(Platform platform, NodeInfo self, Map<String, String> seeds, NodeSettings settings) throws IOException {
@@ -124,7 +124,7 @@ public final class Node {
                 epochCounts);
         new Drafting(homes).serve(calls);
         new Delivery(homes).serve(calls);
-        var sequencers = new Sequencers(homes);
+        sequencers = new Sequencers(homes);
 
         var homeWrites = new HomeWrites(control.directory(), shards, sequencers);
         homeWrites.serve(calls);
@@ -135,7 +135,7 @@ public final class Node {
 
         new SnapshotUploads(homes, shards, sequencers, archives, self.id()).serve(calls);
         new SnapshotLoads(homes, shards, archives).serve(calls);
-        sweeps = sequencers.sweeps();
+        
         new FloorReads(shards).serve(calls);
         new HistoryReads(shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
@@ -238,8 +238,12 @@ public final class Node {
     }
 
     public SweepPace sweeps() {
-        return sweeps;
-    }
+        return sequencers.sweeps();
+}
+
+int sequencerCount() {
+return sequencers.count();
+}
 
     public long lookupsWaited() {
         return gateway.lookupsWaited();

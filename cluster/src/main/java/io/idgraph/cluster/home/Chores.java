@@ -1,5 +1,9 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.control.api.TenantEntry;
+import java.util.List;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.EpochSender;
 import io.idgraph.cluster.epoch.LeaderContext;
@@ -54,7 +58,20 @@ final class Chores {
         relocator = new Relocator(context, shard, tenant, sender, sequencer::advance);
     }
 
-    /** Whether it can do without ticks. */
+    /** Whether there can be none until a request comes, or the directory's wish changes. */
+static boolean noneAhead(HomeReplica home, TenantEntry wish, int shard) {
+Policy policy = home.rules().policy();
+return home.isWhole()
+&& wish.wantedHome() == shard
+&& wish.wantedShards().equals(List.of(shard))
+&& policy.partitions() == 1
+&& policy.edition() == Edition.CURRENT
+&& (policy.expireAfterDays().isEmpty() || home.rules().counts().identifiers() == 0)
+&& !home.hasChores()
+&& !Concealer.isBehind(home);
+}
+
+/** Whether it can do without ticks. */
     boolean isCalm() {
         return relocator.isWantedHere() && !sweeper.isUnderWay();
     }

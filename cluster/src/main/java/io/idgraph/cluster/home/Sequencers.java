@@ -23,7 +23,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Sequencer} for each tenant whose home this node leads. None outlives the term it began in. */
+/** The {@link Sequencer}s of the tenants whose homes this node leads. None outlives the term it began in. */
 public final class Sequencers {
     private static final long TICK_MILLIS = 200;
 
@@ -35,6 +35,11 @@ public final class Sequencers {
 
     private static final int VISITS_PER_TASK = 32;
 
+/** Beyond so many on a shard, a tenant has one only while it is in use. Its first write then takes a second trip. */
+private static final int IDLE_KEPT = 1_024;
+
+private static final long IDLE_MILLIS = 30_000;
+
     private final LeaderContext context;
     private final WriteQueue.NodeBudget budget = new WriteQueue.NodeBudget();
     private final SortedMap<Integer, Term> terms = new TreeMap<>();
@@ -44,6 +49,7 @@ public final class Sequencers {
         this.context = context;
         sweepPace = new SweepPace(context.loop());
         context.loop().every(TICK_MILLIS, () -> terms.values().forEach(this::tick));
+context.loop().every(IDLE_MILLIS, () -> terms.values().forEach(this::dropIdle));
     }
 
     public SweepPace sweeps() {
@@ -83,9 +89,14 @@ public final class Sequencers {
             throw ServiceException.tryOtherNode();
         }
         Term term = termOf(shard);
-        return term.sequencers.computeIfAbsent(
-                tenant.ref().id(),
-                (int id) -> new Sequencer(context, shard, tenant, budget, sweepPace, () -> term.due.add(id)));
+        Sequencer sequencer = term.sequencers.computeIfAbsent(tenant.ref().id(),
+(int id) -> new Sequencer(context, shard, tenant, budget, sweepPace, () -> term.due.add(id)));
+sequencer.wasUsed = true;
+return sequencer;
+}
+
+public int count() {
+return terms.values().stream().mapToInt(term -> term.sequencers.size()).sum();
     }
 
     /** By tenant. One that is new here may have none yet. */
@@ -125,7 +136,32 @@ public final class Sequencers {
         }
     }
 
-    /** Stops if the term ends. */
+    private void dropIdle(Term term) {
+if (term.sequencers.size() > IDLE_KEPT) {
+inTasks(term, term.sequencers.keySet().toIntArray(), 0, id -> dropIfIdle(term, id), () -> {});
+}
+}
+
+private void dropIfIdle(Term term, int id) {
+Sequencer sequencer = term.sequencers.get(id);
+TenantReplica tenant = term.shard.tenant(id);
+if (sequencer == null || tenant == null) {
+return;
+}
+if (!sequencer.wasUsed && sequencer.isIdle() && term.sequencers.size() > IDLE_KEPT && isAtRest(term, tenant)) {
+term.sequencers.remove(id);
+sequencer.close();
+}
+sequencer.wasUsed = false;
+}
+
+private boolean isAtRest(Term term, TenantReplica tenant) {
+HomeReplica home = tenant.ownership().active();
+TenantEntry wish = context.directory().cachedTenant(tenant.ref().id());
+return home != null && wish != null && Chores.noneAhead(home, wish, term.shard.id());
+}
+
+/** Stops if the term ends. */
     private void inTasks(Term term, int[] ids, int from, IntConsumer action, Runnable then) {
         context.loop().execute(() -> {
             int to = Math.min(ids.length, from + VISITS_PER_TASK);
@@ -145,8 +181,10 @@ public final class Sequencers {
         TenantReplica tenant = term.shard.tenantInAnyState(id);
         Sequencer known = term.sequencers.get(id);
         if (tenant == null || tenant.takeNews() == TenantReplica.News.OTHER || known == null || known.hasChores()) {
-            term.due.add(id);
-        }
+term.due.add(id);
+} else {
+known.wasUsed = true;
+}
     }
 
     private void visit(Term term, int id) {
@@ -189,7 +227,7 @@ public final class Sequencers {
             return true;
         }
         TenantEntry entry = context.directory().cachedTenant(tenant.ref().id());
-        return entry != null && !entry.isStandIn();
+        return entry != null && !entry.isStandIn() && (term.sequencers.size() < IDLE_KEPT || !isAtRest(term, tenant));
     }
 
     /** The gateway of a PUT does this too, but it may die once the policy is saved. A stand-in has asked for its own. */

@@ -28,7 +28,7 @@ public final class RequestLedger<R> {
     private final Function<ByteReader, R> readResult;
 
     /** The one that wrote last comes last. */
-    private final SequencedMap<Long, Life> lives = new LinkedHashMap<>();
+    private final SequencedMap<Long, Life> lives = new LinkedHashMap<>(2);
 
     private long firstKeySaved;
 

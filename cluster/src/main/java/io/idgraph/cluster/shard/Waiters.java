@@ -13,7 +13,9 @@ import java.util.function.BooleanSupplier;
 /** Calls that wait for a replica to get further. A future completes while its condition still holds. */
 final class Waiters {
     private final Loop loop;
-    private final Set<Waiter> waiting = new LinkedHashSet<>();
+    
+/** An idle tenant has no set of its own. */
+private Set<Waiter> waiting = Set.of();
 
     /** Asked after every batch, and two cache misses away in the set. */
     private boolean isEmpty = true;
@@ -28,13 +30,15 @@ final class Waiters {
             return CompletableFuture.completedFuture(true);
         }
         var waiter = new Waiter(condition, new CompletableFuture<>());
-        waiting.add(waiter);
+        waiting = isEmpty ? new LinkedHashSet<>() : waiting;
+waiting.add(waiter);
         isEmpty = false;
         Loop.Timer timeout = loop.schedule(timeoutMillis, () -> waiter.met().complete(false));
         Futures.whenDone(waiter.met(), (_, _) -> {
             timeout.cancel();
             waiting.remove(waiter);
             isEmpty = waiting.isEmpty();
+waiting = isEmpty ? Set.of() : waiting;
         });
         return waiter.met();
     }

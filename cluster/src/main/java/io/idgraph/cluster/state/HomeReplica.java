@@ -1,5 +1,6 @@
 package io.idgraph.cluster.state;
 
+import java.util.Collections;
 import io.idgraph.cluster.history.ChainLink;
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.transfer.Snapshots;
@@ -55,7 +56,7 @@ public final class HomeReplica {
         this.shard = shard;
         this.rules = rules;
         this.receipts = receipts;
-        this.view = new View(0, 0, 0, Placement.single(shard), new TreeMap<>());
+        this.view = new View(0, 0, 0, Placement.single(shard), Collections.emptySortedMap());
     }
 
     /** A home that is made after a loss may be that of a lost tenant, so it too begins with a leap. */

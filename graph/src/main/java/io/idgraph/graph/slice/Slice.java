@@ -38,15 +38,15 @@ public class Slice implements AutoCloseable {
     private final Keys keys;
     private final Memory memory;
     private final RecordTable profiles;
-    private final RecordTable ids;
-    private final LongArrayList candidates = new LongArrayList(2);
+    
+    private final LongArrayList candidates = new LongArrayList(0);
 
     public Slice(Keys keys, Memory memory) {
         this.keys = keys;
         this.memory = memory;
         store = new Store(keys, memory);
         profiles = store.profiles();
-        ids = (RecordTable) store.records(Table.IDS);
+        
     }
 
     /** A giant is too large to decode for each read, so here it is live, and counted so, from the moment it comes. */
@@ -220,7 +220,7 @@ public class Slice implements AutoCloseable {
 
     /** The same for the lookup table. */
     public long stampLookupTable() {
-        return store.lookupTableLock.stamp();
+        return store.stampLookupTable();
     }
 
     /** What the lookup table has lost since the last call, or null if that is not known. */
@@ -317,7 +317,7 @@ public class Slice implements AutoCloseable {
 
     /** Loads the objects that a repeat goes through. See {@link Prefetch}. */
     public final long prefetch(int depth) {
-        return depth == 0 ? Prefetch.of(store) + Prefetch.of(ids) : store.prefetch() + profiles.prefetch(0);
+        return depth == 0 ? Prefetch.of(store) + Prefetch.of(candidates) : store.prefetch() + profiles.prefetch(0);
     }
 
     /** The same for any other link. */
@@ -325,8 +325,7 @@ public class Slice implements AutoCloseable {
         return keys.prefetch()
                 + store.index.size()
                 + profiles.prefetch(1)
-                + ids.prefetch(0)
-                + Prefetch.of(store.records(Table.IDS));
+                + ((RecordTable) store.records(Table.IDS)).prefetch(0);
     }
 
     /** Writes the mutations that would restore what a table has under this key. */

@@ -41,9 +41,10 @@ final class Store {
     private WriteWatcher[] watchers = NO_WATCHERS;
 
     private final Keys keys;
-    private final long[] keysToTouch = new long[Prefetch.KEYS_MAX];
+    private final Memory memory;
+private final long[] keysToTouch;
     private final Records[] records = new Records[Table.values().length - 1];
-    private final LongArrayList handles = new LongArrayList(2);
+    private final LongArrayList handles = new LongArrayList(0);
     private final ByteWriter bucket = new ByteWriter(0);
     private ByteWriter record = new ByteWriter(0);
 
@@ -54,11 +55,13 @@ final class Store {
 
     Store(Keys keys, Memory memory) {
         this.keys = keys;
+this.memory = memory;
+keysToTouch = memory.keysToTouch;
         index = new SlotTable(memory, profilesLock);
         Arrays.setAll(records, i -> switch (Table.values()[i + 1]) {
             case PROFILES -> new RecordTable(memory, profilesLock);
-            case LOOKUP -> new PagedTable(memory, lookupTableLock);
-            default -> new RecordTable(memory);
+            case LOOKUP -> memory.noPages;
+            default -> memory.noRecords;
         });
     }
 
@@ -66,9 +69,26 @@ final class Store {
         return (RecordTable) records(Table.PROFILES);
     }
 
-    Records records(Table table) {
+    /** Only for reading. */
+Records records(Table table) {
         return records[table.ordinal() - 1];
     }
+
+/** A table is made at its first write, since most tenants use few of them. */
+private Records writable(Table table) {
+if (records(table).equals(memory.noRecords)) {
+records[table.ordinal() - 1] = new RecordTable(memory);
+} else if (records(table).equals(memory.noPages)) {
+records[table.ordinal() - 1] = new PagedTable(memory, lookupTableLock);
+}
+return records(table);
+}
+
+/** Other threads check the stamp against the table's own lock, so it must exist. */
+long stampLookupTable() {
+writable(Table.LOOKUP);
+return lookupTableLock.stamp();
+}
 
     long size(Table table) {
         return table == Table.INDEX ? index.size() : records(table).size();
@@ -121,7 +141,7 @@ final class Store {
         if (table == Table.INDEX) {
             index.expect(from, to, count);
         } else {
-            records(table).expect(from, to, count);
+            writable(table).expect(from, to, count);
         }
     }
 
@@ -147,13 +167,13 @@ final class Store {
         if (keepsBigProfilesLive && table == Table.PROFILES && !PackedProfile.isPacked(source, offset)) {
             profiles().put(key, Profile.read(keys, new ByteReader(source, offset, length)));
         } else {
-            records(table).put(key, source, offset, length);
+            writable(table).put(key, source, offset, length);
         }
     }
 
     void delete(Table table, long key) {
         beforeWrite(table, key);
-        records(table).delete(key);
+        writable(table).delete(key);
     }
 
     void setEntry(Table table, long key, ByteReader name, @Nullable ByteReader value) {

@@ -27,26 +27,31 @@ public final class Blocklist {
     private static final int DATED = 2;
     private static final int MAY_BE_A_CUSTOMERS = 4;
 
-    private final IdentifierList identifiers;
-    /** Of entries that are spelt as hashes. Respelling one in place would move all the later ones. */
-    private final IdentifierList addresses;
-    /** For each entry, the position at which its last block began. 0 under earlier editions of the rules. */
-    private final LongArrayList blockPositions = new LongArrayList(0);
-    /** For each entry, the highest time that a block has had since then, or 0. */
-    private final LongArrayList blockTimes = new LongArrayList(0);
+    // Every list shares these until its first entry, since most tenants never have one.
+private static final IdentifierList NO_IDENTIFIERS = new IdentifierList(new Keys(0), 0, 0);
+private static final LongArrayList NO_NUMBERS = new LongArrayList(0);
+private static final BitSet NO_BITS = new BitSet(0);
 
-    private final BitSet blocked = new BitSet(0);
-    private final BitSet everUnblocked = new BitSet(0);
-    private final BitSet suspected = new BitSet(0);
-    private final BitSet mayBeACustomers = new BitSet(0);
+private final Keys keys;
+private IdentifierList identifiers = NO_IDENTIFIERS;
+    /** Of entries that are spelt as hashes. Respelling one in place would move all the later ones. */
+    private IdentifierList addresses = NO_IDENTIFIERS;
+    /** For each entry, the position at which its last block began. 0 under earlier editions of the rules. */
+    private LongArrayList blockPositions = NO_NUMBERS;
+    /** For each entry, the highest time that a block has had since then, or 0. */
+    private LongArrayList blockTimes = NO_NUMBERS;
+
+    private BitSet blocked = NO_BITS;
+    private BitSet everUnblocked = NO_BITS;
+    private BitSet suspected = NO_BITS;
+    private BitSet mayBeACustomers = NO_BITS;
 
     /** Asked for every new identifier, and a cache miss away in the list. */
     private boolean isEmpty = true;
 
     Blocklist(Keys keys) {
-        identifiers = new IdentifierList(keys, 0, 0);
-        addresses = new IdentifierList(keys, 0, 0);
-    }
+this.keys = keys;
+}
 
     public boolean isBlocked(Identifier identifier) {
         return isBlocked(identifier.packed(), 0, identifier.packed().length);
@@ -259,7 +264,17 @@ public final class Blocklist {
     }
 
     private int add(Identifier identifier) {
-        blockPositions.add(0);
+        if (isEmpty) {
+identifiers = new IdentifierList(keys, 0, 0);
+addresses = new IdentifierList(keys, 0, 0);
+blockPositions = new LongArrayList(0);
+blockTimes = new LongArrayList(0);
+blocked = new BitSet(0);
+everUnblocked = new BitSet(0);
+suspected = new BitSet(0);
+mayBeACustomers = new BitSet(0);
+}
+blockPositions.add(0);
         blockTimes.add(0);
         isEmpty = false;
         return identifiers.add(identifier.packed(), 0, identifier.packed().length);

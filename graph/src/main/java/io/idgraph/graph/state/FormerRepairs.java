@@ -51,10 +51,12 @@ public final class FormerRepairs {
     private static final int SPLITS_IN_A_ROW = 64;
     private static final long NO_SWEEP = 0;
 
-    private final ArrayDeque<Piece> pieces = new ArrayDeque<>(0);
+    private static final Sweep NEVER_SWEPT = new Sweep(0, 0, 0, Keys.END);
+
+private final ArrayDeque<Piece> pieces = new ArrayDeque<>(0);
     private int nameBytes;
     private long piecesDone;
-    private Sweep sweep = new Sweep(0, 0, 0, Keys.END);
+    private Sweep sweep = NEVER_SWEPT;
     private long nextSweepFrom = NO_SWEEP;
     private long nextSweepTo;
 
@@ -139,7 +141,8 @@ public final class FormerRepairs {
         pieces.addAll(in.list(Piece::read));
         nameBytes =
                 pieces.stream().mapToInt(piece -> piece.member.packed().length).sum();
-        sweep = Sweep.read(in);
+        Sweep stored = Sweep.read(in);
+sweep = stored.equals(NEVER_SWEPT) ? NEVER_SWEPT : stored;
     }
 
     /**

@@ -27,16 +27,19 @@ public final class TopList {
     private static final int KEPT = 64;
     private static final int SHOWN = 20;
     private static final int LOWEST_COUNT = 2;
+private static final long[] NO_LONGS = {};
+private static final int[] NO_INTS = {};
+private static final byte[] NO_BYTES = {};
 
     // Highest count first; of equal counts, the one that got there first. As objects, a search would miss the cache for
     // each.
-    private long[] keys = {};
-    private long[] counts = {};
-    private int[] offsets = {};
+    private long[] keys = NO_LONGS;
+    private long[] counts = NO_LONGS;
+    private int[] offsets = NO_INTS;
     private int size;
 
     /** End to end, among some that are no longer listed. As objects they would outlive young collections, and then die. */
-    private byte[] identifiers = {};
+    private byte[] identifiers = NO_BYTES;
 
     private int identifierBytes;
 

@@ -1,5 +1,6 @@
 package io.idgraph.graph.table;
 
+import org.jspecify.annotations.Nullable;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hasher64;
@@ -26,9 +27,12 @@ public final class Keys {
     private final long seed;
     private final int identifierBits;
     private final Hasher64 shortHash;
-    private final Hasher128 longHash;
+    
     private final long profileSalt;
     private final long idSalt;
+
+/** Made at its first use, since it takes 500 bytes. */
+private volatile @Nullable Hasher128 longHash;
 
     public Keys(long seed) {
         this(seed, BITS);
@@ -38,7 +42,7 @@ public final class Keys {
         this.seed = seed;
         this.identifierBits = identifierBits;
         shortHash = Hashing.komihash5_0(seed);
-        longHash = Hashing.xxh3_128(seed);
+        
         profileSalt = shortHash.hashLongToLong(1);
         idSalt = shortHash.hashLongToLong(2);
     }
@@ -102,7 +106,12 @@ public final class Keys {
     }
 
     public OpHash op(byte[] bytes, int offset, int length) {
-        HashValue128 hash = longHash.hashBytesTo128Bits(bytes, offset, length);
+        Hasher128 hasher = longHash;
+if (hasher == null) {
+hasher = Hashing.xxh3_128(seed);
+longHash = hasher;
+}
+HashValue128 hash = hasher.hashBytesTo128Bits(bytes, offset, length);
         return new OpHash(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
     }
 

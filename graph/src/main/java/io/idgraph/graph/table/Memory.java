@@ -27,7 +27,15 @@ public final class Memory {
     /** For the tables that no other thread reads. */
     final SequenceLock unshared = new SequenceLock();
 
-    private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
+    /** These two stand for every table that has yet to be written, and so are only read. */
+public final RecordTable noRecords = new RecordTable(this);
+
+public final PagedTable noPages = new PagedTable(this, unshared);
+
+/** Room for the keys of one call of {@link Records#touch}. */
+public final long[] keysToTouch = new long[Prefetch.KEYS_MAX];
+
+private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
     private final Hints hints = new Hints(this);
     private final long spareBelowBytes;
     private final FreshPages fresh;
