@@ -135,7 +135,7 @@ public final class Node {
 
         new SnapshotUploads(homes, shards, sequencers, archives, self.id()).serve(calls);
         new SnapshotLoads(homes, shards, archives).serve(calls);
-        
+
         new FloorReads(shards).serve(calls);
         new HistoryReads(shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
@@ -239,11 +239,11 @@ public final class Node {
 
     public SweepPace sweeps() {
         return sequencers.sweeps();
-}
+    }
 
-int sequencerCount() {
-return sequencers.count();
-}
+    int sequencerCount() {
+        return sequencers.count();
+    }
 
     public long lookupsWaited() {
         return gateway.lookupsWaited();

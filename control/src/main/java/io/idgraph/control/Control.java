@@ -240,6 +240,7 @@ public final class Control {
                 CompletableFuture.completedFuture(
                         clock.reading(new ByteWriter().varint(copy.catalog().version())));
             case FETCH -> CompletableFuture.completedFuture(Update.write(copy.catalog(), knownVersion));
+            case PIECE -> CompletableFuture.completedFuture(link.piece(knownVersion, in));
             case CATCH_UP ->
                 link.catchUpWith(from, knownVersion).thenApply(_ -> Update.write(copy.catalog(), knownVersion));
             case DROP_KEY ->

@@ -12,8 +12,9 @@ public record Upgrades(long firstEditionUntil, long thirdEditionUntil) {
     public static final Upgrades PENDING = new Upgrades(Long.MAX_VALUE, Long.MAX_VALUE);
 
     public static Upgrades of(Policy policy) {
-        var upgrades = new Upgrades(policy.edition() == Edition.FIRST ? Long.MAX_VALUE : policy.upgradedAt(),
-policy.edition() == Edition.CURRENT ? policy.editionSince() : Long.MAX_VALUE);
-return upgrades.equals(NONE) ? NONE : upgrades;
+        var upgrades = new Upgrades(
+                policy.edition() == Edition.FIRST ? Long.MAX_VALUE : policy.upgradedAt(),
+                policy.edition() == Edition.CURRENT ? policy.editionSince() : Long.MAX_VALUE);
+        return upgrades.equals(NONE) ? NONE : upgrades;
     }
 }

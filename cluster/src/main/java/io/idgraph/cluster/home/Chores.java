@@ -1,9 +1,5 @@
 package io.idgraph.cluster.home;
 
-import io.idgraph.graph.policy.Policy;
-import io.idgraph.control.api.TenantEntry;
-import java.util.List;
-import io.idgraph.graph.policy.Edition;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.EpochSender;
 import io.idgraph.cluster.epoch.LeaderContext;
@@ -11,8 +7,12 @@ import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** All that a home's leader does for a tenant beside ordering its writes. The {@link Sequencer} makes the pauses for it. */
@@ -59,19 +59,19 @@ final class Chores {
     }
 
     /** Whether there can be none until a request comes, or the directory's wish changes. */
-static boolean noneAhead(HomeReplica home, TenantEntry wish, int shard) {
-Policy policy = home.rules().policy();
-return home.isWhole()
-&& wish.wantedHome() == shard
-&& wish.wantedShards().equals(List.of(shard))
-&& policy.partitions() == 1
-&& policy.edition() == Edition.CURRENT
-&& (policy.expireAfterDays().isEmpty() || home.rules().counts().identifiers() == 0)
-&& !home.hasChores()
-&& !Concealer.isBehind(home);
-}
+    static boolean noneAhead(HomeReplica home, TenantEntry wish, int shard) {
+        Policy policy = home.rules().policy();
+        return home.isWhole()
+                && wish.wantedHome() == shard
+                && wish.wantedShards().equals(List.of(shard))
+                && policy.partitions() == 1
+                && policy.edition() == Edition.CURRENT
+                && (policy.expireAfterDays().isEmpty() || home.rules().counts().identifiers() == 0)
+                && !home.hasChores()
+                && !Concealer.isBehind(home);
+    }
 
-/** Whether it can do without ticks. */
+    /** Whether it can do without ticks. */
     boolean isCalm() {
         return relocator.isWantedHere() && !sweeper.isUnderWay();
     }

@@ -62,8 +62,8 @@ public final class Sequencer {
     private int bytesInFlight;
     private int eagerTicks;
 
-/** Since {@link Sequencers} last looked for idle ones. */
-boolean wasUsed = true;
+    /** Since {@link Sequencers} last looked for idle ones. */
+    boolean wasUsed = true;
 
     /** The tenant's spelling while it is whole and nothing waits, so that a batch may go straight to the log. */
     private @Nullable String openForSpelling;
@@ -200,11 +200,11 @@ boolean wasUsed = true;
     }
 
     /** Whether closing it would turn nothing away. */
-boolean isIdle() {
-return isCalm() && state == SequencerState.OPEN && !writesUnderWay();
-}
+    boolean isIdle() {
+        return isCalm() && state == SequencerState.OPEN && !writesUnderWay();
+    }
 
-/** Whether events have left work that a tick would take up. */
+    /** Whether events have left work that a tick would take up. */
     boolean hasChores() {
         HomeReplica home = tenant.ownership().active();
         return home == null || chores.areWaiting(home);

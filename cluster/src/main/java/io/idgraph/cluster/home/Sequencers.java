@@ -35,10 +35,10 @@ public final class Sequencers {
 
     private static final int VISITS_PER_TASK = 32;
 
-/** Beyond so many on a shard, a tenant has one only while it is in use. Its first write then takes a second trip. */
-private static final int IDLE_KEPT = 1_024;
+    /** Beyond so many on a shard, a tenant has one only while it is in use. Its first write then takes a second trip. */
+    private static final int IDLE_KEPT = 1_024;
 
-private static final long IDLE_MILLIS = 30_000;
+    private static final long IDLE_MILLIS = 30_000;
 
     private final LeaderContext context;
     private final WriteQueue.NodeBudget budget = new WriteQueue.NodeBudget();
@@ -49,7 +49,7 @@ private static final long IDLE_MILLIS = 30_000;
         this.context = context;
         sweepPace = new SweepPace(context.loop());
         context.loop().every(TICK_MILLIS, () -> terms.values().forEach(this::tick));
-context.loop().every(IDLE_MILLIS, () -> terms.values().forEach(this::dropIdle));
+        context.loop().every(IDLE_MILLIS, () -> terms.values().forEach(this::dropIdle));
     }
 
     public SweepPace sweeps() {
@@ -89,14 +89,15 @@ context.loop().every(IDLE_MILLIS, () -> terms.values().forEach(this::dropIdle));
             throw ServiceException.tryOtherNode();
         }
         Term term = termOf(shard);
-        Sequencer sequencer = term.sequencers.computeIfAbsent(tenant.ref().id(),
-(int id) -> new Sequencer(context, shard, tenant, budget, sweepPace, () -> term.due.add(id)));
-sequencer.wasUsed = true;
-return sequencer;
-}
+        Sequencer sequencer = term.sequencers.computeIfAbsent(
+                tenant.ref().id(),
+                (int id) -> new Sequencer(context, shard, tenant, budget, sweepPace, () -> term.due.add(id)));
+        sequencer.wasUsed = true;
+        return sequencer;
+    }
 
-public int count() {
-return terms.values().stream().mapToInt(term -> term.sequencers.size()).sum();
+    public int count() {
+        return terms.values().stream().mapToInt(term -> term.sequencers.size()).sum();
     }
 
     /** By tenant. One that is new here may have none yet. */
@@ -137,31 +138,31 @@ return terms.values().stream().mapToInt(term -> term.sequencers.size()).sum();
     }
 
     private void dropIdle(Term term) {
-if (term.sequencers.size() > IDLE_KEPT) {
-inTasks(term, term.sequencers.keySet().toIntArray(), 0, id -> dropIfIdle(term, id), () -> {});
-}
-}
+        if (term.sequencers.size() > IDLE_KEPT) {
+            inTasks(term, term.sequencers.keySet().toIntArray(), 0, id -> dropIfIdle(term, id), () -> {});
+        }
+    }
 
-private void dropIfIdle(Term term, int id) {
-Sequencer sequencer = term.sequencers.get(id);
-TenantReplica tenant = term.shard.tenant(id);
-if (sequencer == null || tenant == null) {
-return;
-}
-if (!sequencer.wasUsed && sequencer.isIdle() && term.sequencers.size() > IDLE_KEPT && isAtRest(term, tenant)) {
-term.sequencers.remove(id);
-sequencer.close();
-}
-sequencer.wasUsed = false;
-}
+    private void dropIfIdle(Term term, int id) {
+        Sequencer sequencer = term.sequencers.get(id);
+        TenantReplica tenant = term.shard.tenant(id);
+        if (sequencer == null || tenant == null) {
+            return;
+        }
+        if (!sequencer.wasUsed && sequencer.isIdle() && term.sequencers.size() > IDLE_KEPT && isAtRest(term, tenant)) {
+            term.sequencers.remove(id);
+            sequencer.close();
+        }
+        sequencer.wasUsed = false;
+    }
 
-private boolean isAtRest(Term term, TenantReplica tenant) {
-HomeReplica home = tenant.ownership().active();
-TenantEntry wish = context.directory().cachedTenant(tenant.ref().id());
-return home != null && wish != null && Chores.noneAhead(home, wish, term.shard.id());
-}
+    private boolean isAtRest(Term term, TenantReplica tenant) {
+        HomeReplica home = tenant.ownership().active();
+        TenantEntry wish = context.directory().cachedTenant(tenant.ref().id());
+        return home != null && wish != null && Chores.noneAhead(home, wish, term.shard.id());
+    }
 
-/** Stops if the term ends. */
+    /** Stops if the term ends. */
     private void inTasks(Term term, int[] ids, int from, IntConsumer action, Runnable then) {
         context.loop().execute(() -> {
             int to = Math.min(ids.length, from + VISITS_PER_TASK);
@@ -181,10 +182,10 @@ return home != null && wish != null && Chores.noneAhead(home, wish, term.shard.i
         TenantReplica tenant = term.shard.tenantInAnyState(id);
         Sequencer known = term.sequencers.get(id);
         if (tenant == null || tenant.takeNews() == TenantReplica.News.OTHER || known == null || known.hasChores()) {
-term.due.add(id);
-} else {
-known.wasUsed = true;
-}
+            term.due.add(id);
+        } else {
+            known.wasUsed = true;
+        }
     }
 
     private void visit(Term term, int id) {

@@ -13,9 +13,9 @@ import java.util.function.BooleanSupplier;
 /** Calls that wait for a replica to get further. A future completes while its condition still holds. */
 final class Waiters {
     private final Loop loop;
-    
-/** An idle tenant has no set of its own. */
-private Set<Waiter> waiting = Set.of();
+
+    /** An idle tenant has no set of its own. */
+    private Set<Waiter> waiting = Set.of();
 
     /** Asked after every batch, and two cache misses away in the set. */
     private boolean isEmpty = true;
@@ -31,14 +31,14 @@ private Set<Waiter> waiting = Set.of();
         }
         var waiter = new Waiter(condition, new CompletableFuture<>());
         waiting = isEmpty ? new LinkedHashSet<>() : waiting;
-waiting.add(waiter);
+        waiting.add(waiter);
         isEmpty = false;
         Loop.Timer timeout = loop.schedule(timeoutMillis, () -> waiter.met().complete(false));
         Futures.whenDone(waiter.met(), (_, _) -> {
             timeout.cancel();
             waiting.remove(waiter);
             isEmpty = waiting.isEmpty();
-waiting = isEmpty ? Set.of() : waiting;
+            waiting = isEmpty ? Set.of() : waiting;
         });
         return waiter.met();
     }

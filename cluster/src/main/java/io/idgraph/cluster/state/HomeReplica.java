@@ -1,6 +1,5 @@
 package io.idgraph.cluster.state;
 
-import java.util.Collections;
 import io.idgraph.cluster.history.ChainLink;
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.transfer.Snapshots;
@@ -17,6 +16,7 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package io.idgraph.cluster.state;
 
-import java.util.Collections;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,12 @@ public record View(
         for (int shards = in.count(); shards > 0; shards--) {
             sliceEpochs.put(in.smallVarint(), epoch - in.varint());
         }
-        return new View(position, epoch, placedEpoch, placement, sliceEpochs.isEmpty() ? Collections.emptySortedMap() : sliceEpochs);
+        return new View(
+                position,
+                epoch,
+                placedEpoch,
+                placement,
+                sliceEpochs.isEmpty() ? Collections.emptySortedMap() : sliceEpochs);
     }
 
     /** The epoch that a shard's slice must have applied before it may answer for this view. */

@@ -3,16 +3,9 @@ package io.idgraph.control.catalog;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.wire.ByteReader;
-import io.idgraph.wire.ByteWriter;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedMap;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The tenants' keys. Only {@link #find} may be called off the loop. */
@@ -20,37 +13,42 @@ public final class ApiKeys {
     public static final int PER_TENANT_MAX = 1_000;
     public static final int TOTAL_MAX = 400_000;
     static final int OLD_TOTAL_MAX = 100_000;
+
     private static final int REVOKED_KEPT = TOTAL_MAX;
 
-    private final Map<KeyHash, KeyEntry> byHash = new ConcurrentHashMap<>();
-    private final Map<String, List<KeyEntry>> byTenant = new TreeMap<>();
+    final PackedList<KeyEntry> live = new PackedList<>(KeyEntry::read, KeyEntry::writeTo);
 
     /** Keeps a key from coming back, by a late repeat of the request that created it, or with a restored catalog. */
-    private final SequencedMap<String, KeyHash> revokedById = new LinkedHashMap<>();
+    final PackedList<KeyHash> revoked = new PackedList<>(KeyHash::read, KeyHash::writeTo);
+
+    private final SlotIndex<KeyHash, KeyEntry> byHash = new SlotIndex<>(live, KeyEntry::hash);
+    private final SlotIndex<String, KeyEntry> byTenant = new SlotIndex<>(live, KeyEntry::tenant);
+    private final SlotIndex<String, KeyHash> revokedById = new SlotIndex<>(revoked, KeyHash::id);
 
     public @Nullable KeyEntry find(KeyHash hash) {
-        return byHash.get(hash);
+        return byHash.find(hash);
     }
 
     /** Oldest first. */
     public List<KeyEntry> of(String tenant) {
-        return List.copyOf(byTenant.getOrDefault(tenant, List.of()));
+        return byTenant.findAll(tenant);
     }
 
+    /** Oldest first. */
     public List<KeyEntry> all() {
-        return byTenant.values().stream().flatMap(List::stream).toList();
+        return live.stream().toList();
     }
 
     public @Nullable KeyHash findRevoked(String id) {
-        return revokedById.get(id);
+        return revokedById.find(id);
     }
 
     boolean isRevoked(KeyHash hash) {
-        return revokedById.containsKey(hash.id());
+        return !revoked.isEmpty() && findRevoked(hash.id()) != null;
     }
 
     public Collection<KeyHash> revoked() {
-        return Collections.unmodifiableCollection(revokedById.values());
+        return revoked;
     }
 
     void add(KeyEntry key) {
@@ -58,32 +56,44 @@ public final class ApiKeys {
     }
 
     void add(KeyEntry key, int totalMax) {
-        boolean hasRoom = byHash.size() < totalMax
-                && byTenant.getOrDefault(key.tenant(), List.of()).size() < PER_TENANT_MAX;
-        if (hasRoom && !isRevoked(key.hash()) && byHash.putIfAbsent(key.hash(), key) == null) {
-            byTenant.computeIfAbsent(key.tenant(), _ -> new ArrayList<>()).add(key);
+        boolean hasRoom = live.size() < totalMax && of(key.tenant()).size() < PER_TENANT_MAX;
+        if (hasRoom && !isRevoked(key.hash()) && find(key.hash()) == null) {
+            enter(key);
         }
     }
 
     /** Even a key that is unknown here, since another backup may have it. */
     void revoke(KeyHash hash) {
-        KeyEntry key = byHash.remove(hash);
+        KeyEntry key = find(hash);
         if (key != null) {
-            byTenant.getOrDefault(key.tenant(), new ArrayList<>()).remove(key);
+            int slot = byHash.slotOf(hash);
+            byHash.remove(hash, slot);
+            byTenant.remove(key.tenant(), slot);
+            live.removeAt(slot);
         }
-        revokedById.put(hash.id(), hash);
-        if (revokedById.size() > REVOKED_KEPT) {
-            revokedById.pollFirstEntry();
+        if (!isRevoked(hash)) {
+            enterRevoked(hash);
         }
     }
 
     void restore(ByteReader in, int format) {
-        in.list(format > 1 ? KeyEntry::read : KeyEntry::readUnnamed).forEach(this::add);
-        in.list(KeyHash::read).forEach(hash -> revokedById.put(hash.id(), hash));
+        in.list(format > 1 ? KeyEntry::read : KeyEntry::readUnnamed).forEach(this::enter);
+        in.list(KeyHash::read).forEach(this::enterRevoked);
     }
 
-    void writeTo(ByteWriter out) {
-        out.list(all(), KeyEntry::writeTo);
-        out.list(revoked(), KeyHash::writeTo);
+    private void enter(KeyEntry key) {
+        int slot = live.append(key);
+        byHash.add(key.hash(), slot);
+        byTenant.add(key.tenant(), slot);
+    }
+
+    private void enterRevoked(KeyHash hash) {
+        int slot = revoked.append(hash);
+        revokedById.add(hash.id(), slot);
+        int oldest = slot - REVOKED_KEPT;
+        if (oldest >= 0) {
+            revokedById.remove(Objects.requireNonNull(revoked.get(oldest)).id(), oldest);
+            revoked.removeAt(oldest);
+        }
     }
 }

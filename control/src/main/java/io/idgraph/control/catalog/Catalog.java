@@ -16,9 +16,9 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,9 +42,7 @@ public final class Catalog {
 
     private final NavigableMap<String, NodeEntry> nodes = new TreeMap<>();
     private final NavigableMap<Integer, ShardEntry> groups = new TreeMap<>();
-    private final NavigableMap<Integer, TenantRecord> tenants = new TreeMap<>();
-    private final Map<String, TenantRecord> tenantsByName = new ConcurrentHashMap<>();
-    private final Map<String, TenantRecord> standInsByName = new TreeMap<>();
+    private final TenantTable tenants = new TenantTable();
     private final ApiKeys keys = new ApiKeys();
     private final Cells cells = new Cells();
     private final LossRecords losses = new LossRecords();
@@ -69,7 +67,7 @@ public final class Catalog {
 
     // Remembered until the next change, since a thousand nodes may ask in between.
     private @Nullable List<ShardEntry> openShards;
-    private byte @Nullable [] encoded;
+    private @Nullable CatalogImage image;
 
     public static Catalog read(ByteReader in) {
         var catalog = new Catalog();
@@ -78,8 +76,7 @@ public final class Catalog {
         in.list(NodeEntry::read).forEach(node -> catalog.nodes.put(node.id(), node));
         in.list(catalog.storedFormat > 2 ? ShardEntry::read : ShardEntry::readWithoutGeneration)
                 .forEach(shard -> catalog.groups.put(shard.id(), shard));
-        in.list(TenantRecord::read).forEach(catalog::put);
-        catalog.keys.restore(in, catalog.storedFormat);
+        catalog.readPiece(in);
         if (catalog.storedFormat > 1) {
             catalog.cells.restore(in);
         }
@@ -102,8 +99,9 @@ public final class Catalog {
                 catalog.former.restore(in);
             }
         } else {
-            catalog.nextTenantId = catalog.idAfter(catalog.tenants);
-            catalog.nextShardId = catalog.idAfter(catalog.groups);
+            catalog.nextTenantId = catalog.idAfter(
+                    catalog.tenants().stream().map(tenant -> tenant.entry().id()));
+            catalog.nextShardId = catalog.idAfter(catalog.groups.keySet().stream());
         }
         if (catalog.storedFormat > 3) {
             catalog.losses.restore(in);
@@ -114,19 +112,27 @@ public final class Catalog {
         return catalog;
     }
 
-    public ByteWriter writeTo(ByteWriter out) {
-        if (encoded == null) {
-            encoded = encode(new ByteWriter()).toBytes();
-        }
-        return out.raw(encoded);
+    /** See {@link CatalogImage#writePiece}. */
+    public void readPiece(ByteReader in) {
+        in.list(TenantRecord::read).forEach(this::put);
+        keys.restore(in, storedFormat);
     }
 
-    private ByteWriter encode(ByteWriter out) {
-        out.u8(FORMAT).varint(version);
-        out.list(nodes.values(), NodeEntry::writeTo);
-        out.list(groups.values(), ShardEntry::writeTo);
-        out.list(tenants.values(), TenantRecord::writeTo);
-        keys.writeTo(out);
+    public ByteWriter writeTo(ByteWriter out) {
+        return image().writeTo(out);
+    }
+
+    public CatalogImage image() {
+        if (image == null) {
+            var head = new ByteWriter().u8(FORMAT).varint(version);
+            head.list(nodes.values(), NodeEntry::writeTo).list(groups.values(), ShardEntry::writeTo);
+            ByteWriter tail = writeTail(new ByteWriter());
+            image = new CatalogImage(version, head.toBytes(), tenants, keys, tail.toBytes());
+        }
+        return image;
+    }
+
+    private ByteWriter writeTail(ByteWriter out) {
         cells.writeTo(out);
         skipped.writeTo(out.i64(mark));
         out.u8(HAS_FORMER_TENANTS);
@@ -178,7 +184,18 @@ public final class Catalog {
 
     /** The changes after a version, or null if they are no longer all kept, or it is from another history. */
     public @Nullable List<Change> changesAfter(long known) {
-        return recent.between(known, version);
+        return hasChangesAfter(known)
+                ? writeChangesAfter(known, new ByteWriter()).reader().list(Change::read)
+                : null;
+    }
+
+    public boolean hasChangesAfter(long known) {
+        return recent.countBetween(known, version) >= 0;
+    }
+
+    /** The same as a list, if it {@link #hasChangesAfter has} them. */
+    public ByteWriter writeChangesAfter(long known, ByteWriter out) {
+        return recent.writeLast(recent.countBetween(known, version), out);
     }
 
     public @Nullable NodeEntry node(String id) {
@@ -244,7 +261,7 @@ public final class Catalog {
     }
 
     public @Nullable TenantRecord tenant(int id) {
-        return tenants.get(id);
+        return tenants.withId(id);
     }
 
     public @Nullable TenantRecord standInFor(int tenantId) {
@@ -254,21 +271,34 @@ public final class Catalog {
 
     /** The one that is to take this name. */
     public @Nullable TenantRecord standIn(String name) {
-        return standInsByName.get(name + TenantEntry.STAND_IN_SUFFIX);
+        return tenants.standInsByName().get(name + TenantEntry.STAND_IN_SUFFIX);
     }
 
     public Collection<TenantRecord> standIns() {
-        return Collections.unmodifiableCollection(standInsByName.values());
+        return tenants.standInsByName().values();
     }
 
     /** Never a stand-in. */
     public @Nullable TenantRecord tenant(String name) {
-        return tenantsByName.get(name);
+        return tenants.named(name);
     }
 
-    /** In order of ID. */
+    /** Oldest first. Walking them decodes each. */
     public Collection<TenantRecord> tenants() {
-        return Collections.unmodifiableCollection(tenants.values());
+        return tenants.records;
+    }
+
+    /** How many are meant to have data there. */
+    public int tenantsOn(int shard) {
+        return tenants.countOn(shard);
+    }
+
+    public boolean hasSpreadTenant() {
+        return tenants.hasSpread();
+    }
+
+    TenantTable tenantTable() {
+        return tenants;
     }
 
     /** Whether it is deleted, or another tenant or stand-in has taken its place. */
@@ -278,7 +308,7 @@ public final class Catalog {
 
     /** A deletion from another cluster's archive may have the number and the seed of a copy that lives here. */
     public boolean isDeleted(int id, long seed) {
-        return deleted.covers(id, seed) && !tenants.containsKey(id);
+        return deleted.covers(id, seed) && tenant(id) == null;
     }
 
     public DeletedTenants deleted() {
@@ -345,21 +375,13 @@ public final class Catalog {
             case Change.Marked(long drawn) -> mark = mark == 0 ? drawn : mark;
             case Change.ReplicasWanted(int id, var wanted) ->
                 groups.computeIfPresent(id, (_, old) -> old.withWanted(wanted));
-            case Change.TenantAsked asked -> ask(asked, TENANTS_MAX);
-            case Change.OldTenantAsked(var asked) -> ask(asked, OLD_TENANTS_MAX);
-            case Change.PartitionsAsked(int id, int partitions) -> widen(tenant(id), partitions);
-            case Change.HomeSeen(int id, int home, int moves) -> {
-                TenantRecord old = tenant(id);
-                if (old != null) {
-                    put(old.withHome(home, Math.max(moves, old.homeMoves())));
-                }
-            }
-            case Change.PlacementWanted(int id, int home, var shards) -> {
-                TenantRecord old = tenant(id);
-                if (old != null) {
-                    put(old.withWish(home, shards));
-                }
-            }
+            case Change.TenantAsked asked -> new TenantChanges(this).ask(asked, TENANTS_MAX);
+            case Change.OldTenantAsked(var asked) -> new TenantChanges(this).ask(asked, OLD_TENANTS_MAX);
+            case Change.PartitionsAsked(int id, int partitions) -> new TenantChanges(this).widen(id, partitions);
+            case Change.HomeSeen(int id, int home, int moves) ->
+                new TenantChanges(this).change(id, old -> old.withHome(home, Math.max(moves, old.homeMoves())));
+            case Change.PlacementWanted(int id, int home, var shards) ->
+                new TenantChanges(this).change(id, old -> old.withWish(home, shards));
             case Change.StandInAsked(int id, int inPlaceOf) -> new StandInChanges(this).makeFor(id, inPlaceOf);
             case Change.TenantReplaced(int id, int standIn) -> new StandInChanges(this).replace(id, standIn);
             case Change.StandInMade(var standIn, int replaces) -> new StandInChanges(this).make(standIn, replaces);
@@ -396,7 +418,7 @@ public final class Catalog {
         skipped.add(version, change.versionAfter(version));
         version = change.versionAfter(version);
         openShards = null;
-        encoded = null;
+        image = null;
     }
 
     /** For a restore. It leaps past every version and ID that lost changes may have used, and any earlier copy may follow it. */
@@ -412,8 +434,8 @@ public final class Catalog {
         }
     }
 
-    private int idAfter(NavigableMap<Integer, ?> used) {
-        return 1 + Math.max(used.isEmpty() ? 0 : used.lastKey(), (int) (version >>> LOSS_SHIFT) * IDS_PER_LOSS);
+    private int idAfter(Stream<Integer> used) {
+        return 1 + Math.max(used.reduce(0, Math::max), (int) (version >>> LOSS_SHIFT) * IDS_PER_LOSS);
     }
 
     private void skipUsedShardIds() {
@@ -430,7 +452,7 @@ public final class Catalog {
     }
 
     boolean isUsed(int tenantId) {
-        return tenants.containsKey(tenantId) || replaced.contains(tenantId) || deleted.hasNumber(tenantId);
+        return tenant(tenantId) != null || replaced.contains(tenantId) || deleted.hasNumber(tenantId);
     }
 
     /** A retired node's ID may be used again, but only with another disk. */
@@ -447,52 +469,24 @@ public final class Catalog {
         nodes.computeIfPresent(id, (_, node) -> node.standing() == from ? node.with(to) : node);
     }
 
-    private void ask(Change.TenantAsked asked, int tenantsMax) {
-        TenantRecord old = tenant(asked.name());
-        if (old != null) {
-            widen(old, asked.partitions());
-        } else if (tenants.size() < tenantsMax) {
-            int home = asked.home();
-            var entry = new TenantEntry(takeTenantId(), asked.name(), asked.seed(), home, home, List.of(home));
-            put(new TenantRecord(entry, asked.partitions(), 0));
-        }
-    }
-
-    private void widen(@Nullable TenantRecord old, int partitions) {
-        if (old != null) {
-            put(new TenantRecord(old.entry(), Math.max(old.partitions(), partitions), old.homeMoves()));
-        }
-    }
-
     /** Its records may then be freed. */
     void end(int tenantId) {
-        TenantRecord ended = unlist(tenantId);
+        TenantRecord ended = tenants.unlist(tenantId);
         if (ended != null) {
             replaced.add(tenantId, ended.entry().seed());
-            standInsByName.remove(ended.entry().name());
+
             losses.forget(tenantId);
         }
     }
 
     void endWithName(TenantEntry tenant) {
         end(tenant.id());
-        tenantsByName.remove(tenant.name());
-    }
-
-    /** Other threads find it by its name until another has that. */
-    @Nullable
-    TenantRecord unlist(int tenantId) {
-        return tenants.remove(tenantId);
+        tenants.freeName(tenant.name());
     }
 
     void put(TenantRecord tenant) {
         losses.noteListed(tenant.entry());
-        TenantRecord before = tenants.put(tenant.entry().id(), tenant);
-        if (before != null && before.entry().isStandIn()) {
-            standInsByName.remove(before.entry().name());
-        }
-        (tenant.entry().isStandIn() ? standInsByName : tenantsByName)
-                .put(tenant.entry().name(), tenant);
+        tenants.put(tenant);
     }
 
     void put(ShardEntry shard) {

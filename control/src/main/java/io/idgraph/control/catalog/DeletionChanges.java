@@ -4,6 +4,7 @@ import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.control.api.Verdict;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -26,17 +27,16 @@ public record DeletionChanges(Catalog catalog) {
     void apply(Deletion deletion) {
         catalog.deleted().add(deletion);
         List<TenantEntry> copies = keptCopiesOf(deletion.lineage());
-        List<TenantEntry> ended = entries()
-                .filter(entry -> entry.lineage().id() == deletion.lineage().id() || copies.contains(entry))
+        List<TenantEntry> ended = Stream.concat(
+                        catalog.tenantTable().withLineage(deletion.lineage().id()).stream()
+                                .map(TenantRecord::entry),
+                        copies.stream())
+                .sorted(Comparator.comparingInt(TenantEntry::id))
                 .toList();
         for (TenantEntry entry : ended) {
             catalog.keys().of(entry.name()).forEach(key -> catalog.keys().revoke(key.hash()));
             catalog.endWithName(entry);
             catalog.losses().restartCensus();
         }
-    }
-
-    private Stream<TenantEntry> entries() {
-        return catalog.tenants().stream().map(TenantRecord::entry);
     }
 }

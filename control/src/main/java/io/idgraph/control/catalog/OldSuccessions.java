@@ -17,7 +17,7 @@ record OldSuccessions(Catalog catalog) {
             catalog.formerTenants().add(recalled.inPlaceOf(), entry.seed());
         }
         catalog.formerTenants().remove(entry.id());
-        catalog.unlist(recalled.inPlaceOf());
+        catalog.tenantTable().unlist(recalled.inPlaceOf());
         put(recalled.tenant());
     }
 

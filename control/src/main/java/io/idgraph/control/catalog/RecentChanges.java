@@ -1,36 +1,65 @@
 package io.idgraph.control.catalog;
 
-import java.util.ArrayDeque;
+import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.Iterator;
+import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** The catalog's newest changes, for copies that are a little behind. */
+/** The catalog's newest changes, for copies that are a little behind. They are kept as they are sent. */
 final class RecentChanges {
-    private static final int KEPT = 16_384;
+    static final int KEPT = 16_384;
 
-    private record Step(long versionBefore, Change change) {}
+    private static final int BLOCK_CHANGES = 256;
 
-    private final Deque<Step> recent = new ArrayDeque<>();
+    private final List<Block> blocks = new ArrayList<>();
 
-    void add(long versionBefore, Change change) {
-        recent.addLast(new Step(versionBefore, change));
-        if (recent.size() > KEPT) {
-            recent.removeFirst();
-        }
+    private static final class Block {
+        final long[] versionsBefore = new long[BLOCK_CHANGES];
+        final int[] offsets = new int[BLOCK_CHANGES];
+        final ByteWriter bytes = new ByteWriter();
+        int count;
     }
 
-    @Nullable
-    List<Change> between(long known, long version) {
-        List<Change> missing = new ArrayList<>();
-        long reached = version;
-        for (Iterator<Step> steps = recent.descendingIterator(); reached > known && steps.hasNext(); ) {
-            Step step = steps.next();
-            missing.add(step.change());
-            reached = step.versionBefore();
+    void add(long versionBefore, Change change) {
+        if (blocks.isEmpty() || blocks.getLast().count == BLOCK_CHANGES) {
+            if (blocks.size() * BLOCK_CHANGES > KEPT) {
+                blocks.removeFirst();
+            }
+            blocks.add(new Block());
         }
-        return reached == known || known > version ? missing.reversed() : null;
+        Block block = blocks.getLast();
+        block.versionsBefore[block.count] = versionBefore;
+        block.offsets[block.count++] = block.bytes.size();
+        change.writeTo(block.bytes);
+    }
+
+    /** How many changes lead from one version to the present one, or -1 if those that are kept do not. */
+    int countBetween(long known, long version) {
+        if (known >= version) {
+            return 0;
+        }
+        int later = 0;
+        for (Block block : blocks.reversed()) {
+            later += block.count;
+            if (block.versionsBefore[0] <= known) {
+                int place = Arrays.binarySearch(block.versionsBefore, 0, block.count, known);
+                return place < 0 ? -1 : later - place;
+            }
+        }
+        return -1;
+    }
+
+    /** As a list. */
+    ByteWriter writeLast(int count, ByteWriter out) {
+        out.varint(count);
+        int skipped = blocks.stream().mapToInt(block -> block.count).sum() - count;
+        for (Block block : blocks) {
+            if (skipped < block.count) {
+                int from = block.offsets[Math.max(0, skipped)];
+                out.raw(block.bytes.array(), from, block.bytes.size() - from);
+            }
+            skipped -= block.count;
+        }
+        return out;
     }
 }

@@ -2,21 +2,62 @@ package io.idgraph.control.catalog;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** What brings a copy of the catalog up to date: the changes it lacks, or the whole if it is too far behind. */
 public sealed interface Update {
-    record Delta(long after, List<Change> changes) implements Update {}
+    record Delta(long after, List<Change> changes) implements Update {
+        /** Passes on those that lead on from the catalog's version. The action must apply them. */
+        public void forEachNewTo(Catalog catalog, Consumer<Change> action) {
+            long version = after;
+            for (Change change : changes) {
+                if (version == catalog.version()) {
+                    action.accept(change);
+                }
+                version = change.versionAfter(version);
+            }
+        }
+    }
 
     record Whole(Catalog catalog) implements Update {}
 
+    /**
+     * In place of a whole that is too large for one message.
+     *
+     * @param skipped the copy's version if that is from another history, or else -1
+     */
+    record Withheld(long version, long skipped) implements Update {
+        /** A copy of this version can go on by changes. */
+        public long nearVersion() {
+            return version - RecentChanges.KEPT / 2;
+        }
+    }
+
     static ByteWriter write(Catalog catalog, long knownVersion) {
-        List<Change> changes = catalog.changesAfter(knownVersion);
-        var out = new ByteWriter().bool(changes != null);
-        return changes == null ? catalog.writeTo(out) : out.varint(knownVersion).list(changes, Change::writeTo);
+        if (catalog.hasChangesAfter(knownVersion) || catalog.image().pieces() <= 2) {
+            return writeEvenIfLarge(catalog, knownVersion);
+        }
+        return new ByteWriter()
+                .u8(2)
+                .varint(catalog.version())
+                .zigzag(catalog.hasSkipped(knownVersion) ? knownVersion : -1);
+    }
+
+    static ByteWriter writeEvenIfLarge(Catalog catalog, long knownVersion) {
+        return catalog.hasChangesAfter(knownVersion)
+                ? catalog.writeChangesAfter(knownVersion, new ByteWriter().u8(1).varint(knownVersion))
+                : catalog.writeTo(new ByteWriter().u8(0));
     }
 
     static Update read(ByteReader in) {
-        return in.bool() ? new Delta(in.varint(), in.list(Change::read)) : new Whole(Catalog.read(in));
+        int tag = in.u8();
+        return switch (tag) {
+            case 0 -> new Whole(Catalog.read(in));
+            case 1 -> new Delta(in.varint(), in.list(Change::read));
+            case 2 -> new Withheld(in.varint(), in.zigzag());
+            default -> throw new MalformedException("unknown update " + tag);
+        };
     }
 }

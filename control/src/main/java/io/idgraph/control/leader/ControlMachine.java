@@ -2,12 +2,14 @@ package io.idgraph.control.leader;
 
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.CatalogImage;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.identity.RestorePlan;
 import io.idgraph.control.placement.MoveWatch;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -19,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** The control group's state machine. An entry is a list of changes to the catalog. */
 public final class ControlMachine implements StateMachine {
     private static final int ENTRY_FORMAT_VERSION = 4;
-    private static final int CHUNK_BYTES = 1 << 20;
+
+    /** Earlier checkpoints have the whole catalog, cut anywhere. */
+    private static final int FIRST_FORMAT_IN_PIECES = 4;
 
     private final Loop loop;
     private final ControlSettings settings;
@@ -28,6 +32,7 @@ public final class ControlMachine implements StateMachine {
     private final Consumer<Coordinator> onElected;
 
     private ByteWriter restored = new ByteWriter();
+    private boolean hasFirstPiece;
     private Catalog catalog = new Catalog();
     private MoveWatch moves = new MoveWatch();
     private @Nullable Group group;
@@ -63,11 +68,15 @@ public final class ControlMachine implements StateMachine {
 
     @Override
     public Snapshot snapshot() {
-        var rest = new ByteReader(catalog.writeTo(new ByteWriter()).toBytes());
+        CatalogImage image = catalog.image();
         return new Snapshot() {
+            private int piece;
+
             @Override
             public byte @Nullable [] next() {
-                return rest.hasMore() ? rest.raw(Math.min(CHUNK_BYTES, rest.remaining())) : null;
+                return piece < image.pieces()
+                        ? image.writePiece(piece++, new ByteWriter()).toBytes()
+                        : null;
             }
 
             @Override
@@ -92,7 +101,14 @@ public final class ControlMachine implements StateMachine {
 
     @Override
     public void restore(byte[] chunk) {
-        restored.raw(chunk);
+        if (hasFirstPiece) {
+            catalog.readPiece(new ByteReader(chunk));
+        } else if (restored.size() == 0 && new ByteReader(chunk).u8() >= FIRST_FORMAT_IN_PIECES) {
+            catalog = Catalog.read(new ByteReader(chunk));
+            hasFirstPiece = true;
+        } else {
+            restored.raw(chunk);
+        }
     }
 
     @Override

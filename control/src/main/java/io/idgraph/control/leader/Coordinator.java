@@ -152,7 +152,7 @@ public final class Coordinator {
     /** Takes a heartbeat, and gives the handovers that its sender is to make. */
     List<LeaderTransfer> hear(Report report, long copyVersion) {
         boolean isInStep =
-                copyVersion == 0 || (copyVersion <= catalog.version() && catalog.changesAfter(copyVersion) != null);
+                copyVersion == 0 || (copyVersion <= catalog.version() && catalog.hasChangesAfter(copyVersion));
         reports.take(report, isInStep, loop.millis());
         accountedFor &= isInStep;
         if (reports.isNews(report)) {

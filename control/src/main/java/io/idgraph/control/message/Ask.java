@@ -12,6 +12,8 @@ public enum Ask {
     CLOCK,
     /** To any node: only the update, from that node's copy. */
     FETCH,
+    /** To any node: a piece of its copy, for a caller that is far behind. This reply has no update. */
+    PIECE,
     /** To any node: it answers once its copy is as new as the caller's, and saved. */
     CATCH_UP,
     /** The same, and once it refuses the key named. */

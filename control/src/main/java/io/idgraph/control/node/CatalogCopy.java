@@ -34,6 +34,7 @@ public final class CatalogCopy {
     private long ownGroupsVersion;
 
     private volatile boolean outsider;
+    private volatile long awaitedVersion;
     private boolean isNewcomer;
     private boolean foundRetired;
     private boolean foundUnretired;
@@ -61,9 +62,9 @@ public final class CatalogCopy {
         return catalog;
     }
 
-    /** Whether this node has left the cluster or has yet to join, so that news may pass it by. May be called from any thread. */
+    /** Whether this node has left the cluster, has yet to join or is far behind, so that it may lack news. Any thread. */
     boolean isOutsider() {
-        return outsider;
+        return outsider || catalog.version() < awaitedVersion;
     }
 
     private boolean lacksSelf() {
@@ -81,6 +82,7 @@ public final class CatalogCopy {
 
     /** Only a copy that is fresh from the leader shows that this disk has joined: a peer's may list the ID's last one. */
     void leaderAnswered() {
+        awaitedVersion = 0;
         foundRetired = catalog.isRetired(network.localNode());
         foundUnretired |= !foundRetired;
         if (isNewcomer && !lacksSelf()) {
@@ -108,7 +110,7 @@ public final class CatalogCopy {
 
     /** Updates may come late, twice, or from a node that is behind. */
     void take(Update update) {
-        if (update instanceof Update.Whole(Catalog whole) && whole.hasSkipped(catalog.version())) {
+        if (showsFork(update)) {
             if (forkedVersion != catalog.version()) {
                 // The fork screen acts at handshakes, and these were made before the fork showed.
                 network.disconnectAll();
@@ -117,6 +119,19 @@ public final class CatalogCopy {
         } else {
             takeFromAnyHistory(update);
         }
+    }
+
+    boolean showsFork(Update update) {
+        return switch (update) {
+            case Update.Delta _ -> false;
+            case Update.Whole(Catalog whole) -> whole.hasSkipped(catalog.version());
+            case Update.Withheld withheld -> withheld.skipped() == catalog.version();
+        };
+    }
+
+    /** Its keys are not trusted until it has that version, or the leader has answered. */
+    void noteFarBehind(long version) {
+        awaitedVersion = Math.max(awaitedVersion, version);
     }
 
     public List<Problem> problems() {
@@ -130,15 +145,8 @@ public final class CatalogCopy {
     void takeFromAnyHistory(Update update) {
         long before = catalog.version();
         switch (update) {
-            case Update.Delta(long after, List<Change> changes) -> {
-                long version = after;
-                for (Change change : changes) {
-                    if (version == catalog.version()) {
-                        apply(change);
-                    }
-                    version = change.versionAfter(version);
-                }
-            }
+            case Update.Delta delta -> delta.forEachNewTo(catalog, this::apply);
+            case Update.Withheld _ -> {}
             case Update.Whole(Catalog whole) -> {
                 if (whole.version() > catalog.version()) {
 

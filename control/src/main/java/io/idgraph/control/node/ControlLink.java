@@ -36,6 +36,7 @@ public final class ControlLink {
     private final CatalogCopy copy;
     private final List<String> seeds;
     private final PacedJob refreshes;
+    private final CatalogPieces pieces;
     private @Nullable GroupCalls groupCalls;
 
     public ControlLink(Loop loop, Calls calls, CatalogCopy copy, List<String> seeds) {
@@ -43,6 +44,7 @@ public final class ControlLink {
         this.calls = calls;
         this.copy = copy;
         this.seeds = seeds;
+        pieces = new CatalogPieces(loop, calls, copy);
         // Resting a millisecond per node caps the whole cluster near 1,000 refreshes a second, whatever clients send.
         refreshes = new PacedJob(
                 loop,
@@ -57,6 +59,11 @@ public final class ControlLink {
     /** Answers a peer's {@link Ask#CATCH_UP}. A disk that cannot be written does not hold up the answer. */
     public CompletableFuture<Boolean> catchUpWith(String peer, long version) {
         return copy.catalog().version() >= version ? copy.save() : fetch(peer).thenCompose(_ -> copy.save());
+    }
+
+    /** Answers a peer's {@link Ask#PIECE}. */
+    public ByteWriter piece(long versionMin, ByteReader in) {
+        return pieces.answer(versionMin, in);
     }
 
     /** Answers a peer's {@link Ask#DROP_KEY}. It fails unless that is saved, since a restart would bring the key back. */
@@ -78,7 +85,7 @@ public final class ControlLink {
         body.accept(request);
         return groupCalls
                 .toLeader(ShardEntry.CONTROL_GROUP, ask.method(), request, deadline)
-                .thenApply(this::takeUpdate);
+                .thenApply(reply -> takeUpdate(reply, null));
     }
 
     /** For changes that need no decision of the leader's. */
@@ -135,7 +142,7 @@ public final class ControlLink {
                 .filter(node -> !node.equals(calls.localNode()))
                 .toList();
         if (!peers.isEmpty()) {
-            Futures.detach(fetch(peers.get(loop.random().nextInt(peers.size()))));
+            Futures.detach(fetch(anyOf(peers)));
         }
     }
 
@@ -163,7 +170,7 @@ public final class ControlLink {
                         Method.CONTROL,
                         ask.request(copy.catalog().version()).add(body),
                         millis)
-                .thenApply(this::takeUpdate);
+                .thenApply(reply -> takeUpdate(reply, peer));
     }
 
     /** Has the nodes save a copy as new as this one, and gives those that did not confirm it. */
@@ -208,8 +215,31 @@ public final class ControlLink {
         return askPeer(peer, Ask.FETCH, _ -> {});
     }
 
-    private ByteReader takeUpdate(ByteReader reply) {
-        copy.take(Update.read(reply));
+    /** @param peer null for the control leader */
+    private ByteReader takeUpdate(ByteReader reply, @Nullable String peer) {
+        Update update = Update.read(reply);
+        copy.take(update);
+        if (update instanceof Update.Withheld withheld
+                && withheld.version() > copy.catalog().version()
+                && !copy.showsFork(update)) {
+            copy.noteFarBehind(withheld.version());
+            pieces.fetch(() -> sourcesOf(withheld, peer));
+            throw new ServiceException(Failure.UNAVAILABLE, "this node is fetching the directory");
+        }
         return reply;
+    }
+
+    /** Any node comes first, so that many that have fallen behind do not all fetch from the control group. */
+    private List<CatalogPieces.Source> sourcesOf(Update.Withheld withheld, @Nullable String peer) {
+        long next = copy.catalog().version() + 1;
+        ShardEntry control = copy.catalog().group(ShardEntry.CONTROL_GROUP);
+        List<String> surest = peer != null ? List.of(peer) : control == null ? knownNodes() : control.nodes();
+        return List.of(
+                new CatalogPieces.Source(anyOf(knownNodes()), Math.max(next, withheld.nearVersion())),
+                new CatalogPieces.Source(anyOf(surest), next));
+    }
+
+    private String anyOf(List<String> nodes) {
+        return nodes.get(loop.random().nextInt(nodes.size()));
     }
 }

@@ -222,7 +222,8 @@ public final class Gathering {
             send(
                     node,
                     out.bool(true)
-                            .raw(Update.write(copy.catalog(), known.report().directoryVersion())
+                            .raw(Update.writeEvenIfLarge(
+                                            copy.catalog(), known.report().directoryVersion())
                                     .toBytes()));
         } else {
             send(node, out.bool(false));

@@ -10,6 +10,7 @@ import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Ask;
 import io.idgraph.platform.Loop;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -40,6 +41,7 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link) impleme
         return copy.catalog().tenants().stream()
                 .map(TenantRecord::entry)
                 .filter(tenant -> !tenant.isStandIn())
+                .sorted(Comparator.comparingInt(TenantEntry::id))
                 .toList();
     }
 

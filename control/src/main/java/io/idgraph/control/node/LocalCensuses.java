@@ -9,6 +9,7 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -40,7 +41,10 @@ record LocalCensuses(CatalogCopy copy, ControlLink link, BooleanSupplier leadsCo
 
     @Override
     public List<TenantEntry> listed() {
-        return copy.catalog().tenants().stream().map(TenantRecord::entry).toList();
+        return copy.catalog().tenants().stream()
+                .map(TenantRecord::entry)
+                .sorted(Comparator.comparingInt(TenantEntry::id))
+                .toList();
     }
 
     @Override

@@ -21,9 +21,9 @@ public final class Placement {
     private static final int TOLERANCE_DIVISOR = 64;
 
     /** Lends its arrays to every placement of one range, since each whole tenant has its own. */
-private static final Placement WHOLE = new Placement(new long[] {0}, new int[] {0});
+    private static final Placement WHOLE = new Placement(new long[] {0}, new int[] {0});
 
-private final long[] starts;
+    private final long[] starts;
     private final long[] ends;
     private final int[] owners;
     private final List<Integer> shards;
@@ -52,18 +52,18 @@ private final long[] starts;
     }
 
     private Placement(int shard) {
-starts = WHOLE.starts;
-ends = WHOLE.ends;
-ownerIndexes = WHOLE.ownerIndexes;
-firstRanges = WHOLE.firstRanges;
-shift = WHOLE.shift;
-owners = new int[] {shard};
-shards = List.of(shard);
-}
+        starts = WHOLE.starts;
+        ends = WHOLE.ends;
+        ownerIndexes = WHOLE.ownerIndexes;
+        firstRanges = WHOLE.firstRanges;
+        shift = WHOLE.shift;
+        owners = new int[] {shard};
+        shards = List.of(shard);
+    }
 
-public static Placement single(int shard) {
-return new Placement(shard);
-}
+    public static Placement single(int shard) {
+        return new Placement(shard);
+    }
 
     /** One equal range for each. */
     public static Placement even(List<Integer> shards) {
@@ -167,8 +167,8 @@ return new Placement(shard);
         }
         if (next != Keys.POINTS) {
             throw new MalformedException("a placement must cover every point");
-}
-return owners.length == 1 ? single(owners[0]) : new Placement(starts, owners);
+        }
+        return owners.length == 1 ? single(owners[0]) : new Placement(starts, owners);
     }
 
     @Override

@@ -38,7 +38,7 @@ public class Slice implements AutoCloseable {
     private final Keys keys;
     private final Memory memory;
     private final RecordTable profiles;
-    
+
     private final LongArrayList candidates = new LongArrayList(0);
 
     public Slice(Keys keys, Memory memory) {
@@ -46,7 +46,6 @@ public class Slice implements AutoCloseable {
         this.memory = memory;
         store = new Store(keys, memory);
         profiles = store.profiles();
-        
     }
 
     /** A giant is too large to decode for each read, so here it is live, and counted so, from the moment it comes. */

@@ -42,7 +42,7 @@ final class Store {
 
     private final Keys keys;
     private final Memory memory;
-private final long[] keysToTouch;
+    private final long[] keysToTouch;
     private final Records[] records = new Records[Table.values().length - 1];
     private final LongArrayList handles = new LongArrayList(0);
     private final ByteWriter bucket = new ByteWriter(0);
@@ -55,8 +55,8 @@ private final long[] keysToTouch;
 
     Store(Keys keys, Memory memory) {
         this.keys = keys;
-this.memory = memory;
-keysToTouch = memory.keysToTouch;
+        this.memory = memory;
+        keysToTouch = memory.keysToTouch;
         index = new SlotTable(memory, profilesLock);
         Arrays.setAll(records, i -> switch (Table.values()[i + 1]) {
             case PROFILES -> new RecordTable(memory, profilesLock);
@@ -70,25 +70,25 @@ keysToTouch = memory.keysToTouch;
     }
 
     /** Only for reading. */
-Records records(Table table) {
+    Records records(Table table) {
         return records[table.ordinal() - 1];
     }
 
-/** A table is made at its first write, since most tenants use few of them. */
-private Records writable(Table table) {
-if (records(table).equals(memory.noRecords)) {
-records[table.ordinal() - 1] = new RecordTable(memory);
-} else if (records(table).equals(memory.noPages)) {
-records[table.ordinal() - 1] = new PagedTable(memory, lookupTableLock);
-}
-return records(table);
-}
+    /** A table is made at its first write, since most tenants use few of them. */
+    private Records writable(Table table) {
+        if (records(table).equals(memory.noRecords)) {
+            records[table.ordinal() - 1] = new RecordTable(memory);
+        } else if (records(table).equals(memory.noPages)) {
+            records[table.ordinal() - 1] = new PagedTable(memory, lookupTableLock);
+        }
+        return records(table);
+    }
 
-/** Other threads check the stamp against the table's own lock, so it must exist. */
-long stampLookupTable() {
-writable(Table.LOOKUP);
-return lookupTableLock.stamp();
-}
+    /** Other threads check the stamp against the table's own lock, so it must exist. */
+    long stampLookupTable() {
+        writable(Table.LOOKUP);
+        return lookupTableLock.stamp();
+    }
 
     long size(Table table) {
         return table == Table.INDEX ? index.size() : records(table).size();

@@ -28,12 +28,12 @@ public final class Blocklist {
     private static final int MAY_BE_A_CUSTOMERS = 4;
 
     // Every list shares these until its first entry, since most tenants never have one.
-private static final IdentifierList NO_IDENTIFIERS = new IdentifierList(new Keys(0), 0, 0);
-private static final LongArrayList NO_NUMBERS = new LongArrayList(0);
-private static final BitSet NO_BITS = new BitSet(0);
+    private static final IdentifierList NO_IDENTIFIERS = new IdentifierList(new Keys(0), 0, 0);
+    private static final LongArrayList NO_NUMBERS = new LongArrayList(0);
+    private static final BitSet NO_BITS = new BitSet(0);
 
-private final Keys keys;
-private IdentifierList identifiers = NO_IDENTIFIERS;
+    private final Keys keys;
+    private IdentifierList identifiers = NO_IDENTIFIERS;
     /** Of entries that are spelt as hashes. Respelling one in place would move all the later ones. */
     private IdentifierList addresses = NO_IDENTIFIERS;
     /** For each entry, the position at which its last block began. 0 under earlier editions of the rules. */
@@ -50,8 +50,8 @@ private IdentifierList identifiers = NO_IDENTIFIERS;
     private boolean isEmpty = true;
 
     Blocklist(Keys keys) {
-this.keys = keys;
-}
+        this.keys = keys;
+    }
 
     public boolean isBlocked(Identifier identifier) {
         return isBlocked(identifier.packed(), 0, identifier.packed().length);
@@ -265,16 +265,16 @@ this.keys = keys;
 
     private int add(Identifier identifier) {
         if (isEmpty) {
-identifiers = new IdentifierList(keys, 0, 0);
-addresses = new IdentifierList(keys, 0, 0);
-blockPositions = new LongArrayList(0);
-blockTimes = new LongArrayList(0);
-blocked = new BitSet(0);
-everUnblocked = new BitSet(0);
-suspected = new BitSet(0);
-mayBeACustomers = new BitSet(0);
-}
-blockPositions.add(0);
+            identifiers = new IdentifierList(keys, 0, 0);
+            addresses = new IdentifierList(keys, 0, 0);
+            blockPositions = new LongArrayList(0);
+            blockTimes = new LongArrayList(0);
+            blocked = new BitSet(0);
+            everUnblocked = new BitSet(0);
+            suspected = new BitSet(0);
+            mayBeACustomers = new BitSet(0);
+        }
+        blockPositions.add(0);
         blockTimes.add(0);
         isEmpty = false;
         return identifiers.add(identifier.packed(), 0, identifier.packed().length);

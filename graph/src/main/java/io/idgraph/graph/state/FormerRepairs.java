@@ -53,7 +53,7 @@ public final class FormerRepairs {
 
     private static final Sweep NEVER_SWEPT = new Sweep(0, 0, 0, Keys.END);
 
-private final ArrayDeque<Piece> pieces = new ArrayDeque<>(0);
+    private final ArrayDeque<Piece> pieces = new ArrayDeque<>(0);
     private int nameBytes;
     private long piecesDone;
     private Sweep sweep = NEVER_SWEPT;
@@ -142,7 +142,7 @@ private final ArrayDeque<Piece> pieces = new ArrayDeque<>(0);
         nameBytes =
                 pieces.stream().mapToInt(piece -> piece.member.packed().length).sum();
         Sweep stored = Sweep.read(in);
-sweep = stored.equals(NEVER_SWEPT) ? NEVER_SWEPT : stored;
+        sweep = stored.equals(NEVER_SWEPT) ? NEVER_SWEPT : stored;
     }
 
     /**

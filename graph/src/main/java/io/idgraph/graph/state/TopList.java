@@ -27,9 +27,9 @@ public final class TopList {
     private static final int KEPT = 64;
     private static final int SHOWN = 20;
     private static final int LOWEST_COUNT = 2;
-private static final long[] NO_LONGS = {};
-private static final int[] NO_INTS = {};
-private static final byte[] NO_BYTES = {};
+    private static final long[] NO_LONGS = {};
+    private static final int[] NO_INTS = {};
+    private static final byte[] NO_BYTES = {};
 
     // Highest count first; of equal counts, the one that got there first. As objects, a search would miss the cache for
     // each.

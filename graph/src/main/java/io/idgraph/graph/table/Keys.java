@@ -1,11 +1,11 @@
 package io.idgraph.graph.table;
 
-import org.jspecify.annotations.Nullable;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.idgraph.graph.identifier.HashedEmails;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tenant's keyed hashes. Every record has a key of 48 bits, whose top 32 are its <i>point</i> and decide its shard.
@@ -27,12 +27,12 @@ public final class Keys {
     private final long seed;
     private final int identifierBits;
     private final Hasher64 shortHash;
-    
+
     private final long profileSalt;
     private final long idSalt;
 
-/** Made at its first use, since it takes 500 bytes. */
-private volatile @Nullable Hasher128 longHash;
+    /** Made at its first use, since it takes 500 bytes. */
+    private volatile @Nullable Hasher128 longHash;
 
     public Keys(long seed) {
         this(seed, BITS);
@@ -42,7 +42,7 @@ private volatile @Nullable Hasher128 longHash;
         this.seed = seed;
         this.identifierBits = identifierBits;
         shortHash = Hashing.komihash5_0(seed);
-        
+
         profileSalt = shortHash.hashLongToLong(1);
         idSalt = shortHash.hashLongToLong(2);
     }
@@ -107,11 +107,11 @@ private volatile @Nullable Hasher128 longHash;
 
     public OpHash op(byte[] bytes, int offset, int length) {
         Hasher128 hasher = longHash;
-if (hasher == null) {
-hasher = Hashing.xxh3_128(seed);
-longHash = hasher;
-}
-HashValue128 hash = hasher.hashBytesTo128Bits(bytes, offset, length);
+        if (hasher == null) {
+            hasher = Hashing.xxh3_128(seed);
+            longHash = hasher;
+        }
+        HashValue128 hash = hasher.hashBytesTo128Bits(bytes, offset, length);
         return new OpHash(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
     }
 

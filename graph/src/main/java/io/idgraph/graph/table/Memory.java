@@ -28,14 +28,14 @@ public final class Memory {
     final SequenceLock unshared = new SequenceLock();
 
     /** These two stand for every table that has yet to be written, and so are only read. */
-public final RecordTable noRecords = new RecordTable(this);
+    public final RecordTable noRecords = new RecordTable(this);
 
-public final PagedTable noPages = new PagedTable(this, unshared);
+    public final PagedTable noPages = new PagedTable(this, unshared);
 
-/** Room for the keys of one call of {@link Records#touch}. */
-public final long[] keysToTouch = new long[Prefetch.KEYS_MAX];
+    /** Room for the keys of one call of {@link Records#touch}. */
+    public final long[] keysToTouch = new long[Prefetch.KEYS_MAX];
 
-private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
+    private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
     private final Hints hints = new Hints(this);
     private final long spareBelowBytes;
     private final FreshPages fresh;

@@ -28,9 +28,9 @@ public final class RecordTable implements Records {
     private static final long ON_HEAP = 0;
     private static final int HEAP_OVERHEAD_BYTES = 64;
 
-// Never changed. Most tables of a node with many tenants are empty.
-private static final Long2ObjectOpenHashMap<Counted> NO_LARGE = new Long2ObjectOpenHashMap<>(0);
-private static final Cells[] NO_CELLS = {};
+    // Never changed. Most tables of a node with many tenants are empty.
+    private static final Long2ObjectOpenHashMap<Counted> NO_LARGE = new Long2ObjectOpenHashMap<>(0);
+    private static final Cells[] NO_CELLS = {};
 
     private record Packed(byte[] content) implements LargeRecord {
         @Override
@@ -54,10 +54,10 @@ private static final Cells[] NO_CELLS = {};
 
     private final Memory memory;
     private final SequenceLock lock;
-    
+
     private final Cells.MoveListener onMove = this::followMove;
     private @Nullable Cells[] cellsBySize = NO_CELLS;
-private Long2ObjectOpenHashMap<Counted> large = NO_LARGE;
+    private Long2ObjectOpenHashMap<Counted> large = NO_LARGE;
 
     // The key used last and its slot's value. An event looks up the same record several times.
     private long recentKey = NO_KEY;
@@ -186,11 +186,11 @@ private Long2ObjectOpenHashMap<Counted> large = NO_LARGE;
     }
 
     @SuppressWarnings("ReferenceEquality") // Any other empty map may be changed.
-public void put(long key, LargeRecord record) {
+    public void put(long key, LargeRecord record) {
         repoint(key, valueOf(key), ON_HEAP);
         Counted counted = new Counted(record, record.bytes() + HEAP_OVERHEAD_BYTES);
         large = large == NO_LARGE ? new Long2ObjectOpenHashMap<>(1) : large;
-large.put(key, counted);
+        large.put(key, counted);
         countHeapBytes(counted.bytes);
     }
 
