@@ -16,6 +16,8 @@
 | 2304636 | An `unlink` left `login:v0` in a piece | The piece merged with `crm:v17` and `email:e10`. Erasing `crm:v17` left the email alone, with the split's task |
 | 2300209 | It came at position 205, and still waited in a restored copy | A retry joined `cookie:v1` to `email:e10`. The restore erased the email again, and left the cookie alone, with the split's task |
 
+Both pass with the fix alone, as do 3004908 and 3008114 at that commit, and 2201292 at its own.
+
 ## The fix
 
 A member with held pairs now has its own last split, and repair retries a pair only if one of its ends was in the task's split or a later one. The profile's position still counts for all members by default, so a split visits none of those that stay.

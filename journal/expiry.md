@@ -63,6 +63,9 @@ Splitting a small giant into twins copies it first, which closed the holes that 
 
 An unblock that still waited for repair outlived its identifier, and retried the pairs of the same value when that came back. A removal now withdraws it.
 
+A sweep of a quiet tenant missed identifiers in seeds 2400227 and 3008249 at ccf5bff4. Dropping a held pair saves the partner's profile too. If the giant line has been lowered since that was last saved, it moves to the giants, which the walk had finished.
+A sweep now walks the giants once more at its end.
+
 ## Measured
 
 | For a tenant without expiry | Before | After |

@@ -18,6 +18,7 @@ final class ProfileWalk {
     private Horizons times;
     private boolean amongGiants = true;
     private boolean hasGoneRound;
+    private DueMembers.Place amongLastGiants = DueMembers.Place.at(Keys.END);
     private DueMembers.Place place = DueMembers.Place.START;
 
     ProfileWalk(Policy policy, Horizons times, long firstKey) {
@@ -31,13 +32,29 @@ final class ProfileWalk {
         times = newTimes;
     }
 
+    /** An entry that drops a held pair saves the partner's profile too, which may lift that to the giants. */
+    void endWithGiants() {
+        amongLastGiants = DueMembers.Place.START;
+    }
+
     boolean isOver() {
+        return areSlicesDone() && amongLastGiants.key() == Keys.END;
+    }
+
+    private boolean areSlicesDone() {
         return hasGoneRound && place.key() >= firstKey;
     }
 
     /** Moves on only when the result is taken. */
     <R> ScatterGather<R> nextPage(ReadPlanner reads, Function<List<List<HeldPartners>>, R> taker) {
         Rounds rounds = reads.rounds();
+        if (areSlicesDone()) {
+            DueMembers giants = new DueMembers(rounds, true, amongLastGiants, times, seenBeforeUpgrade);
+            return rounds.gather(() -> {
+                amongLastGiants = giants.next();
+                return taker.apply(giants.byProfile());
+            });
+        }
         DueMembers page = new DueMembers(rounds, amongGiants, place, times, seenBeforeUpgrade);
         boolean ofGiants = amongGiants;
         return rounds.gather(() -> {

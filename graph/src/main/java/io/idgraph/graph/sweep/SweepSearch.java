@@ -42,6 +42,7 @@ public final class SweepSearch {
     public SweepSearch(Policy policy, Horizons horizons, long firstKey) {
         this.horizons = horizons;
         profiles = new ProfileWalk(policy, horizons, firstKey);
+        profiles.endWithGiants();
     }
 
     /** Entries after which no link without a usable time can bring an identifier of these types. They remove nothing. */

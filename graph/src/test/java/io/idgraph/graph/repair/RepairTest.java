@@ -193,6 +193,24 @@ class RepairTest {
         assertThat(tenant.repair()).isEmpty();
     }
 
+    @Test
+    void aTwinThatRejoinsTakesOnNoRetryOfTheOther() {
+        int size = tenant.home.policy().maxProfileSize();
+        tenant.home.giantLine().moveTo(1);
+        tenant.apply(link(1, "cookie:a1", "cookie:a2", "cookie:a3"), link(1, "cookie:b1", "cookie:b2"));
+        tenant.apply(link(1, "cookie:a1", "cookie:b1"));
+        tenant.home.changePolicy(LocalTenant.maxProfileSize(3));
+        tenant.apply(link(2, "cookie:a2", "cookie:due"), event(Op.UNLINK, "u", 2, "cookie:a1", "cookie:b1"));
+        tenant.home.changePolicy(LocalTenant.maxProfileSize(2));
+        tenant.apply(link(3, "cookie:b2", "cookie:later"));
+        tenant.home.changePolicy(LocalTenant.maxProfileSize(size));
+        tenant.apply(link(4, "cookie:a1", "cookie:b1"));
+
+        assertThat(tenant.repair()).hasSize(1);
+
+        assertThat(tenant.together("cookie:b2", "cookie:due")).isTrue();
+    }
+
     /** Each person browses first, which puts their cookie in the kiosk's profile, and then logs in. */
     private void visitKiosk(int firstPerson, int end) {
         for (int person = firstPerson; person < end; person++) {

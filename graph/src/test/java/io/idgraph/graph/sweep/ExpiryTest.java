@@ -68,6 +68,23 @@ class ExpiryTest {
                 .containsExactly(1000L, 1000L, 1000L, 0L);
     }
 
+    /** Dropping the held pair of one household's cookie saves the next household, which is above the lowered line. */
+    @Test
+    void aProfileThatTheSweepItselfLiftsToTheGiantsIsSwept() {
+        expireAfter(Map.of("cookie", 2));
+        for (int i = 0; i < 50; i++) {
+            tenant.apply(link(START, "login:" + i, "cookie:shared-" + i, "cookie:own-" + i));
+        }
+        for (int i = 0; i < 50; i++) {
+            tenant.apply(link(START, "login:" + (i + 1) % 50, "cookie:shared-" + i));
+        }
+        tenant.home.giantLine().moveTo(2);
+
+        tenant.sweep(START + 3 * DAY);
+
+        assertThat(tenant.home.counts()).isEqualTo(new Counts(50, 50, 0));
+    }
+
     /** The earlier editions listed no partner of so large a hub, and the present one files them in pages. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
