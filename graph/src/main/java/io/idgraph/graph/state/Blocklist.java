@@ -100,7 +100,8 @@ public final class Blocklist {
     }
 
     public void suspect(Identifier identifier) {
-        suspected.set(numberToEdit(identifier));
+        int number = numberToEdit(identifier); // First, since it may replace the sets.
+        suspected.set(number);
     }
 
     /** Whether the identifier is neither blocked nor vouched for by an operator. */
@@ -140,7 +141,8 @@ public final class Blocklist {
 
     /** Notes that what the identifier's block has cut could be one person's. */
     public void takeForACustomers(Identifier identifier) {
-        mayBeACustomers.set(numberToEdit(identifier));
+        int number = numberToEdit(identifier); // First, since it may replace the sets.
+        mayBeACustomers.set(number);
     }
 
     public boolean mayBeACustomers(Identifier identifier) {
