@@ -32,7 +32,7 @@ public record ReplicationSettings(
 
     public static ReplicationSettings defaults() {
         return new ReplicationSettings(
-                250, 32 * MIB, 256 * MIB, 2048 * MIB, 1024, 32 * MIB, 64 * MIB, 64 * MIB, 2, false, 1);
+                250, 32 * MIB, 256 * MIB, 2048 * MIB, 1024, 32 * MIB, 128 * MIB, 64 * MIB, 2, false, 1);
     }
 
     /** The default times with sizes so small that a short test meets every kind of checkpoint and truncation. */

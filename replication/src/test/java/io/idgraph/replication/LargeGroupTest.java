@@ -1,5 +1,7 @@
 package io.idgraph.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.replication.model.Message;
@@ -18,6 +20,7 @@ class LargeGroupTest {
 
     private final TestCluster cluster = new TestCluster(1, 4, 1, SETTINGS);
     private final Set<Long> filesSent = new HashSet<>();
+    private long bytesSent;
 
     LargeGroupTest() {
         cluster.lead("a");
@@ -32,6 +35,7 @@ class LargeGroupTest {
         cluster.drop((_, message) -> {
             if (message instanceof Message.CheckpointChunk chunk) {
                 filesSent.add(chunk.fileId());
+                bytesSent += chunk.frame().length;
             }
             return false;
         });
@@ -49,6 +53,62 @@ class LargeGroupTest {
         cluster.move(0, List.of("a", "b", "d"));
         cluster.awaitAgreement();
         assertThat(filesSent).hasSize(1);
+    }
+
+    @Test
+    void aCheckpointIsSentWhileItIsWrittenButCountsOnlyOnceItIsWhole() {
+        sendHalfADraftToD();
+        assertThat(cluster.drive("d").fileNames()).doesNotContain("checkpoint-0");
+
+        cluster.ledger("a", 0).stallSnapshotsAt(Integer.MAX_VALUE);
+        cluster.move(0, List.of("a", "b", "d"));
+        cluster.awaitAgreement();
+        assertThat(filesSent).hasSize(1);
+        assertThat(cluster.ledger("d", 0).restored()).isEqualTo(VALUES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void halfOfOneIsDroppedIfItsWriterDiesOrItsDiskFails(boolean dies) {
+        sendHalfADraftToD();
+        cluster.ledger("a", 0).stallSnapshotsAt(Integer.MAX_VALUE);
+        if (dies) {
+            cluster.machine("a").kill();
+            cluster.start("a");
+        } else {
+            cluster.drive("a").failSyncs(1);
+            cluster.world.runFor(2_000);
+            cluster.drive("a").mend();
+        }
+
+        cluster.move(0, List.of("a", "b", "d"));
+        cluster.awaitAgreement();
+        assertThat(filesSent).hasSize(2);
+    }
+
+    @Test
+    void aLongCopyOutlastsAPauseOfItsSource() {
+        cluster.group("a", 0).moveTo(List.of("a", "b", "d"));
+        cluster.world.runFor(15_000);
+        cluster.machine("a").pause();
+        cluster.world.runFor(5_000);
+        cluster.machine("a").resume();
+
+        cluster.await("the copy", () -> cluster.drive("d").fileNames().contains("checkpoint-0"));
+        assertThat(bytesSent).isBetween((long) STATE_BYTES, STATE_BYTES * 5L / 4);
+    }
+
+    @Test
+    void theLogBetweenCheckpointsGrowsWithTheRootOfTheState() {
+        long root = (long) Math.sqrt(2.0 * STATE_BYTES * SETTINGS.logBytesMax());
+
+        assertThat(longestLogOnB()).isBetween(root * 2 / 3, root * 5 / 4);
+    }
+
+    private void sendHalfADraftToD() {
+        cluster.ledger("a", 0).stallSnapshotsAt(VALUES / 2);
+        cluster.group("a", 0).moveTo(List.of("a", "b", "d"));
+        cluster.await("a third of the state", () -> bytesSent > STATE_BYTES / 3);
     }
 
     @Test

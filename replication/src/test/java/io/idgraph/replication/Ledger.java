@@ -22,6 +22,7 @@ final class Ledger implements StateMachine {
     private long millisPerValue;
     private long busyUntilMillis;
     private int restored;
+    private int snapshotStallsAt = Integer.MAX_VALUE;
     private int openingSteps;
     private long replayBytes;
 
@@ -68,6 +69,11 @@ final class Ledger implements StateMachine {
     @Override
     public long replayBytes() {
         return replayBytes;
+    }
+
+    /** Snapshots wait once they have given this many values. */
+    void stallSnapshotsAt(int values) {
+        snapshotStallsAt = values;
     }
 
     void setAwaitsDisk(boolean awaits) {
@@ -134,6 +140,9 @@ final class Ledger implements StateMachine {
             @Override
             public byte[] next() {
                 require(!closed);
+                if (next >= snapshotStallsAt) {
+                    return NOT_YET;
+                }
                 ByteWriter chunk = new ByteWriter();
                 for (int i = 0; i < CHUNK_VALUES && next < end; i++) {
                     chunk.i64(values.get(next++));

@@ -56,7 +56,7 @@ record TenantChunks(SliceReplica slice, HomeOwnership ownership, CommandRunner r
                     ownership.readAgainstLoss(in);
                 }
             }
-            case SLICE -> slice.records().apply(in.raw(in.remaining()));
+            case SLICE -> slice.records().apply(in);
             case ARRIVED -> slice.arrivedParts().add(in.raw(in.remaining()));
             case UNAPPLIED -> slice.unappliedParts().add(in.raw(in.remaining()));
             case HOME -> ownership.restoreHome(in.raw(in.remaining()));

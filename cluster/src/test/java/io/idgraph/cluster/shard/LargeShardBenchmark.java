@@ -85,6 +85,7 @@ final class LargeShardBenchmark {
             byte[] entry = replica.entryOf(TENANT, batch.build());
             bytes += entry.length;
             timed(() -> replica.run(entry));
+            replica.syncScratchFile();
         }
     }
 

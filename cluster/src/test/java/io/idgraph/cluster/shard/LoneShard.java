@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.platform.Disk;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.request.RequestId;
@@ -32,6 +33,7 @@ final class LoneShard {
 
     private final World world = new World(1);
     private final Deque<Runnable> turns = new ArrayDeque<>();
+    private final Disk disk;
     private final Shards shards;
     private final LongSupplier nanoClock;
     private long requests;
@@ -44,6 +46,7 @@ final class LoneShard {
     LoneShard(ShardSettings settings, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         Platform platform = world.addMachine("n0").start();
+        disk = platform.disk();
         try {
             var scratch = new ScratchFile(platform.disk());
             var scheduler = new WorkScheduler(new TurnLoop(), scratch, memory, settings.workPerTurn());
@@ -117,6 +120,15 @@ final class LoneShard {
 
     void letDiskCatchUp() {
         world.runFor(50);
+    }
+
+    /** The simulated disk keeps every write on the heap until then. */
+    void syncScratchFile() {
+        try {
+            world.await(disk.open("scratch-history").sync(), 1_000);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static TenantRef refOf(int tenant) {

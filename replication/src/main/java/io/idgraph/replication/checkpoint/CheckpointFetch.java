@@ -7,20 +7,26 @@ import io.idgraph.replication.node.NodeContext;
 import io.idgraph.wire.ByteReader;
 import org.jspecify.annotations.Nullable;
 
-/** Pulls a checkpoint from another replica, one frame at a time, at the node's pace. */
+/** Pulls a checkpoint from another replica, at the node's pace. One frame is on the wire while the last is written. */
 final class CheckpointFetch {
     private static final int GIVE_UP_AFTER_SILENCES = 3;
+
+    /** A long copy has more to lose, so it waits longer by this part of its time so far. */
+    private static final int PATIENCE_FRACTION = 4;
 
     private final NodeContext context;
     private final int group;
     private final CheckpointOwner owner;
     private final String source;
     private final long minIndex;
+    private final long beganAt;
 
     private @Nullable CheckpointWriter writer;
     private long fileId;
     private long offset;
     private boolean awaitingChunk;
+    private boolean isWriting;
+    private byte @Nullable [] unwritten;
     private long firstAskedAt;
     private long lastAskedAt;
     private boolean over;
@@ -31,6 +37,7 @@ final class CheckpointFetch {
         this.owner = owner;
         this.source = source;
         this.minIndex = minIndex;
+        beganAt = context.now();
     }
 
     boolean isOver() {
@@ -54,7 +61,8 @@ final class CheckpointFetch {
         if (!awaitingChunk || over) {
             return;
         }
-        if (context.now() - firstAskedAt > GIVE_UP_AFTER_SILENCES * silence) {
+        long patience = GIVE_UP_AFTER_SILENCES * silence + (firstAskedAt - beganAt) / PATIENCE_FRACTION;
+        if (context.now() - firstAskedAt > Math.min(patience, CheckpointServer.IDLE_SILENCES_MAX * silence)) {
             cancel();
         } else if (offset == 0 || context.now() - lastAskedAt > silence / 2) {
             ask();
@@ -68,7 +76,7 @@ final class CheckpointFetch {
         if (writer == null) {
             begin(chunk);
         } else if (chunk.fileId() == fileId) {
-            write(writer, chunk);
+            take(writer, chunk);
         }
     }
 
@@ -94,24 +102,36 @@ final class CheckpointFetch {
         }
     }
 
-    private void write(CheckpointWriter target, CheckpointChunk chunk) {
+    private void take(CheckpointWriter target, CheckpointChunk chunk) {
         // Once on disk it would have a good checksum, and stop this node at every start.
         for (ByteReader blobs = new ByteReader(chunk.frame()); blobs.hasMore(); ) {
             blobs.skip(blobs.count());
         }
         awaitingChunk = false;
         offset = chunk.nextOffset();
-        if (chunk.frame().length == 0) {
+        unwritten = chunk.frame();
+        writeNext(target);
+    }
+
+    private void writeNext(CheckpointWriter target) {
+        byte[] frame = unwritten;
+        if (frame == null || isWriting) {
+            return;
+        }
+        unwritten = null;
+        isWriting = true;
+        if (frame.length == 0) {
             target.finish(() -> {
                 cancel();
                 owner.install(target.position(), target.size());
             });
-        } else {
-            target.frame().raw(chunk.frame());
-            target.writeFrame(() -> {
-                long delay = context.fetchRate().delayAfter(chunk.frame().length, firstAskedAt, context.now());
-                context.loop().schedule(delay, this::askNext);
-            });
+            return;
         }
+        target.frame().raw(frame);
+        target.writeFrame(() -> {
+            isWriting = false;
+            writeNext(target);
+        });
+        context.loop().schedule(context.fetchRate().delayAfter(frame.length, firstAskedAt, context.now()), this::askNext);
     }
 }

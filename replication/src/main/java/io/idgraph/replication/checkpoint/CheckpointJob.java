@@ -10,10 +10,6 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointJob {
     private static final int FRAME_BYTES = 256 << 10;
     private static final int STEP_CHUNKS = 256;
-    private static final long NANOS_PER_MILLI = 1_000_000;
-
-    /** A step in which the process was paused must not be followed by twenty times that pause. */
-    private static final long REST_MILLIS_MAX = 100;
 
     private final NodeContext context;
     private final GroupStore store;
@@ -25,7 +21,6 @@ final class CheckpointJob {
     private StateMachine.@Nullable Opening opening;
     private StateMachine.@Nullable Snapshot snapshot;
     private boolean over;
-    private long owedNanos;
 
     CheckpointJob(
             NodeContext context,
@@ -44,6 +39,10 @@ final class CheckpointJob {
         this.opening = opening;
         this.onOpened = onOpened;
         this.writer = new CheckpointWriter(context.platform(), context.store(), store.id(), position, this::failed);
+    }
+
+    CheckpointWriter writer() {
+        return writer;
     }
 
     boolean isOver() {
@@ -83,18 +82,16 @@ final class CheckpointJob {
                 && ++chunks < STEP_CHUNKS
                 && writer.frameBytes() < FRAME_BYTES
                 && context.loop().nanoTime() - started < pace.stepNanos());
-        owedNanos += pace.worked(context.loop().nanoTime() - started);
+        long nextMillis = context.now() + Math.max(1, pace.worked(context.loop().nanoTime() - started));
         if (snapshot != null && chunks < STEP_CHUNKS && writer.frameBytes() < FRAME_BYTES) {
-            rest();
+            restUntil(nextMillis);
         } else {
-            writer.writeFrame(snapshot != null ? this::rest : this::finish);
+            writer.writeFrame(snapshot != null ? () -> restUntil(nextMillis) : this::finish);
         }
     }
 
-    private void rest() {
-        long millis = Math.clamp(owedNanos / NANOS_PER_MILLI, 1, REST_MILLIS_MAX);
-        owedNanos %= NANOS_PER_MILLI;
-        context.loop().schedule(millis, this::step);
+    private void restUntil(long millis) {
+        context.loop().schedule(Math.max(0, millis - context.now()), this::step);
     }
 
     void cancel() {

@@ -1,5 +1,6 @@
 package io.idgraph.replication.checkpoint;
 
+import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.BackgroundIo;
 import io.idgraph.replication.log.NodeStore;
@@ -9,8 +10,13 @@ import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Feeds a group's checkpoint to a new state machine. Each frame is read off the loop while the last is restored. */
+/**
+ * Feeds a group's checkpoint to a new state machine. Each frame is read off the loop while the last is restored. A node that
+ * serves gives it only what its loop can spare.
+ */
 public final class CheckpointLoad {
+    private final NodeContext context;
+    private final CheckpointPace pace = new CheckpointPace();
     private final BackgroundIo io;
     private final Runnable onReady;
     private @Nullable CheckpointReader reader;
@@ -18,9 +24,13 @@ public final class CheckpointLoad {
     private byte @Nullable [] frame;
     private @Nullable IOException failure;
     private long offset;
+    private long adjustAtMillis = Long.MIN_VALUE;
+    private boolean isResting;
 
     /** The callback says that {@link #isReady} has come true. */
-    public CheckpointLoad(NodeStore store, int group, Runnable onReady) {
+    public CheckpointLoad(NodeContext context, int group, Runnable onReady) {
+        NodeStore store = context.store();
+        this.context = context;
         this.io = store.io();
         this.onReady = onReady;
         io.await(CheckpointReader.open(store, CheckpointFiles.name(group), group), this::opened, this::failed);
@@ -32,7 +42,7 @@ public final class CheckpointLoad {
     }
 
     public boolean isReady() {
-        return frame != null || failure != null;
+        return (frame != null && !isResting) || failure != null;
     }
 
     /** Returns whether that was the end. */
@@ -46,10 +56,29 @@ public final class CheckpointLoad {
             offset = CheckpointReader.offsetAfter(offset, chunks);
             readAhead();
         }
+        long started = context.loop().nanoTime();
         for (ByteReader in = new ByteReader(chunks); in.hasMore(); ) {
             machine.restore(in.blob());
         }
+        if (!context.availability().isLoading()) {
+            restAfter(context.loop().nanoTime() - started);
+        }
         return chunks.length == 0;
+    }
+
+    private void restAfter(long nanos) {
+        long millis = pace.worked(nanos);
+        if (context.now() >= adjustAtMillis) {
+            adjustAtMillis = context.now() + context.settings().heartbeatMillis();
+            pace.adjustForLoading(context.loop().nanoTime(), context.loop().cpuNanos());
+        }
+        isResting = millis > 0;
+        if (isResting) {
+            context.loop().schedule(millis, () -> {
+                isResting = false;
+                onReady.run();
+            });
+        }
     }
 
     public void close() {

@@ -1,5 +1,7 @@
 package io.idgraph.replication.checkpoint;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
@@ -15,12 +17,16 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives one replica's checkpoint to those who fetch it, checking every frame on the way out. */
+/**
+ * Gives one replica's checkpoint to those who fetch it, checking every frame on the way out. One that had to be written for
+ * them is sent as it grows.
+ */
 final class CheckpointServer {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointServer.class);
-    private static final int IDLE_SILENCES_MAX = 10;
+    static final int IDLE_SILENCES_MAX = 10;
 
-    private record Download(CheckpointReader reader, long usedAtMillis) {}
+    /** @param writer of a file that was a draft as it was opened */
+    private record Download(CheckpointReader reader, @Nullable CheckpointWriter writer, long usedAtMillis) {}
 
     private final NodeContext context;
     private final GroupStore store;
@@ -47,14 +53,20 @@ final class CheckpointServer {
         return oldest;
     }
 
-    void serve(String node, FetchCheckpoint fetch) {
+    /** @param newest of the last checkpoint that this replica began to write */
+    void serve(String node, FetchCheckpoint fetch, @Nullable CheckpointWriter newest) {
         if (fetch.offset() == 0) {
-            open(node, fetch.minIndex());
+            open(node, fetch.minIndex(), newest);
             return;
         }
         Download download = downloads.get(node);
-        if (download != null && download.reader().fileId() == fetch.fileId()) {
-            sendFrame(node, download.reader(), fetch.offset());
+        if (download == null || download.reader().fileId() != fetch.fileId()) {
+            return;
+        }
+        if (download.writer() == null) {
+            sendFrame(node, download, fetch.offset());
+        } else {
+            download.writer().whenReadable(fetch.offset(), () -> sendFrame(node, download, fetch.offset()));
         }
     }
 
@@ -67,21 +79,18 @@ final class CheckpointServer {
                 .forEach(this::end);
     }
 
-    private void sendFrame(String node, CheckpointReader reader, long offset) {
-        context.store()
-                .io()
-                .run(
-                        () -> reader.readFrame(offset),
-                        frame -> {
-                            if (isServing(node, reader)) {
-                                send(node, reader, offset, CheckpointReader.offsetAfter(offset, frame), frame);
-                            }
-                        },
-                        failure -> {
-                            if (isServing(node, reader)) {
-                                failed(node, failure);
-                            }
-                        });
+    private void sendFrame(String node, Download download, long offset) {
+        CheckpointReader reader = download.reader();
+        Consumer<byte[]> sendOn = frame -> {
+            if (isServing(node, reader)) {
+                send(node, download, offset, CheckpointReader.offsetAfter(offset, frame), frame);
+            }
+        };
+        context.store().io().run(() -> reader.readFrame(offset), sendOn, failure -> {
+            if (isServing(node, reader)) {
+                failed(node, reader.position().index(), failure);
+            }
+        });
     }
 
     private boolean isServing(String node, CheckpointReader reader) {
@@ -89,47 +98,48 @@ final class CheckpointServer {
         return download != null && download.reader().equals(reader);
     }
 
-    private void failed(String node, IOException cause) {
+    private void failed(String node, long index, IOException cause) {
         LOG.warn("Cannot read the checkpoint of group {}: {}", store.id(), cause.toString());
         end(node);
-        if (cause instanceof CorruptFileException) {
+        if (cause instanceof CorruptFileException && index == store.checkpointIndex()) {
             store.checkpointDamaged();
         }
     }
 
-    private void open(String node, long minIndex) {
+    private void open(String node, long minIndex, @Nullable CheckpointWriter newest) {
         // A checkpoint from before the last change of members could make its receiver believe it is the only voter.
         StoredEntry change = store.log().lastMemberChange(store.commitIndex());
         long needed =
                 Math.max(Math.max(minIndex, 1), Math.max(store.log().baseIndex(), change == null ? 0 : change.index()));
-        if (store.checkpointIndex() < needed) {
-            wantedIndex = needed;
+        if (store.checkpointIndex() >= needed) {
+            begin(node, CheckpointFiles.name(store.id()), store.checkpointIndex(), null);
             return;
         }
-        if (opening.contains(node)) {
+        wantedIndex = needed;
+        if (newest != null && newest.mayBeOpened() && newest.position().index() >= needed) {
+            begin(node, CheckpointFiles.draftName(store.id()), newest.position().index(), newest);
+        }
+    }
+
+    private void begin(String node, String file, long index, @Nullable CheckpointWriter writer) {
+        if (!opening.add(node)) {
             return;
         }
         end(node);
-        opening.add(node);
-        context.store()
-                .io()
-                .await(
-                        CheckpointReader.open(context.store(), CheckpointFiles.name(store.id()), store.id()),
-                        reader -> {
-                            opening.remove(node);
-                            byte[] position =
-                                    reader.position().write(new ByteWriter()).toBytes();
-                            send(node, reader, 0, reader.firstOffset(), position);
-                        },
-                        failure -> {
-                            opening.remove(node);
-                            failed(node, failure);
-                        });
+        Consumer<CheckpointReader> sendHead = reader -> {
+            opening.remove(node);
+            byte[] position = reader.position().write(new ByteWriter()).toBytes();
+            send(node, new Download(reader, writer, context.now()), 0, reader.firstOffset(), position);
+        };
+        context.store().io().await(CheckpointReader.open(context.store(), file, store.id()), sendHead, failure -> {
+            opening.remove(node);
+            failed(node, index, failure);
+        });
     }
 
-    private void send(String node, CheckpointReader reader, long offset, long nextOffset, byte[] frame) {
-        downloads.put(node, new Download(reader, context.now()));
-        context.send(node, store.id(), new CheckpointChunk(reader.fileId(), offset, nextOffset, frame));
+    private void send(String node, Download download, long offset, long nextOffset, byte[] frame) {
+        downloads.put(node, new Download(download.reader(), download.writer(), context.now()));
+        context.send(node, store.id(), new CheckpointChunk(download.reader().fileId(), offset, nextOffset, frame));
     }
 
     private void end(String node) {

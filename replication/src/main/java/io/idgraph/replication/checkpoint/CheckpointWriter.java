@@ -1,5 +1,7 @@
 package io.idgraph.replication.checkpoint;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
@@ -34,6 +36,13 @@ public final class CheckpointWriter {
     private long countedSize;
     private boolean closed;
 
+    /** The end of the frames of chunks that are in the file. */
+    private long readableSize;
+
+    private boolean isFinishing;
+    private boolean isDurable;
+    private final List<Runnable> readers = new ArrayList<>();
+
     public CheckpointWriter(Platform platform, NodeStore store, int group, CommitPoint position, Runnable onFailure) {
         this.loop = platform.loop();
         this.disk = platform.disk();
@@ -62,7 +71,12 @@ public final class CheckpointWriter {
 
     /** Writes what was put in {@link #frame}, if anything, off the loop. Nothing may be put there meanwhile. */
     public void writeFrame(Runnable next) {
-        afterwards(next, draft().thenCompose(draft -> {
+        Runnable tellReaders = () -> {
+            readableSize = size;
+            wakeReaders();
+            next.run();
+        };
+        afterwards(tellReaders, draft().thenCompose(draft -> {
             long offset = size;
             return disk.offLoop(() -> frameBytes() > 0 ? draft.writeFrame(offset, frame) : offset)
                     .thenCompose(end -> IoSteps.start(() -> written(draft, end)));
@@ -85,11 +99,37 @@ public final class CheckpointWriter {
 
     /** Ends the file and makes it the group's checkpoint, durably. */
     public void finish(Runnable whenDurable) {
+        isFinishing = true;
+        Runnable tellReaders = () -> {
+            isDurable = true;
+            wakeReaders();
+            whenDurable.run();
+        };
         Runnable publish = () -> afterwards(
-                whenDurable, store.changes().publish(CheckpointFiles.draftName(group), CheckpointFiles.name(group)));
+                tellReaders, store.changes().publish(CheckpointFiles.draftName(group), CheckpointFiles.name(group)));
         afterwards(
                 publish,
                 draft().thenCompose(draft -> append(draft, FrameFile.newFrame()).thenCompose(_ -> draft.sync())));
+    }
+
+    /** Whether the draft has its head, and will keep its name until a reader that is opened now has it. */
+    boolean mayBeOpened() {
+        return readableSize > 0 && !isFinishing && !closed;
+    }
+
+    /** Calls back once the frame here is written. The last counts only once the file is the group's checkpoint. */
+    void whenReadable(long offset, Runnable read) {
+        if (isDurable || (offset < readableSize && !closed)) {
+            read.run();
+        } else if (!closed) {
+            readers.add(() -> whenReadable(offset, read));
+        }
+    }
+
+    private void wakeReaders() {
+        List<Runnable> waiting = List.copyOf(readers);
+        readers.clear();
+        waiting.forEach(Runnable::run);
     }
 
     /** Deletes the draft, unless it was finished. */

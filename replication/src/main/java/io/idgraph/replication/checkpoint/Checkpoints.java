@@ -1,5 +1,6 @@
 package io.idgraph.replication.checkpoint;
 
+import java.util.Objects;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.GroupStore;
@@ -33,6 +34,7 @@ public final class Checkpoints {
     private final CheckpointServer server;
 
     private @Nullable CheckpointJob job;
+    private @Nullable CheckpointSchedule schedule;
     private @Nullable CheckpointFetch fetch;
     private final CheckpointPace pace = new CheckpointPace();
     private long weightAtLastJob;
@@ -88,30 +90,40 @@ public final class Checkpoints {
         // The state may have grown by as much as the group has logged, and a first checkpoint has no other guide.
         long likelyBytes = store.checkpointBytes() + store.log().appendedWeight() - weightAtLastJob;
         long pinnedMax = Math.max(settings.checkpointLogBytes(), PINNED_LOG_FACTOR * likelyBytes);
-        double hurriesFrom = CheckpointPace.HURRIES_FROM * context.store().logBytesMax();
         boolean isDue = awaitsRenewal()
                 || context.store().pinsLeftSegment(store, last)
                 || pinned > pinnedMax
-                || pinned > hurriesFrom
+                || pinsTooMuch(store)
                 || ownLogWeight() > ownLogMax();
         return isDue ? pinned / (1 + rank()) + 1 : 0;
+    }
+
+    private boolean pinsTooMuch(GroupStore group) {
+        return context.store().bytesPinnedBy(group, group.checkpointIndex())
+                > CheckpointSchedule.DUE_FROM * context.store().logBytesMax();
     }
 
     private long neededIndex() {
         return Math.max(server.wantedIndex(), store.checkpointIndexNeeded());
     }
 
+    private long ownLogMax() {
+        long idleMillis = (IDLE_SILENCES + rank()) * context.settings().silenceMillis();
+        return context.now() - grewAtMillis > idleMillis
+                ? Math.max(context.settings().checkpointLogBytes(), store.checkpointBytes()) / IDLE_FRACTION
+                : busyLogMax();
+    }
+
     /**
      * It differs among the replicas, so that they do not all slow down at once. The leader's is least, since after a
-     * restart of all nodes the group waits only for that one.
+     * restart of all nodes the group waits only for that one. A byte of log takes ten times as long to replay as a byte
+     * of checkpoint to write, so for a large group it grows only with the root of the size.
      */
-    private long ownLogMax() {
-        long least = context.settings().checkpointLogBytes();
+    private long busyLogMax() {
+        ReplicationSettings settings = context.settings();
         int rank = rank();
-        long idleMillis = (IDLE_SILENCES + rank) * context.settings().silenceMillis();
-        return context.now() - grewAtMillis > idleMillis
-                ? Math.max(least, store.checkpointBytes()) / IDLE_FRACTION
-                : Math.max(least * (1 + rank), store.checkpointBytes() * (2 + rank)) / 2;
+        long bySize = Math.max(settings.checkpointLogBytes() * (1 + rank), store.checkpointBytes() * (2 + rank)) / 2;
+        return Math.min(bySize, (long) Math.sqrt((double) bySize * settings.logBytesMax()));
     }
 
     /** Zero for the leader, then one and two. */
@@ -144,7 +156,8 @@ public final class Checkpoints {
     private void start(StateMachine.Opening opening, CommitPoint position) {
         long earlierWeight = weightAtLastJob;
         weightAtLastJob = store.log().appendedWeight();
-        adjustPace();
+        schedule = newSchedule();
+        adjustPace(0, store.checkpointIndex() < neededIndex());
         int renewals = renewalsAsked;
         job = new CheckpointJob(
                 context, store, opening, position, pace, owner::resumeApplying, () -> renewalsDone = renewals, () -> {
@@ -156,12 +169,27 @@ public final class Checkpoints {
     }
 
     /** The other groups' checkpoints wait for this one, so the fullest counts. */
-    private void adjustPace() {
-        boolean isAwaited = store.checkpointIndex() < neededIndex() || owner.committedState() == null;
-        pace.adjust(
-                isAwaited ? 1 : context.store().fullness(),
-                context.loop().nanoTime(),
-                context.loop().cpuNanos());
+    private CheckpointSchedule newSchedule() {
+        long dueBytes = context.store().groups().stream()
+                .filter(group -> group.equals(store) || pinsTooMuch(group))
+                .mapToLong(GroupStore::checkpointBytes)
+                .sum();
+        long bytes = store.checkpointBytes();
+        return new CheckpointSchedule(bytes, context.store().fullness(), (bytes + 1.0) / (dueBytes + 1), busyLogMax());
+    }
+
+    /** To be called regularly while it writes, with whether a peer waits for any of this node's checkpoints. */
+    public void adjustPace(boolean isAwaited) {
+        adjustPace(Objects.requireNonNull(job).writer().size(), isAwaited);
+    }
+
+    private void adjustPace(long writtenBytes, boolean isAwaited) {
+        // Until its snapshot is open, a machine still counts the work since the last one.
+        long ownLog = writtenBytes == 0 ? 0 : ownLogWeight();
+        double hurry = owner.committedState() == null
+                ? 1
+                : Objects.requireNonNull(schedule).hurry(writtenBytes, context.store().fullness(), ownLog);
+        pace.adjustForWriting(hurry, isAwaited, context.loop().nanoTime(), context.loop().cpuNanos());
     }
 
     /** The log may go up to this index. Replicas that lag are waited for, each for as long as the disk allows it. */
@@ -198,7 +226,7 @@ public final class Checkpoints {
     }
 
     public void serve(String node, FetchCheckpoint request) {
-        server.serve(node, request);
+        server.serve(node, request, job == null ? null : job.writer());
     }
 
     public void received(String node, CheckpointChunk chunk) {
@@ -212,9 +240,6 @@ public final class Checkpoints {
             grewAtMillis = context.now();
         }
         seenWeight = ownLogWeight();
-        if (isWriting()) {
-            adjustPace();
-        }
         server.heartbeat();
         if (fetch != null) {
             fetch.heartbeat();

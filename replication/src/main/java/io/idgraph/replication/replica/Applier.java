@@ -216,7 +216,7 @@ final class Applier implements AppliedState {
     private void beginLoading() {
         index = store.checkpointIndex();
         if (index > 0) {
-            loading = new CheckpointLoad(context.store(), store.id(), this::wake);
+            loading = new CheckpointLoad(context, store.id(), this::wake);
         }
         machine = context.machines().create(store.id());
         if (loading == null) {

@@ -262,12 +262,13 @@ public final class ReplicaHost implements Replicas {
     }
 
     private void startMostUrgentCheckpoint() {
+        Checkpoints writing = null;
         Checkpoints chosen = null;
         long highest = 0;
         for (Replica replica : replicas.values()) {
             Checkpoints checkpoints = replica.checkpoints();
             if (checkpoints.isWriting()) {
-                return;
+                writing = checkpoints;
             }
             long urgency = checkpoints.urgency();
             // Loading comes first, unless a peer waits for the checkpoint.
@@ -276,7 +277,9 @@ public final class ReplicaHost implements Replicas {
                 highest = urgency;
             }
         }
-        if (chosen != null) {
+        if (writing != null) {
+            writing.adjustPace(highest == Long.MAX_VALUE);
+        } else if (chosen != null) {
             context.loop().nameTaskAfter(chosen);
             chosen.write();
         }
