@@ -1,6 +1,5 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.platform.Disk;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.request.RequestId;
@@ -9,6 +8,7 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Group;

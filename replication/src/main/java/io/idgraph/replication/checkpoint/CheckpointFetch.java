@@ -132,6 +132,7 @@ final class CheckpointFetch {
             isWriting = false;
             writeNext(target);
         });
-        context.loop().schedule(context.fetchRate().delayAfter(frame.length, firstAskedAt, context.now()), this::askNext);
+        context.loop()
+                .schedule(context.fetchRate().delayAfter(frame.length, firstAskedAt, context.now()), this::askNext);
     }
 }

@@ -5,9 +5,13 @@ import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.node.NodeContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes one checkpoint in steps, resting between them to keep to its {@link CheckpointPace}. */
 final class CheckpointJob {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointJob.class);
+    private static final long LOGGED_FROM_BYTES = 256 << 20;
     private static final int FRAME_BYTES = 256 << 10;
     private static final int STEP_CHUNKS = 256;
 
@@ -18,6 +22,7 @@ final class CheckpointJob {
     private final Runnable onSuccess;
     private final Runnable onFailure;
     private final Runnable onOpened;
+    private final long beganMillis;
     private StateMachine.@Nullable Opening opening;
     private StateMachine.@Nullable Snapshot snapshot;
     private boolean over;
@@ -38,6 +43,7 @@ final class CheckpointJob {
         this.onFailure = onFailure;
         this.opening = opening;
         this.onOpened = onOpened;
+        beganMillis = context.now();
         this.writer = new CheckpointWriter(context.platform(), context.store(), store.id(), position, this::failed);
     }
 
@@ -108,6 +114,13 @@ final class CheckpointJob {
         writer.finish(() -> {
             cancel();
             store.checkpointed(writer.position(), writer.size());
+            if (writer.size() >= LOGGED_FROM_BYTES) {
+                LOG.info(
+                        "Wrote a checkpoint of group {}: {} MiB in {} ms",
+                        store.id(),
+                        writer.size() >> 20,
+                        context.now() - beganMillis);
+            }
             onSuccess.run();
         });
     }

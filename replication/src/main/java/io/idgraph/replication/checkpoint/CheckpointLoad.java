@@ -1,10 +1,10 @@
 package io.idgraph.replication.checkpoint;
 
-import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.BackgroundIo;
 import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.model.CommitPoint;
+import io.idgraph.replication.node.NodeContext;
 import io.idgraph.wire.ByteReader;
 import java.io.IOException;
 import java.util.Objects;

@@ -1,7 +1,5 @@
 package io.idgraph.replication.checkpoint;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
@@ -14,6 +12,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,12 +26,17 @@ final class CheckpointServer {
     static final int IDLE_SILENCES_MAX = 10;
 
     /** @param writer of a file that was a draft as it was opened */
-    private record Download(CheckpointReader reader, @Nullable CheckpointWriter writer, long usedAtMillis) {}
+    private record Download(
+            CheckpointReader reader, @Nullable CheckpointWriter writer, long usedAtMillis) {}
 
     private final NodeContext context;
     private final GroupStore store;
     private final Map<String, Download> downloads = new TreeMap<>();
     private final Set<String> opening = new HashSet<>();
+
+    /** Those who wait for a checkpoint to be begun, with the index that it must reach. */
+    private final Map<String, Long> waiting = new TreeMap<>();
+
     private long wantedIndex;
 
     CheckpointServer(NodeContext context, GroupStore store) {
@@ -68,6 +73,11 @@ final class CheckpointServer {
         } else {
             download.writer().whenReadable(fetch.offset(), () -> sendFrame(node, download, fetch.offset()));
         }
+    }
+
+    /** To be called once a draft may be opened. */
+    void offer(CheckpointWriter draft) {
+        new TreeMap<>(waiting).forEach((node, minIndex) -> open(node, minIndex, draft));
     }
 
     void heartbeat() {
@@ -116,12 +126,14 @@ final class CheckpointServer {
             return;
         }
         wantedIndex = needed;
+        waiting.put(node, minIndex);
         if (newest != null && newest.mayBeOpened() && newest.position().index() >= needed) {
             begin(node, CheckpointFiles.draftName(store.id()), newest.position().index(), newest);
         }
     }
 
     private void begin(String node, String file, long index, @Nullable CheckpointWriter writer) {
+        waiting.remove(node);
         if (!opening.add(node)) {
             return;
         }

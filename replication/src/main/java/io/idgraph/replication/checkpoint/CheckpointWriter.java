@@ -1,7 +1,5 @@
 package io.idgraph.replication.checkpoint;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
@@ -11,6 +9,8 @@ import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

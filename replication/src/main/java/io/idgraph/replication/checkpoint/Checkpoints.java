@@ -1,6 +1,5 @@
 package io.idgraph.replication.checkpoint;
 
-import java.util.Objects;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.GroupStore;
@@ -10,6 +9,7 @@ import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message.CheckpointChunk;
 import io.idgraph.replication.model.Message.FetchCheckpoint;
 import io.idgraph.replication.node.NodeContext;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -165,6 +165,8 @@ public final class Checkpoints {
                     retryAtMillis =
                             context.now() + RETRY_SILENCES * context.settings().silenceMillis();
                 });
+        CheckpointWriter draft = job.writer();
+        draft.whenReadable(0, () -> server.offer(draft));
         job.step();
     }
 
@@ -188,8 +190,10 @@ public final class Checkpoints {
         long ownLog = writtenBytes == 0 ? 0 : ownLogWeight();
         double hurry = owner.committedState() == null
                 ? 1
-                : Objects.requireNonNull(schedule).hurry(writtenBytes, context.store().fullness(), ownLog);
-        pace.adjustForWriting(hurry, isAwaited, context.loop().nanoTime(), context.loop().cpuNanos());
+                : Objects.requireNonNull(schedule)
+                        .hurry(writtenBytes, context.store().fullness(), ownLog);
+        pace.adjustForWriting(
+                hurry, isAwaited, context.loop().nanoTime(), context.loop().cpuNanos());
     }
 
     /** The log may go up to this index. Replicas that lag are waited for, each for as long as the disk allows it. */

@@ -15,7 +15,16 @@ class CheckpointPaceTest {
     private long now;
 
     @ParameterizedTest
-    @CsvSource({"0.1, 0, false, 0.2", "0.45, 0, false, 0.1", "0.7, 0, false, 0.05", "0.7, 0.25, false, 0.16", "0.7, 1, false, 0.5", "0.1, 1, false, 0.5", "0.7, 0, true, 0.15", "0.1, 0, true, 0.5"})
+    @CsvSource({
+        "0.1, 0, false, 0.2",
+        "0.45, 0, false, 0.1",
+        "0.7, 0, false, 0.05",
+        "0.7, 0.25, false, 0.16",
+        "0.7, 1, false, 0.5",
+        "0.1, 1, false, 0.5",
+        "0.7, 0, true, 0.15",
+        "0.1, 0, true, 0.5"
+    })
     void theShareFollowsTheLoadAndTheHurry(double load, double hurry, boolean isAwaited, double expectedShare) {
         for (int heartbeat = 0; heartbeat < 100; heartbeat++) {
             pace.adjustForWriting(hurry, isAwaited, now, cpuNanosUnder(load));
@@ -38,11 +47,22 @@ class CheckpointPaceTest {
 
     /** A byte is a nanosecond of work here, and the group's log is measured in time. */
     @ParameterizedTest
-    @CsvSource({"4, 100, 1, 9999, 33, 0.16", "2, 100, 0.5, 9999, 16, 0.16", "37, 9999, 1, 520, 280, 0.16", "1, 9999, 1, 520, 21, 0.06"})
+    @CsvSource({
+        "4, 100, 1, 9999, 33, 0.16",
+        "2, 100, 0.5, 9999, 16, 0.16",
+        "37, 9999, 1, 520, 280, 0.16",
+        "1, 9999, 1, 520, 21, 0.06"
+    })
     void aBusyLoopEndsInTimeAtAnEvenShare(
-            int workSeconds, int secondsToFillLog, double partOfDue, int intervalSeconds, int secondsMax, double shareMax) {
+            int workSeconds,
+            int secondsToFillLog,
+            double partOfDue,
+            int intervalSeconds,
+            int secondsMax,
+            double shareMax) {
         long bytes = (long) (workSeconds * NANOS_PER_SECOND);
-        var schedule = new CheckpointSchedule(bytes, CheckpointSchedule.DUE_FROM, partOfDue, (long) (intervalSeconds * NANOS_PER_SECOND));
+        var schedule = new CheckpointSchedule(
+                bytes, CheckpointSchedule.DUE_FROM, partOfDue, (long) (intervalSeconds * NANOS_PER_SECOND));
         workForAHeartbeat();
         while (worked < bytes) {
             double fullness = CheckpointSchedule.DUE_FROM + now / NANOS_PER_SECOND / secondsToFillLog;
@@ -55,7 +75,8 @@ class CheckpointPaceTest {
     @ParameterizedTest
     @CsvSource({"0, 1.15", "0.7, 1.01", "0.96, 0.96", "9, 9"})
     void oneThatHasOutgrownItsEstimateStillHurriesAtTheLimit(double startFullness, double fullness) {
-        assertThat(new CheckpointSchedule(10, startFullness, 1, 1000).hurry(500, fullness, 0)).isEqualTo(1);
+        assertThat(new CheckpointSchedule(10, startFullness, 1, 1000).hurry(500, fullness, 0))
+                .isEqualTo(1);
     }
 
     private long cpuNanosUnder(double load) {
