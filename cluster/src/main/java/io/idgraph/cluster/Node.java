@@ -38,6 +38,7 @@ import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.restore.Restores;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.cluster.shard.WorkScheduler;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.slice.SliceWrites;
@@ -68,8 +69,11 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** One node's protocol code, put together and started. It runs until its loop stops. */
+/** One loop's protocol code, put together and started. It runs until its loop stops. */
 public final class Node {
+    /** How often to ask for {@link #loopsListed}. */
+    public static final long LOOPS_CHECK_MILLIS = 500;
+
     private final Control control;
     private final ReplicaHost replicas;
     private final Memory memory;
@@ -83,13 +87,21 @@ public final class Node {
 
     /** Call it on the loop. The seeds map node IDs to peer addresses; a founder's are the three founders. */
     public Node(Platform platform, NodeInfo self, Map<String, String> seeds, NodeSettings settings) throws IOException {
+        this(platform, self, seeds, settings, new Siblings());
+    }
+
+    /** The same for one of a node's several loops. */
+    public Node(Platform platform, NodeInfo self, Map<String, String> seeds, NodeSettings settings, Siblings siblings)
+            throws IOException {
         Loop loop = platform.loop();
         platform.beat().start(settings.beat());
         var calls = new Calls(platform);
-        memory = new Memory(task -> Futures.detach(platform.disk().offLoop(() -> {
-            task.run();
-            return true;
-        })));
+        memory = new Memory(
+                siblings.pages(),
+                task -> Futures.detach(platform.disk().offLoop(() -> {
+                    task.run();
+                    return true;
+                })));
         var scratch = new ScratchFile(platform.disk());
         var scheduler =
                 new WorkScheduler(loop, scratch, memory, settings.shards().workPerTurn());
@@ -109,7 +121,7 @@ public final class Node {
         var meter = new ReadMeter(loop);
         var questions = new SliceQuestions(
                 shards, calls, groups, meter, settings.shards().localQuestionBytes());
-        capacity = new Capacity(context, shards, calls, groups, replicas, self);
+        capacity = new Capacity(context, shards, calls, groups, replicas, self, siblings);
         var helpers =
                 new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());
         var homes = new LeaderContext(
@@ -180,6 +192,11 @@ public final class Node {
 
     public IdentityService service() {
         return gateway.service();
+    }
+
+    /** See {@link Control#loopsListed}. */
+    public int loopsListed() {
+        return control.loopsListed();
     }
 
     public Identity identity() {

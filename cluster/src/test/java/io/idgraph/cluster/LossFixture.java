@@ -100,7 +100,7 @@ abstract class LossFixture {
         Machine machine = cluster.world.machine(node);
         machine.kill();
         cluster.world.await(
-                Control.markRestored(machine.start().disk(), new RestoreMark("word", keepsKeys, 0)), CALL_MILLIS);
+                Control.markRestored(machine.start().disk(), new RestoreMark("word", keepsKeys, 0), 1), CALL_MILLIS);
         machine.kill();
     }
 

@@ -39,6 +39,7 @@ import io.idgraph.control.node.RetiredCallers;
 import io.idgraph.control.node.StallSurvey;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.Platform;
 import io.idgraph.platform.Problem;
@@ -112,6 +113,9 @@ public final class Control {
         gathering = new Gathering(platform, self, this.seeds, identity, copy);
         // After the saved addresses, so that an operator can correct those.
         new TreeMap<>(seeds).forEach(platform.network()::learn);
+        if (!LoopIds.isFirst(self.id())) {
+            platform.network().learn(LoopIds.nodeOf(self.id()), self.address());
+        }
         link = new ControlLink(loop, calls, copy, this.seeds);
         meter = new LoadMeter(loop);
         clock = new ClusterClock(loop, self.zone());
@@ -145,10 +149,11 @@ public final class Control {
      * Declares that a stopped node's disk has gone back, which nothing on it may show.
      *
      * @param mark if the whole cluster goes back with it. Without one the node catches up with its cluster
+     * @param loops how many the node ran when this disk was current
      */
-    public static CompletableFuture<Void> markRestored(Disk disk, @Nullable RestoreMark mark) {
+    public static CompletableFuture<Void> markRestored(Disk disk, @Nullable RestoreMark mark, int loops) {
         return ReplicaHost.markRestored(disk)
-                .thenCompose(_ -> Identity.mark(disk, mark, upgradeMark(CatalogFile.catalogOn(disk))));
+                .thenCompose(_ -> Identity.mark(disk, mark, loops, upgradeMark(CatalogFile.catalogOn(disk))));
     }
 
     /** An empty state machine for the control group. */
@@ -195,6 +200,11 @@ public final class Control {
 
     PeerScreen screen() {
         return new IdentityScreen(identity, copy::catalog);
+    }
+
+    /** See {@link Catalog#loopsOf}. An empty or old disk may know of fewer. */
+    public int loopsListed() {
+        return copy.catalog().loopsOf(LoopIds.nodeOf(self.id()));
     }
 
     public Identity identity() {

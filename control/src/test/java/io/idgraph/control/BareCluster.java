@@ -138,7 +138,7 @@ final class BareCluster {
     void mark(String node, RestoreMark mark) {
         Machine machine = world.machine(node);
         machine.kill();
-        world.await(Control.markRestored(machine.start().disk(), mark), CALL_MILLIS);
+        world.await(Control.markRestored(machine.start().disk(), mark, 1), CALL_MILLIS);
         machine.kill();
     }
 

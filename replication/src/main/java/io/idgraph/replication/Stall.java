@@ -1,5 +1,6 @@
 package io.idgraph.replication;
 
+import io.idgraph.platform.LoopIds;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -34,8 +35,23 @@ public record Stall(
         return cause == Cause.REOPENING;
     }
 
+    /** The same, naming nodes in place of their loops. */
+    public Stall byNode() {
+        return new Stall(
+                group,
+                cause,
+                LoopIds.nodeOf(best),
+                LoopIds.nodesOf(absent),
+                LoopIds.nodesOf(forgetful),
+                LoopIds.nodesOf(unproven));
+    }
+
     /** For an operator: what it waits for, why, and what ends that. */
     public String explanation() {
+        return byNode().explain();
+    }
+
+    private String explain() {
         String afresh = group == 0 ? "from the directory that the nodes keep" : "empty";
         String start = "Start " + String.join(", ", absent);
         String accept =

@@ -17,6 +17,10 @@ public final class Drive {
     private static final int SYNC_MICROS_MAX = 2_000;
 
     private final World world;
+
+    /** The directories of the node's further loops, which share this one's faults. */
+    private final List<Drive> further = new ArrayList<>();
+
     private SortedMap<String, Inode> files = new TreeMap<>();
 
     /** The durable directory, then the directory after each unsynced change. A power loss keeps any one of them. */
@@ -40,21 +44,29 @@ public final class Drive {
         replaceFiles(new TreeMap<>());
     }
 
+    void addDirectory(Drive ofLoop) {
+        further.add(ofLoop);
+    }
+
     /** Writes that need more than this many further bytes fail, having written what fits. */
     public void fill(long bytesLeft) {
+        further.forEach(part -> part.fill(bytesLeft));
         capacityBytes = usedBytes() + bytesLeft;
     }
 
     public void makeRoom() {
+        further.forEach(Drive::makeRoom);
         capacityBytes = CAPACITY_BYTES;
     }
 
     /** As on Linux, the writes of a failed sync stay readable but never become durable. */
     public void failSyncs(double chance) {
+        further.forEach(part -> part.failSyncs(chance));
         syncFailureChance = chance;
     }
 
     public void setSyncMicros(int min, int max) {
+        further.forEach(part -> part.setSyncMicros(min, max));
         syncMicrosMin = min;
         syncMicrosMax = max;
     }
@@ -108,12 +120,18 @@ public final class Drive {
 
     /** For a machine that is not running. */
     public void wipe() {
+        further.forEach(Drive::wipe);
+        wipeOwnDirectory();
+    }
+
+    /** Leaves those of the other loops. */
+    public void wipeOwnDirectory() {
         replaceFiles(new TreeMap<>());
     }
 
     /** The files as a process would read them now. */
     public Image copy() {
-        return new Image(copyOf(files, true));
+        return new Image(copyOf(files, true), further.stream().map(Drive::copy).toList());
     }
 
     /**
@@ -122,6 +140,10 @@ public final class Drive {
      * @param sameIdentities true for a restored volume snapshot, false for copied files
      */
     public void restore(Image image, boolean sameIdentities) {
+        further.forEach(Drive::wipe);
+        for (int i = 0; i < image.further.size(); i++) {
+            further.get(i).restore(image.further.get(i), sameIdentities);
+        }
         replaceFiles(copyOf(image.files, sameIdentities));
     }
 
@@ -153,6 +175,15 @@ public final class Drive {
         return bytes;
     }
 
+    /** Up to the last that has left any file. */
+    public int loopsWithFiles() {
+        int count = further.size();
+        while (count > 0 && further.get(count - 1).files.isEmpty()) {
+            count--;
+        }
+        return count + 1;
+    }
+
     public List<String> fileNames() {
         return new ArrayList<>(files.keySet());
     }
@@ -174,7 +205,10 @@ public final class Drive {
     public static final class Image {
         private final SortedMap<String, Inode> files;
 
-        private Image(SortedMap<String, Inode> files) {
+        private final List<Image> further;
+
+        private Image(SortedMap<String, Inode> files, List<Image> further) {
+            this.further = further;
             this.files = files;
         }
     }

@@ -1,5 +1,6 @@
 package io.idgraph.simulated;
 
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.PeerScreen;
 import io.idgraph.wire.ByteReader;
@@ -97,7 +98,7 @@ final class Endpoint implements Network {
             if (!from.session().equals(connected.get(node)) && !shakeHands(from)) {
                 from.endpoint().reportUnreachable(localNode);
             } else if (passes(lane)) {
-                messagesReceived++;
+                messagesReceived += LoopIds.shareNode(node, localNode) ? 0 : 1;
                 if (from.equals(from.endpoint().origin) && !from.endpoint().loop.isStopped()) {
                     network.delivered(new Message(node, localNode, lane, message));
                 }

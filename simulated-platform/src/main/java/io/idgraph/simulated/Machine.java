@@ -1,12 +1,17 @@
 package io.idgraph.simulated;
 
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Platform;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A disk and clocks, and at most one process at a time. Faults may be injected from inside that process's tasks. */
+/**
+ * A disk and clocks, and at most one process at a time. Faults may be injected from inside that process's tasks.
+ *
+ * <p>Each further loop of a node has one of these too, which shares the first one's clocks and suffers its faults.
+ */
 public final class Machine {
     public static final int USUAL_TASK_MICROS = 5;
 
@@ -15,6 +20,8 @@ public final class Machine {
     private final World world;
     private final String name;
     private final Drive drive;
+    private final Machine first;
+    private final List<Machine> further = new ArrayList<>();
     private long wallOffsetMillis;
     private double clockRate = 1;
     private final List<BooleanSupplier> afterTasks = new ArrayList<>();
@@ -25,9 +32,19 @@ public final class Machine {
     private @Nullable Endpoint endpoint;
 
     Machine(World world, String name) {
+        first = LoopIds.isFirst(name) ? this : world.machine(LoopIds.nodeOf(name));
         this.world = world;
         this.name = name;
         this.drive = new Drive(world);
+    }
+
+    /** The part of this machine on which a further loop runs. It is started after this one. */
+    public Machine loop(int index) {
+        while (further.size() < index) {
+            further.add(world.addMachine(LoopIds.of(name, further.size() + 1)));
+            drive.addDirectory(further.getLast().drive);
+        }
+        return index == 0 ? this : further.get(index - 1);
     }
 
     public String name() {
@@ -49,14 +66,18 @@ public final class Machine {
             throw new IllegalStateException(name + " is already running");
         }
         powered = true;
-        var started = new SimulatedLoop(world, this, clockRate);
+        var started = new SimulatedLoop(world, this, first.clockRate);
+        if (first.loop != null) {
+            started.shareClockOf(first.loop);
+        }
         loop = started;
         endpoint = new Endpoint(world.network(), name, loop);
         return new Platform(
                 loop,
                 endpoint,
                 new SimulatedDisk(drive, loop),
-                url -> world.store(seesStores ? url : name + ":" + url).openOn(started));
+                url -> world.store(first.seesStores ? url : first.name + ":" + url)
+                        .openOn(started));
     }
 
     public boolean isRunning() {
@@ -69,6 +90,7 @@ public final class Machine {
 
     /** Ends the process. Its unsynced writes stay in the page cache, and its peers see their connections break. */
     public void kill() {
+        further.forEach(Machine::kill);
         if (isRunning()) {
             stopProcess();
             world.network().breakConnectionsTo(name);
@@ -77,6 +99,7 @@ public final class Machine {
 
     /** Ends any process without a word to its peers, and drops or tears whatever was not synced. */
     public void losePower() {
+        further.forEach(Machine::losePower);
         stopProcess();
         powered = false;
         drive.losePower();
@@ -84,12 +107,14 @@ public final class Machine {
 
     /** Freezes the process. Its clocks go on and its input queues up. */
     public void pause() {
+        further.forEach(Machine::pause);
         if (loop != null) {
             loop.pause();
         }
     }
 
     public void resume() {
+        further.forEach(Machine::resume);
         if (loop != null) {
             loop.resume();
         }
@@ -97,6 +122,7 @@ public final class Machine {
 
     /** To the task that is running, it looks as if the process had stood still for this long. */
     public void skipMonotonicClock(long millis) {
+        further.forEach(part -> part.skipMonotonicClock(millis));
         if (loop != null) {
             loop.skipClock(millis);
         }
@@ -127,19 +153,23 @@ public final class Machine {
     }
 
     void taskEnded() {
-        afterTasks.removeIf(step -> !step.getAsBoolean());
+        first.afterTasks.removeIf(step -> !step.getAsBoolean());
     }
 
     public int taskMicros() {
-        return taskMicros;
+        return first.taskMicros;
     }
 
     public long wallMillis() {
-        return WALL_START_MILLIS + world.millis() + wallOffsetMillis;
+        return WALL_START_MILLIS + world.millis() + first.wallOffsetMillis;
     }
 
     boolean isPowered() {
-        return powered;
+        return first.powered;
+    }
+
+    Machine first() {
+        return first;
     }
 
     @Nullable

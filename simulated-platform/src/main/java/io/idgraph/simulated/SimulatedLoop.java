@@ -71,6 +71,10 @@ final class SimulatedLoop implements Loop {
         return paused;
     }
 
+    void shareClockOf(SimulatedLoop other) {
+        clockOrigin = other.clockOrigin;
+    }
+
     void skipClock(long millis) {
         clockOrigin += millis * World.NANOS_PER_MILLI;
     }

@@ -1,5 +1,6 @@
 package io.idgraph.simulated;
 
+import io.idgraph.platform.LoopIds;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNetwork {
     private final World world;
     private final Map<Route, Link> links = new HashMap<>();
+    private final Map<Route, Cable> cables = new HashMap<>();
     private NetworkConditions conditions = NetworkConditions.HEALTHY;
     private Predicate<Message> filter = message -> true;
     private Consumer<Message> deliveryWatch = _ -> {};
@@ -50,7 +52,9 @@ public final class SimulatedNetwork {
 
     /** Drops what one machine sends to another, including what is on its way. */
     public void cutOneWay(String from, String to) {
-        link(from, to).cut = true;
+        if (!LoopIds.shareNode(from, to)) {
+            link(from, to).cable.cut = true;
+        }
     }
 
     public void cut(String one, String other) {
@@ -61,7 +65,7 @@ public final class SimulatedNetwork {
     /** Cuts these machines off from all others, both ways. */
     public void isolate(Collection<String> side) {
         for (Machine machine : world.machines()) {
-            if (!side.contains(machine.name())) {
+            if (LoopIds.isFirst(machine.name()) && !side.contains(machine.name())) {
                 side.forEach(name -> cut(name, machine.name()));
             }
         }
@@ -69,7 +73,7 @@ public final class SimulatedNetwork {
 
     /** Ends all cuts. The conditions stay. */
     public void heal() {
-        links.values().forEach(link -> link.cut = false);
+        links.values().forEach(link -> link.cable.cut = false);
     }
 
     public long messagesSent() {
@@ -93,7 +97,7 @@ public final class SimulatedNetwork {
         bytesSent += message.bytes().length;
         world.trace(Arrays.hashCode(message.bytes()));
         Link link = link(message.from(), message.to());
-        if (!filter.test(message) || link.cut || world.chance(conditions.loss())) {
+        if (!filter.test(message) || link.cable.cut || world.chance(conditions.loss())) {
             lose(link, message);
             return;
         }
@@ -134,7 +138,7 @@ public final class SimulatedNetwork {
 
     private void reportUnreachable(String node, String observer) {
         Endpoint endpoint = world.machine(observer).endpoint();
-        if (endpoint != null && !link(node, observer).cut) {
+        if (endpoint != null && !link(node, observer).cable.cut) {
             world.at(arrival(), () -> endpoint.reportUnreachable(node));
         }
     }
@@ -149,7 +153,10 @@ public final class SimulatedNetwork {
     }
 
     private Link link(String from, String to) {
-        return links.computeIfAbsent(new Route(from, to), route -> new Link());
+        return links.computeIfAbsent(
+                new Route(from, to),
+                _ -> new Link(
+                        cables.computeIfAbsent(new Route(LoopIds.nodeOf(from), LoopIds.nodeOf(to)), _ -> new Cable())));
     }
 
     /** A message and any copy of it. As on a connection, all that arrive go to one process. */
@@ -167,7 +174,7 @@ public final class SimulatedNetwork {
 
         void land() {
             Machine target = world.find(message.to());
-            if (link.cut || target == null) {
+            if (link.cable.cut || target == null) {
                 lose(link, message);
                 return;
             }
@@ -184,9 +191,18 @@ public final class SimulatedNetwork {
 
     private record Route(String from, String to) {}
 
-    private static final class Link {
+    /** Carries all links from the loops of one machine to those of another. */
+    private static final class Cable {
         boolean cut;
+    }
+
+    private static final class Link {
+        final Cable cable;
         boolean breaking;
         long lastArrival;
+
+        Link(Cable cable) {
+            this.cable = cable;
+        }
     }
 }

@@ -59,7 +59,7 @@ public final class World {
 
     /** The machine whose task is running, if any. */
     public @Nullable Machine currentMachine() {
-        return current;
+        return current == null ? null : current.first();
     }
 
     public SimulatedNetwork network() {
@@ -155,8 +155,8 @@ public final class World {
         try {
             task.run();
         } catch (RuntimeException failure) {
-            machine.kill();
-            failureHandler.failed(machine, failure);
+            machine.first().kill();
+            failureHandler.failed(machine.first(), failure);
         } finally {
             current = null;
         }

@@ -7,6 +7,7 @@ import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.platform.Beat;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Futures;
@@ -87,7 +88,7 @@ final class Drill {
         this.world = world;
         this.observer = observer;
         this.plan = new SplittableRandom(world.random().nextLong());
-        this.cluster = new Cluster(world, observer, drawSettings(world), Cluster.FOUNDERS);
+        this.cluster = new Cluster(world, observer, drawSettings(world), Cluster.FOUNDERS, Cluster.loopsMaxOf(seed));
         this.fleet = new Fleet(world, cluster);
         this.patience = new Patience(world, cluster);
         this.operator = new Operator(world, observer, cluster);
@@ -191,7 +192,7 @@ final class Drill {
         grow();
         SimulatedNode missing = world.pick(cluster.nodes());
         Set<Integer> elsewhere = fleet.leaders()
-                .filter(group -> !group.members().contains(missing.name()))
+                .filter(group -> !LoopIds.nodesOf(group.members()).contains(missing.name()))
                 .map(Group::id)
                 .collect(Collectors.toSet());
         List<String> bystanders = estate.tenantsWithin(elsewhere);
@@ -262,7 +263,7 @@ final class Drill {
             SimulatedNode learner = Collections.min(fleet.allBut(voters), controlVotersLast());
             List<String> gone = barred.stream().map(SimulatedNode::name).toList();
             learner.pause();
-            operator.wish(new Change.ReplicasWanted(id, List.of(gone.getLast(), survivor.name(), learner.name())));
+            operator.wish(new Change.ReplicasWanted(id, Fleet.votersWith(shard, gone.getFirst(), learner.name())));
             boolean isLearning = world.runUntil(
                     () -> survivor.groups().stream()
                             .anyMatch(
@@ -293,7 +294,7 @@ final class Drill {
     private Group anyShardApart() {
         List<String> control = fleet.votersOfControlGroup();
         return choose(fleet.leaders()
-                .filter(group -> !control.containsAll(group.voters()))
+                .filter(group -> !control.containsAll(LoopIds.nodesOf(group.voters())))
                 .toList());
     }
 

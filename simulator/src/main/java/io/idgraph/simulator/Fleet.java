@@ -1,6 +1,7 @@
 package io.idgraph.simulator;
 
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.replication.Group;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
@@ -57,11 +58,17 @@ final class Fleet {
     }
 
     List<String> votersOfControlGroup() {
-        return leaders()
+        return LoopIds.nodesOf(leaders()
                 .filter(group -> group.id() == ShardEntry.CONTROL_GROUP)
                 .findFirst()
                 .orElseThrow()
-                .voters();
+                .voters());
+    }
+
+    static List<String> votersWith(Group group, String leavingNode, String arriving) {
+        return group.voters().stream()
+                .map(voter -> LoopIds.shareNode(voter, leavingNode) ? arriving : voter)
+                .toList();
     }
 
     List<SimulatedNode> allBut(List<SimulatedNode> some) {

@@ -84,9 +84,9 @@ final class Keys {
 
     private void watch(Cluster cluster) {
         for (SimulatedNode node : cluster.nodes()) {
-            if (node.peek(running -> confirmed.stream()
+            if (node.peekAll(running -> confirmed.stream()
                             .anyMatch(key -> running.administration().cachedKey(key) != null))
-                    .orElse(false)) {
+                    .anyMatch(takes -> takes)) {
                 observer.fail(
                         "a promise was broken: " + node.name() + " takes a key whose revocation was confirmed", null);
             }

@@ -274,8 +274,9 @@ final class Operator {
     /** By their leaders, since another replica may be one of a lost history. */
     private Set<Integer> shardsWithRecordsOf(int tenant) {
         return cluster.nodes().stream()
-                .flatMap(node -> node.peek(Node::loads).orElse(List.of()).stream()
-                        .filter(shard -> node.groups().stream()
+                .flatMap(node -> node.peekAll(loop -> loop))
+                .flatMap(loop -> loop.loads().stream()
+                        .filter(shard -> loop.replicas().groups().stream()
                                 .anyMatch(group -> group.id() == shard.shard() && group.isLeader())))
                 .filter(shard ->
                         shard.tenants().stream().anyMatch(part -> part.tenant() == tenant && part.homeMoves() >= 0))
@@ -285,7 +286,7 @@ final class Operator {
 
     private List<Problem> problems() {
         return cluster.nodes().stream()
-                .flatMap(node -> node.peek(Node::problems).orElse(List.of()).stream())
+                .flatMap(node -> node.peekAll(Node::problems).flatMap(List::stream))
                 .distinct()
                 .toList();
     }

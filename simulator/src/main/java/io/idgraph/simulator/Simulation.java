@@ -74,7 +74,7 @@ public final class Simulation {
         boolean expires = Math.floorMod(seed, 3) == 2;
         Scenario scenario = Scenario.draw(world, seed);
         observer.trace(scenario::toString);
-        var cluster = new Cluster(world, observer, scenario.settings(), scenario.nodes());
+        var cluster = new Cluster(world, observer, scenario.settings(), scenario.nodes(), Cluster.loopsMaxOf(seed));
         var nemesis = new Nemesis(world, observer, cluster, scenario.network(), publications::see);
         world.network().noticeLosses(scenario.lossNoticeMillisMax());
         List<Tenant> tenants = new ArrayList<>();

@@ -3,6 +3,7 @@ package io.idgraph.cluster.admission;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.control.api.Footprint;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.NodeMemory;
@@ -48,6 +49,7 @@ public final class Capacity {
     private final Shards shards;
     private final GroupCalls groups;
     private final Replicas replicas;
+    private final Siblings siblings;
     private final GiantScales scales;
     private final long tableBytesMax;
 
@@ -70,7 +72,14 @@ public final class Capacity {
 
     /** A fifth of the memory is left for the heap, buffers and writes under way. */
     public Capacity(
-            ShardContext context, Shards shards, Calls calls, GroupCalls groups, Replicas replicas, NodeInfo node) {
+            ShardContext context,
+            Shards shards,
+            Calls calls,
+            GroupCalls groups,
+            Replicas replicas,
+            NodeInfo node,
+            Siblings siblings) {
+        this.siblings = siblings;
         self = node.id();
         this.loop = context.loop();
         this.context = context;
@@ -225,11 +234,15 @@ public final class Capacity {
         reports.values().forEach(ofReplicas -> ofReplicas.values().removeIf(report -> report.until <= loop.millis()));
         reports.values().removeIf(Map::isEmpty);
 
-        if (!MemorySurvey.measure(shards, context.memory()).equals(surveyed)
-                || context.memory().heapWrites() != heapWritesSurveyed) {
+        if (!usedOnNode().equals(surveyed) || context.memory().heapWrites() != heapWritesSurveyed) {
             takeSurvey(scales::add);
         }
         reportShortage();
+    }
+
+    private MemorySurvey.Use usedOnNode() {
+        Footprint all = siblings.hold(self, memory().used());
+        return new MemorySurvey.Use(all.bytes(), all.heapBytes());
     }
 
     /** A giant that has changed meanwhile waits for the next check. */
@@ -240,7 +253,7 @@ public final class Capacity {
 
     private void takeSurvey(Consumer<Weighing> outdated) {
         long heapBytesMax = context.settings().heapBytesMax();
-        MemorySurvey.Use used = MemorySurvey.measure(shards, context.memory());
+        MemorySurvey.Use used = usedOnNode();
         surveyed = used;
         heapWritesSurveyed = context.memory().heapWrites();
         survey = MemorySurvey.take(

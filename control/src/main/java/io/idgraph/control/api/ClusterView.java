@@ -1,7 +1,10 @@
 package io.idgraph.control.api;
 
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Problem;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +18,28 @@ public record ClusterView(
         @Nullable String controlLeader,
         List<String> controlReplicas,
         List<NodeProblem> problems) {
+    /** The same with one entry for each node, in place of one for each of its loops. */
+    public ClusterView byNode() {
+        Map<String, Node> whole = new LinkedHashMap<>();
+        nodes.forEach(loop -> whole.merge(LoopIds.nodeOf(loop.id()), loop, Node::with));
+        return new ClusterView(
+                List.copyOf(whole.values()),
+                shards.stream()
+                        .map(shard -> new Shard(
+                                shard.id(), nodeOf(shard.leader()), LoopIds.nodesOf(shard.replicas()), shard.bytes()))
+                        .toList(),
+                nodeOf(controlLeader),
+                LoopIds.nodesOf(controlReplicas),
+                problems.stream()
+                        .map(found -> new NodeProblem(LoopIds.nodeOf(found.node()), found.problem()))
+                        .distinct()
+                        .toList());
+    }
+
+    private static @Nullable String nodeOf(@Nullable String loop) {
+        return loop == null ? null : LoopIds.nodeOf(loop);
+    }
+
     /** A problem, and the node that reports it. */
     public record NodeProblem(String node, Problem problem) {}
 
@@ -22,6 +47,12 @@ public record ClusterView(
     public record Node(String id, String url, String zone, int cell, State state, State health, long bytes) {
         public boolean isDown() {
             return health == State.DOWN;
+        }
+
+        /** A node whose loops differ is on its way up or down. */
+        private Node with(Node loop) {
+            State both = health == loop.health ? health : State.RECOVERING;
+            return new Node(id, url, zone, cell, state == State.DRAINING ? state : both, both, bytes + loop.bytes);
         }
     }
 

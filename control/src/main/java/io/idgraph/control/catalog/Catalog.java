@@ -5,6 +5,7 @@ import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.NodeEntry.Standing;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.replication.Counters;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -227,8 +228,20 @@ public final class Catalog {
         return (int) nodes.values().stream().filter(NodeEntry::isActive).count();
     }
 
+    /** How many loops the node has to run, since groups may count on them. */
+    public int loopsOf(String node) {
+        int count = LoopIds.LOOPS_MAX;
+        while (count > 1 && (node(LoopIds.of(node, count - 1)) == null || isRetired(LoopIds.of(node, count - 1)))) {
+            count--;
+        }
+        return count;
+    }
+
     public boolean canSpareNode() {
-        return activeNodeCount() > ShardEntry.REPLICAS;
+        return nodes.values().stream()
+                        .filter(node -> node.isActive() && LoopIds.isFirst(node.id()))
+                        .count()
+                > ShardEntry.REPLICAS;
     }
 
     public @Nullable ShardEntry group(int id) {
@@ -350,11 +363,7 @@ public final class Catalog {
             case Change.NodeJoined(var info, long incarnation) ->
                 join(info, incarnation, old -> old.hadOtherDisk(incarnation));
             case Change.NodeRejoined(var info, long incarnation) -> join(info, incarnation, NodeEntry::namedNoDisk);
-            case Change.NodeDraining(var id) -> {
-                if (canSpareNode()) {
-                    advance(id, Standing.ACTIVE, Standing.DRAINING);
-                }
-            }
+            case Change.NodeDraining(var id) -> drain(id);
             case Change.NodeRetired(var id, boolean mustConfirm) -> {
                 advance(id, Standing.DRAINING, Standing.RETIRED);
                 retiredAt.put(id, version);
@@ -459,10 +468,20 @@ public final class Catalog {
     private void join(NodeInfo info, long incarnation, Predicate<NodeEntry> isBack) {
         NodeEntry old = nodes.get(info.id());
         Standing standing = old == null || (old.isRetired() && isBack.test(old)) ? Standing.ACTIVE : old.standing();
-        if (old == null || old.standing() != standing) {
+        NodeEntry first = LoopIds.isFirst(info.id()) ? null : nodes.get(LoopIds.nodeOf(info.id()));
+        if (first != null) { // Further loops come and go with the first.
+            standing = old == null || first.isActive() ? first.standing() : old.standing();
+        } else if (old == null || old.standing() != standing) {
             cells.admit(info, nodes.values());
         }
         nodes.put(info.id(), new NodeEntry(info, incarnation, standing));
+    }
+
+    private void drain(String id) {
+        if (canSpareNode()) {
+            LoopIds.within(List.of(id), nodes.keySet().stream())
+                    .forEach(loop -> advance(loop, Standing.ACTIVE, Standing.DRAINING));
+        }
     }
 
     private void advance(String id, Standing from, Standing to) {

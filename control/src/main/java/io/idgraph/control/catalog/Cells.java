@@ -1,6 +1,7 @@
 package io.idgraph.control.catalog;
 
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Collection;
@@ -12,14 +13,15 @@ import java.util.TreeMap;
 
 /**
  * Which cell each node and shard is in. A shard's replicas, and a tenant's home and slices, belong in one cell, so a
- * node talks to few others however large the cluster is. Whatever was never assigned is in cell 0.
+ * node talks to few others however large the cluster is. A node's loops share its cell. Whatever was never assigned
+ * is in cell 0.
  */
 public final class Cells {
     private final Map<String, Integer> ofNodes = new TreeMap<>();
     private final Map<Integer, Integer> ofShards = new TreeMap<>();
 
     public int ofNode(String node) {
-        return ofNodes.getOrDefault(node, 0);
+        return ofNodes.getOrDefault(LoopIds.nodeOf(node), 0);
     }
 
     public int ofShard(int shard) {
@@ -36,7 +38,7 @@ public final class Cells {
         Map<Integer, Integer> sizes = new TreeMap<>();
         Map<Integer, Integer> inZone = new HashMap<>();
         for (NodeEntry node : nodes) {
-            if (node.isActive()) {
+            if (node.isActive() && LoopIds.isFirst(node.id())) {
                 sizes.merge(ofNode(node.id()), 1, Integer::sum);
                 inZone.merge(ofNode(node.id()), node.info().zone().equals(newcomer.zone()) ? 1 : 0, Integer::sum);
             }

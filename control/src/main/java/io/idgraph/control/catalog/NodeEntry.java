@@ -32,6 +32,10 @@ public record NodeEntry(NodeInfo info, long incarnation, Standing standing) {
         return new Member(id(), incarnation);
     }
 
+    public boolean is(NodeInfo reported, long reportedIncarnation) {
+        return info.equals(reported) && incarnation == reportedIncarnation;
+    }
+
     public boolean isActive() {
         return standing == Standing.ACTIVE;
     }

@@ -1,6 +1,7 @@
 package io.idgraph.control.identity;
 
 import io.idgraph.platform.Disk;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Platform;
 import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Futures;
@@ -28,6 +29,7 @@ public final class Identity {
     private static final long RETRY_MILLIS = 250;
 
     private final Platform platform;
+    private final List<String> guides;
     private final ClusterChoice choice;
 
     /** What the node goes by. It is null until a first one is saved. */
@@ -45,8 +47,9 @@ public final class Identity {
     public Identity(Platform platform, String node, Collection<String> seeds, OptionalLong upgradeMark)
             throws IOException {
         this.platform = platform;
+        guides = LoopIds.isFirst(node) ? List.copyOf(seeds) : List.of(LoopIds.nodeOf(node));
         choice = new ClusterChoice(
-                seeds.stream().filter(seed -> !seed.equals(node)).collect(Collectors.toSet()));
+                guides.stream().filter(seed -> !seed.equals(node)).collect(Collectors.toSet()));
         saved = ClusterFile.load(platform.disk());
         ClusterFile found = saved == null ? withoutFile(upgradeMark) : saved;
         if (!found.node().isEmpty() && !found.node().equals(node)) {
@@ -73,7 +76,8 @@ public final class Identity {
     }
 
     /** Seals a stopped node's directory. Without a mark, it takes back one whose restore has not gone on. */
-    public static CompletableFuture<Void> mark(Disk disk, @Nullable RestoreMark mark, OptionalLong upgradeMark) {
+    public static CompletableFuture<Void> mark(
+            Disk disk, @Nullable RestoreMark mark, int loops, OptionalLong upgradeMark) {
         ClusterFile file;
         try {
             file = Objects.requireNonNullElseGet(ClusterFile.load(disk), () -> withoutFile(upgradeMark));
@@ -81,7 +85,7 @@ public final class Identity {
             return CompletableFuture.failedFuture(e);
         }
         if (mark != null) {
-            return file.sealedBy(new Seal(mark, file.cluster(), Seal.UNDRAWN, false, List.of()))
+            return file.sealedBy(new Seal(mark, file.cluster(), Seal.UNDRAWN, false, List.of(), loops))
                     .save(disk);
         }
         return file.isSealed() ? file.sealedBy(null).save(disk) : CompletableFuture.completedFuture(null);
@@ -93,6 +97,11 @@ public final class Identity {
         return file != null && file.isSealed()
                 ? Objects.requireNonNull(file.seal()).mark()
                 : null;
+    }
+
+    /** Whose cluster an empty directory joins. A node's further loops follow its first, so that they never disagree. */
+    public List<String> guides() {
+        return guides;
     }
 
     public ClusterId cluster() {

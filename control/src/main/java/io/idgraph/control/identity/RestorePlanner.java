@@ -2,6 +2,7 @@ package io.idgraph.control.identity;
 
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.replication.Counters;
 import io.idgraph.replication.Holding;
 import io.idgraph.replication.model.EntryId;
@@ -84,14 +85,14 @@ public final class RestorePlanner {
         List<String> former = ranked.isEmpty()
                 ? (listed == null ? List.of() : listed.replicas())
                 : ranked.getFirst().getValue().members();
-        List<String> members = Stream.of(
+        Stream<String> candidates = Stream.of(
                         bestFirst.stream().limit(1),
                         bestFirst.stream().filter(former::contains),
                         former.stream().filter(reports::containsKey),
                         reports.keySet().stream()
                                 .sorted(Comparator.comparing(node -> replicaCounts.getOrDefault(node, 0))))
-                .flatMap(nodes -> nodes)
-                .distinct()
+                .flatMap(nodes -> nodes);
+        List<String> members = LoopIds.oneOfEachNode(candidates).stream()
                 .limit(ShardEntry.REPLICAS)
                 .toList();
         members.forEach(node -> replicaCounts.merge(node, 1, Integer::sum));

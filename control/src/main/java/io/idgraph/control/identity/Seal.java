@@ -11,16 +11,28 @@ import java.util.List;
  * @param number drawn at the first start, so that no plan from another use of the token can name this disk
  * @param isStandIn whether the node came empty, and was not marked
  * @param gone the nodes that an operator has given up. It only grows
+ * @param loops how many the node ran when it was copied. Any that it gained later have no copy to wait for
  */
-public record Seal(RestoreMark mark, ClusterId source, long number, boolean isStandIn, List<String> gone) {
+public record Seal(RestoreMark mark, ClusterId source, long number, boolean isStandIn, List<String> gone, int loops) {
     static final long UNDRAWN = 0;
 
     static Seal read(ByteReader in) {
-        return new Seal(RestoreMark.read(in), ClusterId.read(in), in.i64(), in.bool(), in.list(ByteReader::string));
+        return new Seal(
+                RestoreMark.read(in),
+                ClusterId.read(in),
+                in.i64(),
+                in.bool(),
+                in.list(ByteReader::string),
+                in.smallVarint());
     }
 
     public void writeTo(ByteWriter out) {
-        out.add(mark::writeTo).add(source::writeTo).i64(number).bool(isStandIn).strings(gone);
+        out.add(mark::writeTo)
+                .add(source::writeTo)
+                .i64(number)
+                .bool(isStandIn)
+                .strings(gone)
+                .varint(loops);
     }
 
     /** A directory that has lost its cluster's ID is taken on the operator's word. */
@@ -30,7 +42,7 @@ public record Seal(RestoreMark mark, ClusterId source, long number, boolean isSt
     }
 
     Seal numbered(long drawn) {
-        return new Seal(mark, source, drawn, isStandIn, gone);
+        return new Seal(mark, source, drawn, isStandIn, gone, loops);
     }
 
     Seal withGone(List<String> nodes) {
@@ -39,10 +51,11 @@ public record Seal(RestoreMark mark, ClusterId source, long number, boolean isSt
                 source,
                 number,
                 isStandIn,
-                nodes.stream().distinct().sorted().toList());
+                nodes.stream().distinct().sorted().toList(),
+                loops);
     }
 
     Seal forStandIn(long drawn) {
-        return new Seal(new RestoreMark(mark.token(), true, 0), source, drawn, true, List.of());
+        return new Seal(new RestoreMark(mark.token(), true, 0), source, drawn, true, List.of(), 0);
     }
 }

@@ -11,6 +11,7 @@ import io.idgraph.control.placement.Efforts;
 import io.idgraph.control.placement.Health;
 import io.idgraph.control.placement.Observations;
 import io.idgraph.control.placement.Observations.Leadership;
+import io.idgraph.platform.LoopIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The newest heartbeat of each node, and so the failure detector. It is never logged: a new leader starts afresh. */
 final class Reports {
@@ -198,6 +200,9 @@ final class Reports {
     /** A node that cannot yet trust its disk is recorded all the same, so that its peers learn its address. */
     private Optional<Change> joining(Report report) {
         NodeEntry known = catalog.node(report.info().id());
+        if (!LoopIds.isFirst(report.info().id())) {
+            return joiningAsFurtherLoop(report, known);
+        }
         if (known != null && known.isRetired() && report.activeAtStart() <= catalog.retiredAt(known.id())) {
             return Optional.empty(); // A damaged or copied disk has a new incarnation too, which would bring it back.
         }
@@ -208,8 +213,18 @@ final class Reports {
             }
             incarnation = NodeEntry.NO_DISK; // Or a new disk would pass for the one that was retired.
         }
-        boolean same = known != null && known.info().equals(report.info()) && known.incarnation() == incarnation;
+        boolean same = known != null && known.is(report.info(), incarnation);
         return same ? Optional.empty() : Optional.of(new Change.NodeJoined(report.info(), incarnation));
+    }
+
+    /** Whether the node is a member is for its first loop to settle. */
+    private Optional<Change> joiningAsFurtherLoop(Report report, @Nullable NodeEntry known) {
+        NodeEntry first = catalog.node(LoopIds.nodeOf(report.info().id()));
+        long incarnation = report.incarnation().orElse(known == null ? NodeEntry.NO_DISK : known.incarnation());
+        boolean isNews = first != null
+                && !first.isRetired()
+                && (known == null || !known.is(report.info(), incarnation) || (first.isActive() && !known.isActive()));
+        return isNews ? Optional.of(new Change.NodeJoined(report.info(), incarnation)) : Optional.empty();
     }
 
     private Stream<Integer> ledShards(Report report) {

@@ -7,6 +7,7 @@ import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
 import io.idgraph.control.message.Ask;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -153,7 +154,10 @@ public final class ControlLink {
 
     /** This one too, even if it has yet to join. */
     List<String> knownNodes() {
-        return Stream.of(seeds().stream(), members().stream(), Stream.of(calls.localNode()))
+        return Stream.of(
+                        seeds().stream(),
+                        members().stream(),
+                        Stream.of(LoopIds.nodeOf(calls.localNode()), calls.localNode()))
                 .flatMap(ids -> ids)
                 .distinct()
                 .toList();
@@ -173,7 +177,7 @@ public final class ControlLink {
                 .thenApply(reply -> takeUpdate(reply, peer));
     }
 
-    /** Has the nodes save a copy as new as this one, and gives those that did not confirm it. */
+    /** Has the loops save a copy as new as this one, and gives the nodes of those that did not confirm it. */
     CompletableFuture<List<String>> spread(List<String> nodes, Ask ask, Consumer<ByteWriter> body, long deadline) {
         List<String> unconfirmed = new ArrayList<>(nodes);
         List<CompletableFuture<Boolean>> answers = nodes.stream()
@@ -181,7 +185,7 @@ public final class ControlLink {
                         .start()
                         .thenApply(confirmed -> confirmed && unconfirmed.remove(node)))
                 .toList();
-        return Futures.all(answers).thenApply(_ -> unconfirmed);
+        return Futures.all(answers).thenApply(_ -> LoopIds.nodesOf(unconfirmed));
     }
 
     private <T> CompletableFuture<T> failingAt(long deadline) {

@@ -11,6 +11,7 @@ import io.idgraph.control.identity.RestorePlan;
 import io.idgraph.control.identity.RestorePlanner;
 import io.idgraph.control.identity.Seal;
 import io.idgraph.control.identity.SealReport;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
 import io.idgraph.platform.Problem;
@@ -22,6 +23,7 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -104,7 +106,7 @@ public final class Gathering {
 
     /** A node that answers is not given up. */
     void giveUp(List<String> nodes) {
-        identity.giveUp(awaited().stream().filter(nodes::contains).toList());
+        identity.giveUp(LoopIds.within(nodes, awaited().stream()));
     }
 
     /** Whether no peer would answer a survey. */
@@ -127,8 +129,10 @@ public final class Gathering {
     private Stall stall() {
         List<String> awaited = awaited();
         // Stand-ins are needed only if under three nodes are marked, and then report to each of those.
-        boolean isComplete =
-                awaited.isEmpty() && Math.max(expected().size(), present().count() + 1) >= ShardEntry.REPLICAS;
+        boolean isComplete = awaited.isEmpty()
+                && (canHoldGroup(expected())
+                        || canHoldGroup(
+                                Stream.concat(present(), Stream.of(self.id())).toList()));
         return new Stall(
                 ShardEntry.CONTROL_GROUP,
                 isComplete || isFollowing ? Stall.Cause.REOPENING : Stall.Cause.RESTORE_WAITS,
@@ -147,10 +151,19 @@ public final class Gathering {
         platform.loop().schedule(identity.isSealed() ? TICK_MILLIS : TICK_MILLIS / 5, () -> tick(whenOver));
         if (identity.seal() != null) {
             Futures.detach(copy.save());
+            giveUpLaterLoops();
             recipients().forEach(node -> report(node, Kind.REPORT));
             planIfAgreed();
         } else if (!identity.cluster().isKnown()) {
-            seeds.forEach(seed -> send(seed, new ByteWriter().constant(Kind.KNOCK)));
+            identity.guides().forEach(seed -> send(seed, new ByteWriter().constant(Kind.KNOCK)));
+        }
+    }
+
+    private void giveUpLaterLoops() {
+        Seal seal = identity.seal();
+        if (seal != null && !seal.isStandIn()) {
+            identity.giveUp(LoopIds.within(
+                    List.of(self.id()), expected().stream().filter(loop -> LoopIds.indexOf(loop) >= seal.loops())));
         }
     }
 
@@ -163,7 +176,7 @@ public final class Gathering {
                         chair.equals(self.id())
                                 ? expected().stream().filter(node -> !isPresent(node))
                                 : Stream.of(chair),
-                        present().filter(node -> expected().size() < ShardEntry.REPLICAS))
+                        canHoldGroup(expected()) ? Stream.<String>empty() : present())
                 .flatMap(nodes -> nodes)
                 .filter(node -> !node.equals(self.id()))
                 .distinct();
@@ -260,10 +273,14 @@ public final class Gathering {
                         || !(expected.contains(report.getKey())
                                 || report.getValue().seal().isStandIn()
                                 || isNewcomer(report.getKey())));
-        if (reports.keySet().containsAll(expected) && reports.size() >= ShardEntry.REPLICAS) {
+        if (reports.keySet().containsAll(expected) && canHoldGroup(reports.keySet())) {
             follow(new RestorePlanner(reports, copy.catalog())
                     .plan(platform.loop().random()));
         }
+    }
+
+    private static boolean canHoldGroup(Collection<String> loops) {
+        return LoopIds.nodesOf(loops).size() >= ShardEntry.REPLICAS;
     }
 
     /** The promises go first, so that none is voided once the node has the new ID. */

@@ -19,6 +19,7 @@ import io.idgraph.control.message.Ask;
 import io.idgraph.control.message.ClusterViews;
 import io.idgraph.control.placement.Observations;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -119,7 +120,11 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public ClusterView cachedCluster() {
-        return heartbeats.roster().observations(copy.catalog()).view(copy.catalog(), null, List.of());
+        return heartbeats
+                .roster()
+                .observations(copy.catalog())
+                .view(copy.catalog(), null, List.of())
+                .byNode();
     }
 
     @Override
@@ -171,7 +176,7 @@ public final class LocalAdministration implements Administration {
 
     /** A node that was retired behind a cut does not know it, and so still trusts its copy. */
     private CompletableFuture<List<String>> spreadRevocation(KeyHash hash) {
-        List<String> nodes = Stream.concat(link.members().stream(), cachedUnconfirmedLeavers().stream())
+        List<String> nodes = Stream.concat(link.members().stream(), copy.catalog().unconfirmedLeavers().stream())
                 .toList();
         long deadline = Math.min(loop.millis() + ControlLink.SPREAD_MILLIS, deadline() - ANSWER_MILLIS);
         return link.spread(nodes, Ask.DROP_KEY, hash::writeTo, deadline);
@@ -208,7 +213,8 @@ public final class LocalAdministration implements Administration {
         return link.askLeader(Ask.VIEW, _ -> {}, loop.millis() + VIEW_MILLIS)
                 .thenApply(ClusterViews::read)
                 .exceptionallyCompose(_ ->
-                        surveyProblems().thenApply(problems -> Observations.NONE.view(copy.catalog(), null, problems)));
+                        surveyProblems().thenApply(problems -> Observations.NONE.view(copy.catalog(), null, problems)))
+                .thenApply(ClusterView::byNode);
     }
 
     /** A request that would be refused is not sent, since a late repeat of it might succeed after the refusal. */
@@ -227,7 +233,7 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public List<String> cachedUnconfirmedLeavers() {
-        return copy.catalog().unconfirmedLeavers();
+        return LoopIds.nodesOf(copy.catalog().unconfirmedLeavers());
     }
 
     @Override
@@ -237,7 +243,10 @@ public final class LocalAdministration implements Administration {
             if (isActive(node) || !copy.catalog().isRetired(node)) {
                 throw new ServiceException(Failure.CONFLICT, node + " has not left the cluster; decommission it first");
             }
-            return link.commit(deadline, new Change.NodeLeft(node));
+            List<String> loops = LoopIds.within(
+                    List.of(node), copy.catalog().nodes().stream().map(NodeEntry::id));
+            return link.commit(
+                    deadline, loops.stream().map(Change.NodeLeft::new).toArray(Change[]::new));
         });
     }
 
@@ -279,7 +288,7 @@ public final class LocalAdministration implements Administration {
     @Override
     public CompletableFuture<StallReport> vouch(List<String> nodes) {
         return nodes.stream()
-                .filter(node -> !link.knownNodes().contains(node))
+                .filter(node -> !LoopIds.nodesOf(link.knownNodes()).contains(node))
                 .findFirst()
                 .map(node -> ServiceException.<StallReport>failed(Failure.NOT_FOUND, "there is no node named " + node))
                 .orElseGet(() -> afterSurvey(survey -> survey.vouch(nodes)));
@@ -316,7 +325,7 @@ public final class LocalAdministration implements Administration {
 
     private boolean isActive(String id) {
         NodeEntry node = copy.catalog().node(id);
-        if (node == null) {
+        if (node == null || !LoopIds.isFirst(id)) {
             throw new ServiceException(Failure.NOT_FOUND, "there is no node named " + id);
         }
         return node.isActive();

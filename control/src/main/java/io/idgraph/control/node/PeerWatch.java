@@ -3,6 +3,7 @@ package io.idgraph.control.node;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.message.Ask;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
 import io.idgraph.rpc.Calls;
@@ -96,7 +97,8 @@ public final class PeerWatch {
         boolean urgent = silentTicks >= SILENT_TICKS_BEFORE_ASKING
                 || !clock.isRight()
                 || (ticks < TICKS_STARTING
-                        && (witnessesVersion != copy.catalog().version() || !clock.hasReadingsOf(witnesses)));
+                        && (witnessesVersion != copy.catalog().version()
+                                || !clock.hasReadingsOf(LoopIds.nodesOf(witnesses))));
         if (++ticksSinceReading >= (urgent ? TICKS_BETWEEN_URGENT_READINGS : TICKS_BETWEEN_READINGS)) {
             ticksSinceReading = 0;
             readClocks();
@@ -108,7 +110,7 @@ public final class PeerWatch {
             witnessesVersion = copy.catalog().version();
             witnesses = chooseWitnesses();
         }
-        clock.keepOnly(witnesses);
+        clock.keepOnly(LoopIds.nodesOf(witnesses));
         witnesses.forEach(this::readClock);
         if (silentTicks > SILENT_TICKS_BEFORE_ASKING + 1 || !clock.hasReadings()) {
             // Perhaps it is only the witnesses that are gone.
@@ -117,7 +119,7 @@ public final class PeerWatch {
                     .ints(WITNESSES, 0, known.size())
                     .distinct()
                     .mapToObj(known::get)
-                    .filter(node -> !node.equals(calls.localNode()) && !witnesses.contains(node))
+                    .filter(node -> !LoopIds.shareNode(node, calls.localNode()) && !witnesses.contains(node))
                     .forEach(this::readClock);
         }
     }
@@ -128,20 +130,18 @@ public final class PeerWatch {
         Futures.onSuccess(calls.call(peer, Method.CONTROL, request, CALL_MILLIS), reading -> {
             news.heardOf(peer, reading.varint());
             if (loop.millis() - asked <= CALL_MILLIS) {
-                clock.take(peer, reading, asked);
+                clock.take(LoopIds.nodeOf(peer), reading, asked);
             }
         });
     }
 
-    /** From each zone in turn: nodes that this one talks to anyway, or else its neighbours by name. */
+    /** From each zone in turn: nodes that this one talks to anyway, or else its neighbours by name. A machine has one voice. */
     private List<String> chooseWitnesses() {
         String self = calls.localNode();
         var known = new TreeSet<>(link.knownNodes());
-        List<String> candidates = Stream.of(
-                        Stream.of(self), copy.mates(), known.tailSet(self).stream(), known.headSet(self).stream())
-                .flatMap(nodes -> nodes)
-                .distinct()
-                .toList();
+        List<String> candidates = LoopIds.oneOfEachNode(
+                Stream.of(Stream.of(self), copy.mates(), known.tailSet(self).stream(), known.headSet(self).stream())
+                        .flatMap(nodes -> nodes));
         Map<String, Integer> countsByZone = new HashMap<>();
         Map<String, Integer> turns = new HashMap<>();
         for (String node : candidates) {

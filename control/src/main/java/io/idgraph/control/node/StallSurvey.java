@@ -5,6 +5,7 @@ import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Lists;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.message.Ask;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
@@ -108,7 +109,14 @@ public final class StallSurvey {
     }
 
     /** Only for the groups that this survey found stalled. */
-    CompletableFuture<StallSurvey> acceptLoss(List<String> gone) {
+    CompletableFuture<StallSurvey> acceptLoss(List<String> nodes) {
+        List<String> gone = LoopIds.within(
+                nodes,
+                Stream.of(
+                                nodes.stream(),
+                                link.knownNodes().stream(),
+                                report().stalls().stream().flatMap(stall -> stall.absent().stream()))
+                        .flatMap(loops -> loops));
         List<Integer> groups = report().stalls().stream().map(Stall::group).toList();
         return order(Ask.ACCEPT_LOSS, link.knownNodes(), out -> {
             Lists.writeShards(groups, out);
@@ -118,7 +126,7 @@ public final class StallSurvey {
     }
 
     CompletableFuture<StallSurvey> vouch(List<String> nodes) {
-        return order(Ask.VOUCH, nodes, _ -> {});
+        return order(Ask.VOUCH, LoopIds.within(nodes, link.knownNodes().stream()), _ -> {});
     }
 
     /** Surveys again the nodes that have answered, and gives those named the order. */

@@ -18,6 +18,13 @@ final class Cell {
         return hosts.stream().filter(Host::isMember).toList();
     }
 
+    /** One of the members for each machine. */
+    List<Host> nodes() {
+        return hosts.stream()
+                .filter(host -> host.isMember() && host.isFirstLoop())
+                .toList();
+    }
+
     List<Host> availableHosts() {
         return hosts.stream().filter(Host::isAvailable).toList();
     }

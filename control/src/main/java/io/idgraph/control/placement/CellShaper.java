@@ -29,9 +29,9 @@ final class CellShaper {
 
     void run() {
         List<Cell> cells = layout.cells.values().stream()
-                .filter(cell -> !cell.shards.isEmpty() || !cell.members().isEmpty())
+                .filter(cell -> !cell.shards.isEmpty() || !cell.nodes().isEmpty())
                 .toList();
-        boolean isSmall = cells.stream().mapToInt(cell -> cell.members().size()).sum() <= NODES_MAX;
+        boolean isSmall = cells.stream().mapToInt(cell -> cell.nodes().size()).sum() <= NODES_MAX;
         for (Cell cell : cells.size() > 1 ? cells : List.<Cell>of()) {
             List<Cell> others =
                     cells.stream().filter(other -> !other.equals(cell)).toList();
@@ -41,8 +41,7 @@ final class CellShaper {
                         Collections.min(
                                 others,
                                 Comparator.comparingInt(this::largestNeed)
-                                        .thenComparingInt(
-                                                other -> other.members().size())));
+                                        .thenComparingInt(other -> other.nodes().size())));
                 return;
             }
         }
@@ -60,7 +59,7 @@ final class CellShaper {
     }
 
     private boolean isTooSmall(Cell cell) {
-        return cell.members().size() < Math.max(NODES_MIN, largestNeed(cell));
+        return cell.nodes().size() < Math.max(NODES_MIN, largestNeed(cell));
     }
 
     /** Any need that the smallest cell meets is as good as none. */
@@ -73,13 +72,13 @@ final class CellShaper {
         Cell ending = one.id > other.id ? one : other;
         layout.changes.add(new Change.CellAssigned(
                 Math.min(one.id, other.id),
-                ending.hosts.stream().map(Host::id).toList(),
+                ending.hosts.stream().filter(Host::isFirstLoop).map(Host::id).toList(),
                 ending.shards.stream().map(PlannedShard::id).toList()));
     }
 
     /** One for each large tenant, and even ones for the other nodes. Only nodes that report are counted. */
     private List<CellSplit.Part> partsOf(Cell cell) {
-        int left = (int) cell.members().stream().filter(Host::isReporting).count();
+        int left = (int) cell.nodes().stream().filter(Host::isReporting).count();
         if (left <= NODES_MAX
                 || cell.tenants.stream()
                         .anyMatch(tenant -> tenant.slices.size() > tenant.partitions && !tenant.isMeasured())) {

@@ -29,13 +29,13 @@ final class CellSplit {
 
     /** The first part keeps the cell's ID. */
     List<Change> changes(int nextId) {
-        List<Host> left = new ArrayList<>(
-                cell.members().stream().filter(Host::isReporting).toList());
+        List<Host> left =
+                new ArrayList<>(cell.nodes().stream().filter(Host::isReporting).toList());
         int hostCount = left.size();
         List<List<Host>> hosts = parts.stream().map(part -> take(part, left)).toList();
         List<List<Integer>> shards = dealShards(hosts, hostCount);
         cell.hosts.stream()
-                .filter(host -> host.entry.isActive() && !host.isReporting())
+                .filter(host -> host.isFirstLoop() && host.entry.isActive() && !host.isReporting())
                 .forEach(absent -> dealAbsent(absent, hosts));
         return IntStream.range(1, parts.size())
                 .<Change>mapToObj(i -> new Change.CellAssigned(
@@ -44,23 +44,26 @@ final class CellSplit {
     }
 
     /** Each time from a zone that is still owed, the node that shares the most shards with those taken. */
-    private static List<Host> take(Part part, List<Host> left) {
+    private List<Host> take(Part part, List<Host> left) {
         Map<String, Integer> owed = zoneShares(part.size(), left);
-        Map<Host, Integer> ties = new HashMap<>();
+        Map<String, Integer> ties = new HashMap<>();
         if (part.anchor() != null) {
-            part.anchor().hosts.forEach(host -> ties.put(host, 1));
+            part.anchor().hosts.forEach(host -> ties.put(host.node, 1));
         }
         List<Host> taken = new ArrayList<>();
         while (taken.size() < part.size()) {
             Host next = left.stream()
                     .filter(host -> owed.getOrDefault(host.zone(), 0) > 0)
-                    .max(Comparator.comparing((Host host) -> ties.getOrDefault(host, 0))
+                    .max(Comparator.comparing((Host host) -> ties.getOrDefault(host.node, 0))
                             .thenComparing(host -> !host.shards.isEmpty()))
                     .orElseThrow();
             left.remove(next);
             taken.add(next);
             owed.merge(next.zone(), -1, Integer::sum);
-            next.shards.forEach(shard -> shard.hosts.forEach(mate -> ties.merge(mate, 1, Integer::sum)));
+            cell.hosts.stream()
+                    .filter(loop -> loop.node.equals(next.node))
+                    .flatMap(loop -> loop.shards.stream())
+                    .forEach(shard -> shard.hosts.forEach(mate -> ties.merge(mate.node, 1, Integer::sum)));
         }
         return taken;
     }
@@ -106,10 +109,11 @@ final class CellSplit {
             for (int i = 0; i < parts.size(); i++) {
                 int share = Math.ceilDiv(
                         Math.max(hostCount, cell.shards.size()) * parts.get(i).size(), hostCount);
+                List<Host> part = hosts.get(i);
                 for (PlannedShard shard : List.copyOf(left)) {
                     if (dealt.get(i).size() < share
                             && shard.hosts.stream()
-                                            .filter(hosts.get(i)::contains)
+                                            .filter(host -> host.sharesNodeWith(part))
                                             .count()
                                     >= inside) {
                         left.remove(shard);

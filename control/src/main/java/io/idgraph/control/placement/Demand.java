@@ -5,31 +5,36 @@ import java.util.List;
 
 /** How many nodes a tenant needs in its cell. It is never more than its share of the cluster, but for its slices. */
 final class Demand {
-    /** How much of a node a tenant is expected to fill, and to keep busy. */
+    /** How much of a loop a tenant is expected to fill, and to keep busy. */
     private static final double ROOM_SHARE = 0.6;
 
     private static final double CORE_SHARE = 0.35;
-    private static final double SLICES_PER_NODE = 2;
+    private static final double SLICES_PER_LOOP = 2;
     private static final double HEADROOM = 1.25;
 
     /** Traffic falls at night, and that is no reason to copy a cell's data. */
     private static final double WORK_HEADROOM = 3;
 
-    private final int nodes;
-    private final double bytesPerNode;
-    private final double workPerNode;
+    private final int loops;
+    private final double loopsPerNode;
+    private final double bytesPerLoop;
+    private final double workPerLoop;
     private final Weight total;
 
     Demand(Layout layout) {
         List<Host> members = layout.hosts.stream().filter(Host::isMember).toList();
-        nodes = members.size();
+        loops = members.size();
+        loopsPerNode = Math.max(
+                1,
+                (double) loops
+                        / Math.max(1, members.stream().filter(Host::isFirstLoop).count()));
         total = layout.cells.values().stream().map(Cell::load).reduce(Weight.NONE, Weight::plus);
         double room = members.stream()
                 .mapToDouble(host -> host.capacity.bytes())
                 .average()
                 .orElse(1);
-        bytesPerNode = ROOM_SHARE * room / ShardEntry.REPLICAS;
-        workPerNode = CORE_SHARE * layout.settings.eventsPerCore() / ShardEntry.REPLICAS;
+        bytesPerLoop = ROOM_SHARE * room / ShardEntry.REPLICAS;
+        workPerLoop = CORE_SHARE * layout.settings.eventsPerCore() / ShardEntry.REPLICAS;
     }
 
     int least(PlannedTenant tenant) {
@@ -43,10 +48,10 @@ final class Demand {
 
     private double nodesFor(PlannedTenant tenant, double workFactor) {
         Weight weight = tenant.weight();
-        double forBytes = weight.bytes() / Math.max(bytesPerNode, total.bytes() / nodes);
-        double forWork = weight.work() / Math.max(workPerNode / workFactor, total.work() / nodes);
-        double forSlices = Math.max(tenant.partitions, tenant.slices.size()) / SLICES_PER_NODE;
+        double forBytes = weight.bytes() / Math.max(bytesPerLoop, total.bytes() / loops);
+        double forWork = weight.work() / Math.max(workPerLoop / workFactor, total.work() / loops);
+        double forSlices = Math.max(tenant.partitions, tenant.slices.size()) / SLICES_PER_LOOP;
         // A whole tenant can use only its shard's three.
-        return tenant.isWhole() ? forSlices : Math.max(forSlices, Math.max(forBytes, forWork));
+        return (tenant.isWhole() ? forSlices : Math.max(forSlices, Math.max(forBytes, forWork))) / loopsPerNode;
     }
 }

@@ -4,19 +4,22 @@ import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.placement.Observations.Effort;
+import io.idgraph.platform.LoopIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A node, while a plan is being made. */
+/** One loop of a node, while a plan is being made. */
 final class Host {
     /** Two replicas of one shard differ in size by about this share of a node. */
     private static final double SLACK = 0.02;
 
     final NodeEntry entry;
+    final String node;
     final Health health;
     final Effort effort;
     final Cell cell;
@@ -47,16 +50,25 @@ final class Host {
     private final @Nullable NodeMemory memory;
     private final double heapRoom;
 
-    Host(NodeEntry entry, Health health, Effort effort, @Nullable NodeMemory memory, Cell cell) {
+    /** The memory of the whole node. Any loop may fill it. */
+    final double room;
+
+    /** All of the node's, this one included. */
+    private final List<Host> loops;
+
+    Host(NodeEntry entry, Health health, Effort effort, @Nullable NodeMemory memory, Cell cell, List<Host> loops) {
+        this.loops = loops;
         this.memory = memory;
         measured = memory != null;
         heapRoom = memory == null ? Double.POSITIVE_INFINITY : Math.max(1, memory.heapBytesMax() / Fill.LIMIT.share);
         this.effort = effort;
         this.cell = cell;
         this.entry = entry;
+        node = LoopIds.nodeOf(entry.id());
         this.health = health;
         int slots = Sizing.slots(entry.info());
-        capacity = new Weight(Sizing.roomBytes(entry.info()), slots * effort.speed(), 1);
+        room = Sizing.roomBytes(entry.info());
+        capacity = new Weight(room / entry.info().loops(), slots * effort.speed(), 1);
         replicas = new Bin(capacity);
         leaders = new Bin(capacity);
     }
@@ -86,9 +98,22 @@ final class Host {
     /** A node with no zone fails alone. */
     boolean isApartFrom(List<Host> others) {
         String zone = entry.info().zone();
-        return zone.isEmpty()
-                || others.stream()
-                        .noneMatch(other -> zone.equals(other.entry.info().zone()));
+        return !sharesNodeWith(others)
+                && (zone.isEmpty() || others.stream().noneMatch(other -> zone.equals(other.zone())));
+    }
+
+    boolean sharesNodeWith(List<Host> others) {
+        for (Host other : others) {
+            if (node.equals(other.node)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The first loop stands for its node where machines are counted. */
+    boolean isFirstLoop() {
+        return LoopIds.isFirst(id());
     }
 
     String id() {
@@ -122,24 +147,36 @@ final class Host {
     void noteUnexplainedMemory() {
         Weight unexplained =
                 memory == null ? Weight.NONE : Weight.of(memory.used()).beyond(held);
-        if (shareOf(unexplained) > SLACK) {
+        if (shareOf(unexplained) > SLACK / loops.size()) {
             lingering = lingering.plus(unexplained);
         }
     }
 
-    /** The share of its room that it will fill once every wish has come true. */
+    /** The share of its room that the node will fill once every wish has come true. */
     double fullness() {
-        return shareOf(replicas.load());
+        return fullnessWith(Weight.NONE);
+    }
+
+    double fullnessWith(Weight weight) {
+        return shareOf(ofNode(loop -> loop.replicas.load()).plus(weight));
+    }
+
+    double shareHeld() {
+        return shareOf(ofNode(loop -> loop.held));
+    }
+
+    boolean isNodeMeasured() {
+        return loops.stream().allMatch(loop -> loop.measured || loop.entry.isRetired());
     }
 
     /** The most that it may fill on the way there, if it is given this too. */
     double peakWith(Weight weight) {
-        return shareOf(replicas.load().plus(lingering).plus(weight));
+        return shareOf(ofNode(loop -> loop.replicas.load().plus(loop.lingering)).plus(weight));
     }
 
     /** Whether it is about that full, or is going to be. */
     boolean reaches(double share) {
-        return Math.max(fullness(), shareOf(held)) + SLACK >= share;
+        return Math.max(fullness(), shareHeld()) + SLACK >= share;
     }
 
     boolean isAbove(Fill fill) {
@@ -148,17 +185,23 @@ final class Host {
 
     /** One that is away cannot say what it holds, so the sizes of its shards must do, if those are known. */
     boolean hasRoomFor(Weight weight, Fill fill) {
-        boolean isKnown = measured
-                || (!isReporting() && shards.stream().allMatch(shard -> shard.isMeasured() || !shard.entry.open()));
-        return isKnown && peakWith(weight) <= fill.share;
-    }
-
-    /** A change that adds nothing is welcome however full the node is. */
-    boolean canGrowBy(Weight change, Fill fill) {
-        return !change.takesMemory() || hasRoomFor(change, fill);
+        return loops.stream().allMatch(Host::isKnown) && peakWith(weight) <= fill.share;
     }
 
     double shareOf(Weight weight) {
-        return Math.max(weight.bytes() / capacity.bytes(), weight.heap() / heapRoom);
+        return Math.max(weight.bytes() / room, weight.heap() / heapRoom);
+    }
+
+    private boolean isKnown() {
+        return measured
+                || (!isReporting() && shards.stream().allMatch(shard -> shard.isMeasured() || !shard.entry.open()));
+    }
+
+    private Weight ofNode(Function<Host, Weight> ofLoop) {
+        Weight total = Weight.NONE;
+        for (Host loop : loops) {
+            total = total.plus(ofLoop.apply(loop));
+        }
+        return total;
     }
 }

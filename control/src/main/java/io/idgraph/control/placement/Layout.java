@@ -9,6 +9,7 @@ import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.placement.Observations.Effort;
 import io.idgraph.control.placement.Observations.Leadership;
+import io.idgraph.platform.LoopIds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ final class Layout {
     final List<Change> changes = new ArrayList<>();
 
     private final Map<String, Host> hostsById = new HashMap<>();
+    private final Map<String, List<Host>> loopsByNode = new HashMap<>();
     private final Map<Integer, PlannedShard> groupsById = new HashMap<>();
 
     Layout(Catalog catalog, Observations seen, ControlSettings settings) {
@@ -123,12 +125,15 @@ final class Layout {
     }
 
     private void add(NodeEntry node, Catalog catalog, Observations seen) {
+        List<Host> loops = loopsByNode.computeIfAbsent(LoopIds.nodeOf(node.id()), _ -> new ArrayList<>());
         var host = new Host(
                 node,
                 seen.healthOf(node.id()),
                 seen.efforts().getOrDefault(node.id(), Effort.UNKNOWN),
                 seen.memories().get(node.id()),
-                cells.computeIfAbsent(catalog.cells().ofNode(node.id()), Cell::new));
+                cells.computeIfAbsent(catalog.cells().ofNode(node.id()), Cell::new),
+                loops);
+        loops.add(host);
         host.shunned = delays.shunned().contains(node.id());
         host.cell.hosts.add(host);
         hosts.add(host);
@@ -137,9 +142,11 @@ final class Layout {
 
     private void add(ShardEntry entry, Catalog catalog, Observations seen) {
         // A founder of the control group may never have joined.
-        for (String node : entry.nodes()) {
-            if (!hostsById.containsKey(node)) {
-                add(NodeEntry.absent(node), catalog, seen);
+        for (String loop : entry.nodes()) {
+            for (String node : List.of(LoopIds.nodeOf(loop), loop)) {
+                if (!hostsById.containsKey(node)) {
+                    add(NodeEntry.absent(node), catalog, seen);
+                }
             }
         }
         @Nullable Leadership lead = seen.leaders().get(entry.id());

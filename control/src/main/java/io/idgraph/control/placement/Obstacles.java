@@ -91,7 +91,7 @@ final class Obstacles {
                             .formatted(idsOf(crowded)));
         }
         List<String> full = cell.availableHosts().stream()
-                .filter(host -> host.shareOf(host.held) > Fill.TIGHT.share && host.isAbove(Fill.TIGHT))
+                .filter(host -> host.isFirstLoop() && host.shareHeld() > Fill.TIGHT.share && host.isAbove(Fill.TIGHT))
                 .map(Host::id)
                 .toList();
         if (!full.isEmpty() && layout.sizing.hasSpareNodes() && layout.changes.isEmpty()) {

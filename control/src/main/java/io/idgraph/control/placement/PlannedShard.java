@@ -97,6 +97,11 @@ final class PlannedShard {
         return hosts.stream().filter(host -> !host.equals(leaving)).toList();
     }
 
+    /** No need is great enough to put two replicas on one machine. */
+    boolean mayMove(Host from, Host to) {
+        return !hosts.contains(to) && (from.node.equals(to.node) || !to.sharesNodeWith(hosts));
+    }
+
     boolean isAtHome(Host host) {
         return id() == ShardEntry.CONTROL_GROUP || host.cell.equals(cell);
     }

@@ -6,6 +6,7 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.placement.Observations.Usage;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,8 +120,13 @@ final class PlannedTenant {
     }
 
     boolean fits(PlannedShard nextHome, List<PlannedShard> nextSlices, Fill fill) {
-        return changesFor(nextHome, nextSlices, nextSlices.size()).entrySet().stream()
-                .allMatch(change -> change.getKey().canGrowBy(change.getValue(), fill));
+        Map<Host, Weight> changes = changesFor(nextHome, nextSlices, nextSlices.size());
+        // A change that adds nothing is welcome however full the node is.
+        changes.values().removeIf(change -> !change.takesMemory());
+        Map<String, Weight> byNode = new HashMap<>();
+        changes.forEach((host, change) -> byNode.merge(host.node, change, Weight::plus));
+        return changes.keySet().stream()
+                .allMatch(host -> host.hasRoomFor(byNode.getOrDefault(host.node, Weight.NONE), fill));
     }
 
     Cell cell() {

@@ -31,6 +31,7 @@ final class ReplicaRepair {
         open.forEach(this::replaceLaggard);
         open.forEach(this::separateZones);
         open.forEach(this::returnToCell);
+
         retireEmptyNodes(open);
     }
 
@@ -105,7 +106,7 @@ final class ReplicaRepair {
     private void replaceInCell(PlannedShard shard, Host leaving, Fill fill, int zonesMin) {
         if (layout.canSend(shard)) {
             List<Host> targets = new ReplicaTargets(layout, shard)
-                    .within(fill).stream()
+                    .within(leaving, fill).stream()
                             .filter(host -> Host.zoneCount(shard.hostsWith(leaving, host)) >= zonesMin)
                             .toList();
             replace(shard, leaving, Host.apartFrom(shard.hostsWithout(leaving), targets));
@@ -118,11 +119,17 @@ final class ReplicaRepair {
                 .ifPresent(target -> layout.moveReplica(shard, leaving, target));
     }
 
+    /** A node's loops leave together. */
     private void retireEmptyNodes(List<PlannedShard> open) {
         Set<String> inUse = new HashSet<>(layout.groupMembers);
         open.forEach(shard -> inUse.addAll(shard.entry.nodes()));
-        for (Host host : layout.hosts) {
-            if (host.entry.standing() == Standing.DRAINING && !inUse.contains(host.id())) {
+        List<Host> draining = layout.hosts.stream()
+                .filter(host -> host.entry.standing() == Standing.DRAINING)
+                .toList();
+        List<Host> holding =
+                draining.stream().filter(host -> inUse.contains(host.id())).toList();
+        for (Host host : draining) {
+            if (!host.sharesNodeWith(holding)) {
                 layout.changes.add(new Change.NodeRetired(host.id()));
             }
         }

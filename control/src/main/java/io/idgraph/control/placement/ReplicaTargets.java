@@ -8,8 +8,10 @@ import java.util.stream.Stream;
 /** Which nodes may be given a replica of one shard, and whether one that is being sent it should still get it. */
 record ReplicaTargets(Layout layout, PlannedShard shard) {
     /** For a move that can wait: the nodes of its cell that have this much room, and that take their copies. */
-    List<Host> within(Fill fill) {
-        return among(layout.availableFor(shard), host -> !host.shunned && hasRoom(host, fill));
+    List<Host> within(Host leaving, Fill fill) {
+        return among(
+                layout.availableFor(shard),
+                host -> !host.shunned && shard.mayMove(leaving, host) && hasRoom(host, fill));
     }
 
     /** The best there are for a replica that cannot stay. Three replicas matter most, then room, then their cell and zones. */
@@ -29,7 +31,8 @@ record ReplicaTargets(Layout layout, PlannedShard shard) {
                 && !costsNoTenantRoom(target, target.fullness());
     }
 
-    private List<Host> inPlaceOf(Host leaving, Predicate<Host> allowed) {
+    private List<Host> inPlaceOf(Host leaving, Predicate<Host> trusted) {
+        Predicate<Host> allowed = trusted.and(host -> shard.mayMove(leaving, host));
         List<Host> staying = shard.hostsWithout(leaving);
         List<Host> near = among(layout.availableFor(shard), allowed);
         List<Host> found = among(near, host -> host.isApartFrom(staying) && hasRoom(host, Fill.TIGHT));
@@ -50,7 +53,7 @@ record ReplicaTargets(Layout layout, PlannedShard shard) {
         Weight weight = shard.copyWeight();
         boolean needsOwnNode = host.shareOf(weight) > Fill.AMPLE.share;
         return (needsOwnNode && host.hasRoomFor(weight, Fill.LIMIT))
-                || (host.measured && costsNoTenantRoom(host, host.peakWith(weight)));
+                || (host.isNodeMeasured() && costsNoTenantRoom(host, host.peakWith(weight)));
     }
 
     /** A shard has the room of its fullest node, so one more that is as full changes nothing. */
@@ -62,13 +65,11 @@ record ReplicaTargets(Layout layout, PlannedShard shard) {
                         .anyMatch(host -> !host.equals(target) && host.reaches(fullness)));
     }
 
-    private List<Host> orElse(List<Host> found, List<Host> hosts, Predicate<Host> condition) {
+    private static List<Host> orElse(List<Host> found, List<Host> hosts, Predicate<Host> condition) {
         return found.isEmpty() ? among(hosts, condition) : found;
     }
 
-    private List<Host> among(List<Host> hosts, Predicate<Host> condition) {
-        return hosts.stream()
-                .filter(host -> !shard.hosts.contains(host) && condition.test(host))
-                .toList();
+    private static List<Host> among(List<Host> hosts, Predicate<Host> condition) {
+        return hosts.stream().filter(condition).toList();
     }
 }

@@ -8,7 +8,7 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * Adds shards to each cell until it has one for each node, and enough for the tenant that asks for most. Writes are paid
+ * Adds shards to each cell until it has one for each loop, and enough for the tenant that asks for most. Writes are paid
  * for by shard and peer, so more would only cost more.
  */
 final class ShardSupply {
@@ -36,10 +36,20 @@ final class ShardSupply {
                     Math.max(Math.max(Sizing.SHARDS_MIN, cell.members().size()), asked) - supply.size(),
                     missingForPartitions(cell, supply));
             List<Host> hosts = cell.availableHosts();
-            for (; missing > 0 && room > 0 && hosts.size() >= ShardEntry.REPLICAS; missing--, room--) {
+            for (; missing > 0 && room > 0 && canFound(cell, hosts); missing--, room--) {
                 create(hosts);
             }
         }
+    }
+
+    /** A node's first loop joins before its others, and would get all of a new cluster's shards. */
+    private static boolean canFound(Cell cell, List<Host> hosts) {
+        int loops = hosts.stream()
+                .filter(Host::isFirstLoop)
+                .mapToInt(host -> host.entry.info().loops())
+                .sum();
+        return hosts.stream().map(host -> host.node).distinct().count() >= ShardEntry.REPLICAS
+                && (!cell.shards.isEmpty() || hosts.size() >= loops);
     }
 
     /** A tenant is not spread onto a shard that is dead. */
@@ -77,8 +87,9 @@ final class ShardSupply {
     private void create(List<Host> hosts) {
         List<Host> founders = new ArrayList<>();
         while (founders.size() < ShardEntry.REPLICAS) {
-            List<Host> others =
-                    hosts.stream().filter(host -> !founders.contains(host)).toList();
+            List<Host> others = hosts.stream()
+                    .filter(host -> !host.sharesNodeWith(founders))
+                    .toList();
             List<Host> roomy =
                     others.stream().filter(host -> !host.isAbove(Fill.AMPLE)).toList();
             Host founder = Host.cheapest(

@@ -2,6 +2,7 @@ package io.idgraph.control.placement;
 
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.List;
  *
  * @param shardBytes what each would hold if every node were full
  * @param wholeTenantBytes the largest tenant that is left on one shard
- * @param hasSpareNodes false while every node holds every shard, when moving or spreading a tenant would free nothing
+ * @param hasSpareNodes false while every loop holds every shard, when moving or spreading a tenant would free nothing
  */
 public record Sizing(double shardBytes, double wholeTenantBytes, boolean hasSpareNodes) {
     public static final int SHARDS_MIN = 4;
@@ -19,7 +20,7 @@ public record Sizing(double shardBytes, double wholeTenantBytes, boolean hasSpar
     /** The share of a node's memory that its replicas may fill. The rest is for requests, logs and checkpoints. */
     private static final double MEMORY_SHARE = 0.7;
 
-    /** All of a node's shards share one thread, so cores beyond the second earn it no more work. */
+    /** All of a loop's shards share one thread, so cores beyond the second earn it no more work. */
     private static final int CORES_COUNTED_MAX = 2;
 
     private static final double SLICE_SHARE_AFTER_WIDENING = 0.5;
@@ -31,8 +32,18 @@ public record Sizing(double shardBytes, double wholeTenantBytes, boolean hasSpar
         int shards = Math.max(SHARDS_MIN, nodes.size());
         var room = nodes.stream().mapToDouble(Sizing::roomBytes).summaryStatistics();
         double wholeTenantBytes = room.getAverage() / 2;
-        double shardBytes = Math.min(wholeTenantBytes, room.getSum() / ShardEntry.REPLICAS / shards);
-        return new Sizing(Math.max(1, shardBytes), wholeTenantBytes, nodes.size() > ShardEntry.REPLICAS);
+        double allRoom = nodes.stream()
+                .mapToDouble(loop -> roomBytes(loop) / loop.loops())
+                .sum();
+        double shardBytes = Math.min(wholeTenantBytes, allRoom / ShardEntry.REPLICAS / shards);
+        // Each of three machines holds all of a tenant, however many loops it is spread over.
+        boolean spreadingFrees =
+                nodes.stream().filter(loop -> LoopIds.isFirst(loop.id())).count() > ShardEntry.REPLICAS;
+        boolean hasSpareLoops = nodes.size() > ShardEntry.REPLICAS;
+        return new Sizing(
+                Math.max(1, shardBytes),
+                hasSpareLoops && !spreadingFrees ? Double.POSITIVE_INFINITY : wholeTenantBytes,
+                hasSpareLoops);
     }
 
     public static void requireRoomFor(int partitions, int nodes) {

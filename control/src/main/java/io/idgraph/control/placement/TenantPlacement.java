@@ -161,7 +161,7 @@ final class TenantPlacement {
         return size.heap() == 0
                 ? size.bytes()
                 : cell.members().stream()
-                        .mapToDouble(host -> host.shareOf(size) * host.capacity.bytes())
+                        .mapToDouble(host -> host.shareOf(size) * host.room)
                         .average()
                         .orElse(0);
     }
@@ -318,6 +318,6 @@ final class TenantPlacement {
     /** Room on a node that is running out matters more than a shard's size, and at last more than balance. */
     private static boolean makesRoom(PlannedTenant.Part part, PlannedShard from, PlannedShard to, Fill fill) {
         return part.weight().takesMemory()
-                && from.hosts.stream().anyMatch(host -> host.isAbove(fill) && !to.hosts.contains(host));
+                && from.hosts.stream().anyMatch(host -> host.isAbove(fill) && !host.sharesNodeWith(to.hosts));
     }
 }

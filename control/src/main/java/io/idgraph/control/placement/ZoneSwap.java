@@ -58,7 +58,7 @@ final class ZoneSwap {
         private final Map<String, List<Host>> zones;
 
         Mix(Cell cell) {
-            List<Host> members = cell.members();
+            List<Host> members = cell.nodes();
             this.cell = cell.id;
             size = members.size();
             zones = members.stream().collect(Collectors.groupingBy(Host::zone, TreeMap::new, Collectors.toList()));

@@ -66,6 +66,22 @@ final class PaperCluster {
         return this;
     }
 
+    /** Adds nodes with 4 GiB a loop. */
+    PaperCluster addLargeNodes(int count, int loops, String... zones) {
+        for (int i = 0; i < count; i++) {
+            runLoops("n" + health.size(), loops, zones.length == 0 ? "" : zones[i % zones.length]);
+        }
+        return this;
+    }
+
+    void runLoops(String id, int loops, String zone) {
+        for (int index = 0; index < loops; index++) {
+            NodeInfo loop = new NodeInfo(id, id, id, zone, 2 * loops, 4 * GIB * loops).loop(index, loops);
+            catalog.apply(new Change.NodeJoined(loop, 1));
+            health.put(loop.id(), Health.UP);
+        }
+    }
+
     void addTenants(int count) {
         var homes = new HomeChooser(catalog, observe(), settings);
         for (int i = 0; i < count; i++) {

@@ -6,7 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * A node's pool of pages, shared by all its tables and used by one thread.
+ * A loop's pool of pages, shared by all its tables and used by one thread.
  *
  * <p>Besides whole pages it hands out halves, quarters and so on, so that a nearly empty table costs little. The pool
  * goes back to the system once nothing refers to it, which means that no table can outlive its pages. A {@link SharedRead}
@@ -39,27 +39,29 @@ public final class Memory {
     private final Hints hints = new Hints(this);
     private final long spareBelowBytes;
     private final FreshPages fresh;
+    private final SparePages spare;
     private long usedBytes;
     private long heapBytes;
     private long heapWrites;
     private final AtomicLong pooledBytes = new AtomicLong();
 
     public Memory() {
-        this(_ -> {});
+        this(new SparePages(), _ -> {});
     }
 
     /** @param background gets tasks that only spare this thread a wait. It may run them late, or never */
-    public Memory(Executor background) {
-        this(Runtime.getRuntime().maxMemory() / SPARE_BELOW_ONE_IN, background);
+    public Memory(SparePages spare, Executor background) {
+        this(Runtime.getRuntime().maxMemory() / SPARE_BELOW_ONE_IN, spare, background);
     }
 
     /** @param spareBelowBytes up to which {@link #heapBytes} there is heap to spare */
     public Memory(long spareBelowBytes) {
-        this(spareBelowBytes, _ -> {});
+        this(spareBelowBytes, new SparePages(), _ -> {});
     }
 
-    private Memory(long spareBelowBytes, Executor background) {
-        fresh = new FreshPages(background);
+    private Memory(long spareBelowBytes, SparePages spare, Executor background) {
+        this.spare = spare;
+        fresh = spare.newSource(background);
         this.spareBelowBytes = spareBelowBytes;
         Arrays.setAll(freeBlocks, _ -> new LongArrayList());
     }
@@ -106,7 +108,7 @@ public final class Memory {
         LongArrayList free = freeBlocksOf(blockBytes);
         usedBytes += blockBytes;
         if (free.isEmpty()) {
-            long page = blockBytes == PAGE_BYTES ? newPage() : anyPage();
+            long page = anyPage();
             for (int offset = PAGE_BYTES - blockBytes; offset >= 0; offset -= blockBytes) {
                 free.add(page + offset);
             }
@@ -116,7 +118,11 @@ public final class Memory {
 
     void free(long address, int blockBytes) {
         usedBytes -= blockBytes;
-        freeBlocksOf(blockBytes).add(address);
+        if (blockBytes == PAGE_BYTES) {
+            spare.give(address);
+        } else {
+            freeBlocksOf(blockBytes).add(address);
+        }
     }
 
     void countHeapBytes(long change) {
@@ -130,8 +136,8 @@ public final class Memory {
     }
 
     private long anyPage() {
-        LongArrayList freePages = freeBlocksOf(PAGE_BYTES);
-        return freePages.isEmpty() ? newPage() : freePages.popLong();
+        long page = spare.take();
+        return page == 0 ? newPage() : page;
     }
 
     private long newPage() {

@@ -8,6 +8,8 @@ import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.platform.LoopIds;
+import io.idgraph.replication.Stall;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
 import io.idgraph.wire.ByteWriter;
@@ -100,17 +102,18 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
 
     private static Response stallsResponse(StallReport report) {
         return Response.json(json -> {
-            JsonParts.objects(json, "stalls", report.stalls(), stall -> {
-                json.writeNumberField("id", stall.group());
-                json.writeStringField("best", stall.best());
-                JsonParts.texts(json, "absent", stall.absent());
-                JsonParts.texts(json, "forgetful", stall.forgetful());
-                JsonParts.texts(json, "unproven", stall.unproven());
-                json.writeBooleanField("reopening", stall.isReopening());
-                json.writeStringField("cause", stall.cause().name().toLowerCase(Locale.ROOT));
-                json.writeStringField("explanation", stall.explanation());
-            });
-            JsonParts.texts(json, "silent_nodes", report.silentNodes());
+            JsonParts.objects(
+                    json, "stalls", report.stalls().stream().map(Stall::byNode).toList(), stall -> {
+                        json.writeNumberField("id", stall.group());
+                        json.writeStringField("best", stall.best());
+                        JsonParts.texts(json, "absent", stall.absent());
+                        JsonParts.texts(json, "forgetful", stall.forgetful());
+                        JsonParts.texts(json, "unproven", stall.unproven());
+                        json.writeBooleanField("reopening", stall.isReopening());
+                        json.writeStringField("cause", stall.cause().name().toLowerCase(Locale.ROOT));
+                        json.writeStringField("explanation", stall.explanation());
+                    });
+            JsonParts.texts(json, "silent_nodes", LoopIds.nodesOf(report.silentNodes()));
         });
     }
 
@@ -122,7 +125,7 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                 .thenApply(shards -> Response.json(json -> JsonParts.objects(json, "shards", shards, shard -> {
                     json.writeNumberField("id", shard.shard());
                     json.writeStringField("state", shard.state().name().toLowerCase(Locale.ROOT));
-                    JsonParts.texts(json, "nodes", shard.nodes());
+                    JsonParts.texts(json, "nodes", LoopIds.nodesOf(shard.nodes()));
                 })));
     }
 

@@ -1,6 +1,7 @@
 package io.idgraph.simulator.faults;
 
 import io.idgraph.control.identity.RestoreMark;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.Message;
@@ -55,7 +56,15 @@ final class Losses {
     }
 
     void wipe(SimulatedNode node) {
-        restartWith(node, "an empty disk", Drive::wipe);
+        if (node.loops() > 1 && world.chance(0.5)) {
+            int loop = world.random().nextInt(node.loops());
+            restartWith(
+                    node,
+                    "no directory for loop " + loop,
+                    _ -> node.machine().loop(loop).drive().wipeOwnDirectory());
+        } else {
+            restartWith(node, "an empty disk", Drive::wipe);
+        }
     }
 
     /** The copy is taken now, and comes back after the delay. */
@@ -204,7 +213,8 @@ final class Losses {
                 later(STAGE_MILLIS, outages::mendLinks);
                 ambushes.onReplication(
                         STAGE_MILLIS,
-                        (from, envelope) -> from.equals(node.name()) && envelope.message() instanceof Message.Pull,
+                        (from, envelope) ->
+                                LoopIds.shareNode(from, node.name()) && envelope.message() instanceof Message.Pull,
                         () -> leaveAlone(node, laggard));
             }
             later(replaceDisk(node, what, change) + shortWhile(), laggard::resume);

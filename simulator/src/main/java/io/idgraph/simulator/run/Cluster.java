@@ -2,6 +2,7 @@ package io.idgraph.simulator.run;
 
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.control.Control;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.replication.Group;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
@@ -28,6 +29,7 @@ public final class Cluster {
     private final World world;
     private final Observer observer;
     private final NodeSettings settings;
+    private final int loopsMax;
     private final LeaderWatch leaderWatch;
     private final IdentityWatch identityWatch;
     private final Map<String, String> founders = new TreeMap<>();
@@ -37,15 +39,15 @@ public final class Cluster {
     private final SortedSet<Integer> groupsSeen = new TreeSet<>();
 
     /** Formats the founders' disks and starts every node. */
-    public Cluster(World world, Observer observer, NodeSettings settings, int size) {
+    public Cluster(World world, Observer observer, NodeSettings settings, int size, int loopsMax) {
+        this.loopsMax = loopsMax;
         this.world = world;
         this.observer = observer;
         this.settings = settings;
         this.leaderWatch = new LeaderWatch(world, observer);
         this.identityWatch = new IdentityWatch(observer);
         world.network()
-                .watchDeliveries(
-                        message -> identityWatch.delivered(node(message.from()), node(message.to()), message.lane()));
+                .watchDeliveries(message -> identityWatch.delivered(node(message.from()), node(message.to()), message));
         world.network().requireAddresses();
         world.onTaskFailure(this::taskFailed);
         for (int i = 0; i < size; i++) {
@@ -66,7 +68,7 @@ public final class Cluster {
         List<SimulatedNode> nodes = new ArrayList<>();
         for (int i = 0; i < size; i++) {
             Machine machine = world.addMachine("node-" + i);
-            nodes.add(new SimulatedNode(world, observer, machine, founders, NodeSettings.defaults()));
+            nodes.add(new SimulatedNode(world, observer, machine, founders, NodeSettings.defaults(), 1));
             nodes.getLast().zone = "zone-" + i % zones;
             if (i < FOUNDERS) {
                 founders.put(machine.name(), machine.address());
@@ -77,14 +79,32 @@ public final class Cluster {
         return nodes;
     }
 
+    /** In two of any seven seeds in a row, nodes run up to three loops, and may have another number after a restart. */
+    public static int loopsMaxOf(long seed) {
+        return Math.floorMod(seed, 7) == 0 || Math.floorMod(seed, 7) == 4 ? 3 : 1;
+    }
+
     /** A group must be known before all its replicas stop answering, or the cluster would pass for whole without it. */
     private void watchForGroups() {
         nodes().forEach(node -> node.groups().stream()
                 .filter(group -> group.leader() != null)
                 .forEach(group -> groupsSeen.add(group.id())));
+        nodes().forEach(node -> node.groups().forEach(this::requireVotersApart));
         leaderWatch.look(nodes());
         nodes().forEach(identityWatch::look);
         world.schedule(WATCH_MILLIS, this::watchForGroups);
+    }
+
+    private void requireVotersApart(Group group) {
+        if (LoopIds.nodesOf(group.voters()).size() < group.voters().size()) {
+            observer.fail(
+                    "a promise was broken: one machine has two votes in group " + group.id() + ": " + group.voters(),
+                    null);
+        }
+        if (group.isLeader()
+                && LoopIds.nodesOf(group.members()).size() < group.members().size()) {
+            observer.count("looks at a move between two loops of a node", 1);
+        }
     }
 
     /** Empties every disk, and prepares the founders' for a new cluster. No node may be running. */
@@ -108,13 +128,14 @@ public final class Cluster {
     public SimulatedNode addNode() {
         Machine machine = world.addMachine("node-" + nodes.size());
         machine.setClockRate(1 + world.random().nextDouble(-CLOCK_DRIFT_MAX, CLOCK_DRIFT_MAX));
-        var node = new SimulatedNode(world, observer, machine, founders, settings);
+        var node = new SimulatedNode(world, observer, machine, founders, settings, loopsMax);
         nodes.put(node.name(), node);
         return node;
     }
 
+    /** By its own name, or that of one of its loops. */
     public SimulatedNode node(String name) {
-        return nodes.computeIfAbsent(name, unknown -> {
+        return nodes.computeIfAbsent(LoopIds.nodeOf(name), unknown -> {
             throw new IllegalArgumentException("no node is named " + unknown);
         });
     }
@@ -192,9 +213,10 @@ public final class Cluster {
     private @Nullable String ailment(boolean mayBeMoving) {
         SortedMap<Integer, SortedMap<String, Group>> groups = new TreeMap<>();
         for (SimulatedNode node : nodes()) {
-            node.groups()
-                    .forEach(group -> groups.computeIfAbsent(group.id(), _ -> new TreeMap<>())
-                            .put(node.name(), group));
+            node.groupsByLoop()
+                    .forEach(
+                            (loop, own) -> own.forEach(group -> groups.computeIfAbsent(group.id(), _ -> new TreeMap<>())
+                                    .put(loop, group)));
         }
         // A shard that lost a founder before its first election holds nothing, and another is made in its stead.
         groups.forEach((id, replicas) -> {

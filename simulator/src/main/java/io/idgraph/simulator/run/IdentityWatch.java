@@ -1,7 +1,9 @@
 package io.idgraph.simulator.run;
 
 import io.idgraph.control.identity.ClusterId;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Network.Lane;
+import io.idgraph.simulated.Message;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -17,8 +19,14 @@ final class IdentityWatch {
     }
 
     void look(SimulatedNode node) {
-        ClusterId now = node.cluster();
-        Seen before = now == null ? null : seen.put(node.name(), new Seen(node.disks(), now));
+        for (int loop = 0; loop < node.loops(); loop++) {
+            look(node, loop);
+        }
+    }
+
+    private void look(SimulatedNode node, int loop) {
+        ClusterId now = node.cluster(loop);
+        Seen before = now == null ? null : seen.put(LoopIds.of(node.name(), loop), new Seen(node.disks(), now));
         if (now != null
                 && before != null
                 && before.disks() == node.disks()
@@ -34,10 +42,10 @@ final class IdentityWatch {
         return seen.containsKey(node.name());
     }
 
-    void delivered(SimulatedNode from, SimulatedNode to, Lane lane) {
-        ClusterId sender = from.cluster();
-        ClusterId receiver = to.cluster();
-        if (lane != Lane.RESTORE && sender != null && receiver != null && !sender.agreesWith(receiver)) {
+    void delivered(SimulatedNode from, SimulatedNode to, Message message) {
+        ClusterId sender = from.cluster(LoopIds.indexOf(message.from()));
+        ClusterId receiver = to.cluster(LoopIds.indexOf(message.to()));
+        if (message.lane() != Lane.RESTORE && sender != null && receiver != null && !sender.agreesWith(receiver)) {
             observer.fail(
                     "a promise was broken: " + to.name() + " of cluster " + receiver + " took a message from "
                             + from.name() + " of " + sender,

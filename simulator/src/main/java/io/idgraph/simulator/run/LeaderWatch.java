@@ -1,6 +1,7 @@
 package io.idgraph.simulator.run;
 
 import io.idgraph.control.identity.ClusterId;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.replication.Group;
 import io.idgraph.simulated.World;
 import java.util.HashMap;
@@ -33,11 +34,12 @@ final class LeaderWatch {
 
     void look(List<SimulatedNode> nodes) {
         Map<GroupId, Map<String, Group>> leaders = new LinkedHashMap<>();
-        nodes.forEach(node -> node.groups().stream()
-                .filter(Group::isLeader)
-                .forEach(group -> leaders.computeIfAbsent(
-                                new GroupId(restoredClusterOf(node), group.id()), _ -> new TreeMap<>())
-                        .put(node.name(), group)));
+        nodes.forEach(node -> node.groupsByLoop()
+                .forEach((loop, own) -> own.stream()
+                        .filter(Group::isLeader)
+                        .forEach(group -> leaders.computeIfAbsent(
+                                        new GroupId(restoredClusterOf(node, loop), group.id()), _ -> new TreeMap<>())
+                                .put(loop, group))));
         Map<Rivals, Long> found = new HashMap<>();
         leaders.forEach((id, groups) -> {
             if (groups.size() > 1) {
@@ -58,8 +60,8 @@ final class LeaderWatch {
         rivalsSince = found;
     }
 
-    private static String restoredClusterOf(SimulatedNode node) {
-        ClusterId id = node.cluster();
+    private static String restoredClusterOf(SimulatedNode node, String loop) {
+        ClusterId id = node.cluster(LoopIds.indexOf(loop));
         return id != null && id.marks().size() == 1 ? id.toString() : "";
     }
 }

@@ -2,11 +2,13 @@ package io.idgraph.simulator.run;
 
 import io.idgraph.cluster.Node;
 import io.idgraph.cluster.NodeSettings;
+import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.identity.ClusterId;
 import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;
@@ -27,9 +29,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A machine that runs the real {@link Node}, and the clients' way to it. */
+/** A machine that runs the real {@link Node} on each of its loops, and the clients' way to it. */
 public final class SimulatedNode {
     public static final long AMPLE_MEMORY_BYTES = 4L << 30;
     private static final long ANSWER_MILLIS_MAX = 8_000;
@@ -42,8 +45,15 @@ public final class SimulatedNode {
     private final Map<String, String> seeds;
     private final NodeSettings settings;
     private final SortedMap<Integer, CompletableFuture<?>> openCalls = new TreeMap<>();
+    private final int loopsMax;
+
+    /** Empty until every loop has started. */
+    private List<Running> running = List.of();
+
+    private int loops = 1;
+    private @Nullable Running called;
+
     String zone = "";
-    private @Nullable Running running;
     private long memoryBytes = AMPLE_MEMORY_BYTES;
     private int disturbances;
     private int starts;
@@ -54,7 +64,14 @@ public final class SimulatedNode {
 
     private record Running(Loop loop, Node node, Collector collector) {}
 
-    SimulatedNode(World world, Observer observer, Machine machine, Map<String, String> seeds, NodeSettings settings) {
+    SimulatedNode(
+            World world,
+            Observer observer,
+            Machine machine,
+            Map<String, String> seeds,
+            NodeSettings settings,
+            int loopsMax) {
+        this.loopsMax = loopsMax;
         this.world = world;
         this.observer = observer;
         this.machine = machine;
@@ -75,7 +92,8 @@ public final class SimulatedNode {
     }
 
     public boolean isReady() {
-        return running != null && running.node().isReady();
+        return !running.isEmpty()
+                && running.stream().allMatch(loop -> loop.node().isReady());
     }
 
     /** How many processes there have been. */
@@ -85,21 +103,43 @@ public final class SimulatedNode {
 
     /** The replicas here that may answer. */
     public Collection<Group> groups() {
-        return running == null ? List.of() : running.node().replicas().groups();
+        return groupsByLoop().values().stream().flatMap(Collection::stream).toList();
     }
 
-    /** Null unless it runs, is in a cluster, and is not waiting for a restore. */
-    public @Nullable ClusterId cluster() {
-        if (running == null || running.node().identity().isSealed()) {
+    public SortedMap<String, Collection<Group>> groupsByLoop() {
+        SortedMap<String, Collection<Group>> groups = new TreeMap<>();
+        for (int index = 0; index < running.size(); index++) {
+            groups.put(
+                    LoopIds.of(name(), index),
+                    running.get(index).node().replicas().groups());
+        }
+        return groups;
+    }
+
+    /** How many it runs, or last ran. */
+    public int loops() {
+        return loops;
+    }
+
+    /** Null unless the loop runs, is in a cluster, and is not waiting for a restore. */
+    public @Nullable ClusterId cluster(int loop) {
+        if (loop >= running.size() || running.get(loop).node().identity().isSealed()) {
             return null;
         }
-        ClusterId id = running.node().identity().cluster();
+        ClusterId id = running.get(loop).node().identity().cluster();
         return id.isKnown() ? id : null;
     }
 
-    /** What the running node holds at this moment. It must change nothing. */
+    /** What one of the running loops holds at this moment. It must change nothing. */
     public <T> Optional<T> peek(Function<Node, T> question) {
-        return Optional.ofNullable(running).map(Running::node).map(question);
+        return running.isEmpty()
+                ? Optional.empty()
+                : Optional.of(running.get(calls % running.size()).node()).map(question);
+    }
+
+    /** The same of each. */
+    public <T> Stream<T> peekAll(Function<Node, T> question) {
+        return running.stream().map(Running::node).map(question);
     }
 
     /** How often its disk has been replaced or marked. Only that may take it to another cluster. */
@@ -137,19 +177,46 @@ public final class SimulatedNode {
             return;
         }
         if (pendingMark != null) {
-            markAndStart(pendingMark);
+            markAndStart(pendingMark, 0);
             return;
         }
         trace("starts");
         starts++;
-        Platform platform = machine.start();
-        var info = new NodeInfo(name(), machine.address(), "http://" + name(), zone, 1, memoryBytes);
+        if (loopsMax > 1 && (starts == 1 || world.chance(0.3))) {
+            loops = 1 + world.random().nextInt(loopsMax);
+        }
+        loops = Math.max(loops, machine.drive().loopsWithFiles());
+        var whole = new NodeInfo(name(), machine.address(), "http://" + name(), zone, loops, memoryBytes);
+        var siblings = new Siblings();
+        SortedMap<Integer, Running> started = new TreeMap<>();
+        for (int index = 0; index < loops; index++) {
+            startLoop(whole.loop(index, loops), siblings, started);
+        }
+    }
+
+    private void startLoop(NodeInfo info, Siblings siblings, SortedMap<Integer, Running> started) {
+        int index = LoopIds.indexOf(info.id());
+        Platform platform = machine.loop(index).start();
         platform.loop().execute(() -> {
             try {
-                var node = new Node(platform, info, seeds, settings);
-                running = new Running(platform.loop(), node, new Collector(platform.loop(), node.service(), observer));
+                var node = new Node(platform, info, seeds, settings, siblings);
+                started.put(
+                        index,
+                        new Running(platform.loop(), node, new Collector(platform.loop(), node.service(), observer)));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
+            }
+            if (started.size() == loops) {
+                running = List.copyOf(started.values());
+            }
+            if (index == 0 && loopsMax > 1) {
+                Node first = started.firstEntry().getValue().node();
+                platform.loop().every(Node.LOOPS_CHECK_MILLIS, () -> {
+                    for (int listed = first.loopsListed(); loops < listed; loops++) {
+                        observer.count("loops started because the cluster lists them", 1);
+                        startLoop(info.loop(loops, listed), siblings, started);
+                    }
+                });
             }
         });
     }
@@ -192,7 +259,7 @@ public final class SimulatedNode {
 
     /** For use within a {@link #call}. */
     public Collector collector() {
-        return Objects.requireNonNull(running).collector();
+        return Objects.requireNonNull(called).collector();
     }
 
     /** Always completes, off the node. A node that runs undisturbed and yet does not answer in time fails the run. */
@@ -200,19 +267,23 @@ public final class SimulatedNode {
         var reply = new CompletableFuture<T>();
         int number = calls++;
         openCalls.put(number, reply);
-        if (!(running instanceof Running(Loop loop, Node node, Collector _))) {
+        if (running.isEmpty()) {
             hangUp(number);
             return reply;
         }
+        Running chosen = running.get(number % running.size());
         int disturbancesBefore = machine.isPaused() || isSlow() ? -1 : disturbances;
-        loop.execute(() -> Futures.attempt(() -> request.apply(node)).whenComplete((result, thrown) -> {
-            ServiceException error = thrown == null ? null : ServiceException.of(thrown);
-            if (machine.isRunning() && openCalls.remove(number) != null) {
-                world.schedule(
-                        world.random().nextInt(2),
-                        error == null ? () -> reply.complete(result) : () -> reply.completeExceptionally(error));
-            }
-        }));
+        chosen.loop()
+                .execute(() -> begin(chosen, request).whenComplete((result, thrown) -> {
+                    ServiceException error = thrown == null ? null : ServiceException.of(thrown);
+                    if (machine.isRunning() && openCalls.remove(number) != null) {
+                        world.schedule(
+                                world.random().nextInt(2),
+                                error == null
+                                        ? () -> reply.complete(result)
+                                        : () -> reply.completeExceptionally(error));
+                    }
+                }));
         world.schedule(ANSWER_MILLIS_MAX, () -> {
             if (openCalls.containsKey(number) && disturbances == disturbancesBefore) {
                 observer.fail("no answer within 8 seconds to " + what + " on " + name(), null);
@@ -222,29 +293,44 @@ public final class SimulatedNode {
         return reply;
     }
 
+    private <T> CompletableFuture<T> begin(Running loop, Function<Node, CompletableFuture<T>> request) {
+        called = loop;
+        return Futures.attempt(() -> request.apply(loop.node()));
+    }
+
     /** If a fault gets in the way, the operator tries again. */
-    private void markAndStart(RestoreMark mark) {
+    private void markAndStart(RestoreMark mark, int loop) {
         trace("is marked as restored");
-        Platform platform = machine.start();
+        Platform platform = machine.loop(loop).start();
         platform.loop()
-                .execute(() -> Futures.attempt(() -> Control.markRestored(platform.disk(), mark))
-                        .whenComplete((_, thrown) -> {
-                            pendingMark = thrown == null ? null : mark;
-                            platform.loop()
-                                    .schedule(
-                                            thrown == null ? 0 : MARK_AGAIN_MILLIS,
-                                            () -> world.schedule(0, () -> {
-                                                if (running == null && machine.isRunning()) {
-                                                    machine.kill();
-                                                    start();
-                                                }
-                                            }));
-                        }));
+                .execute(() -> Futures.attempt(() -> mark(platform, loop, mark)).whenComplete((_, thrown) -> {
+                    if (thrown == null && loop + 1 < machine.drive().loopsWithFiles()) {
+                        markAndStart(mark, loop + 1);
+                        return;
+                    }
+                    pendingMark = thrown == null ? null : mark;
+                    platform.loop()
+                            .schedule(
+                                    thrown == null ? 0 : MARK_AGAIN_MILLIS,
+                                    () -> world.schedule(0, () -> {
+                                        if (running.isEmpty() && machine.isRunning()) {
+                                            machine.kill();
+                                            start();
+                                        }
+                                    }));
+                }));
+    }
+
+    /** A loop that was only just starting has nothing to mark. */
+    private CompletableFuture<Void> mark(Platform platform, int loop, RestoreMark mark) {
+        return loop > 0 && machine.loop(loop).drive().fileNames().stream().noneMatch(name -> name.startsWith("log-"))
+                ? CompletableFuture.completedFuture(null)
+                : Control.markRestored(platform.disk(), mark, machine.drive().loopsWithFiles());
     }
 
     /** Adds what the running process has done to the run's counts. */
     public void countEpochs() {
-        peek(Node::epochCounts).ifPresent(counts -> {
+        peekAll(Node::epochCounts).forEach(counts -> {
             observer.count("epochs", counts.epochs());
             observer.count("epochs gathered for a tick", counts.gathered());
             observer.count("epochs drafted before a delivery", counts.early());
@@ -254,7 +340,7 @@ public final class SimulatedNode {
 
     void dropCalls() {
         countEpochs();
-        running = null;
+        running = List.of();
         List.copyOf(openCalls.keySet()).forEach(this::hangUp);
     }
 
