@@ -68,6 +68,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One loop's protocol code, put together and started. It runs until its loop stops. */
 public final class Node {
@@ -109,7 +110,7 @@ public final class Node {
         var context = new ShardContext(
                 loop, platform.beat(), settings.shards(), memory, scratch, scheduler, new RecentResults());
         control = new Control(platform, calls, self, seeds, settings.control());
-        shards = new Shards(context);
+        shards = new Shards(context, siblings);
         replicas = new ReplicaHost(
                 platform,
                 settings.replication(),
@@ -266,6 +267,10 @@ public final class Node {
         return gateway.lookupsWaited();
     }
 
+    public long windowsBorrowed() {
+        return shards.windowsBorrowed();
+    }
+
     public long partsSentTogether() {
         return gateway.partsSentTogether();
     }
@@ -283,8 +288,8 @@ public final class Node {
     }
 
     /** What tables and stashes have taken from the system, outside the heap. Any thread. */
-    public long tableBytes() {
-        return memory.pooledBytes() + Stash.bytesInProcess();
+    public static long tableBytes(Stream<Node> loops) {
+        return loops.mapToLong(loop -> loop.memory.pooledBytes()).sum() + Stash.bytesInProcess();
     }
 
     /** How many repeated links of whole tenants have found their profiles by a hint. Any thread, roughly. */

@@ -39,4 +39,9 @@ public record NodeSettings(
     public NodeSettings withEventsKept(long events) {
         return new NodeSettings(replication, control, shards.withEventsKept(events), beat);
     }
+
+    /** For each of this many loops, which share one disk. */
+    public NodeSettings forOneOf(int loops) {
+        return new NodeSettings(replication.withLoops(loops), control, shards, beat);
+    }
 }

@@ -38,7 +38,7 @@ public interface Network {
     /** Ends all connections and drops what waits for them, since this node is no longer what its peers let in. */
     void disconnectAll();
 
-    /** Rises with each message from another node. */
+    /** Rises with each message from another machine. */
     long messagesReceived();
 
     /** Which layer a message is for. */

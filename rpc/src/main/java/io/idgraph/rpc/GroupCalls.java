@@ -1,6 +1,7 @@
 package io.idgraph.rpc;
 
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
 import io.idgraph.wire.ByteReader;
@@ -113,8 +114,17 @@ public final class GroupCalls {
     public CompletableFuture<ByteReader> toAnyReplica(
             int group, Method method, ByteWriter request, boolean isShort, long deadline) {
         var call = new ReplicaCall(group, method, request, isShort, deadline);
-        call.attempt(replicas.group(group) != null ? calls.localNode() : quickReplicas.get(group));
+        call.attempt(replicas.group(group) != null ? calls.localNode() : nearestReplica(group));
         return call.result;
+    }
+
+    private @Nullable String nearestReplica(int group) {
+        for (String node : nodesOfGroup.apply(group)) {
+            if (LoopIds.shareNode(node, calls.localNode()) && !node.equals(calls.localNode())) {
+                return node;
+            }
+        }
+        return quickReplicas.get(group);
     }
 
     private void lookForDetour(int group, String target) {

@@ -3,12 +3,13 @@ package io.idgraph.server;
 import io.idgraph.cluster.Node;
 import io.idgraph.server.http.HttpListener;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,30 +32,28 @@ final class Drain {
     /** An export that another node serves may draw on this one's memory. Supervisors commonly allow 30 seconds in all. */
     private static final Duration EXPORTS = Duration.ofSeconds(25);
 
-    private final Executor loop;
-    private final Node node;
+    private final List<NodeLoop> loops;
     private final HttpListener listener;
     private long requestsSeen;
     private long lastRequestNanos = System.nanoTime();
 
-    Drain(Executor loop, Node node, HttpListener listener) {
-        this.loop = loop;
-        this.node = node;
+    Drain(List<NodeLoop> loops, HttpListener listener) {
+        this.loops = loops;
         this.listener = listener;
     }
 
     /** @param delay how long to go on taking connections in any case, for a load balancer that checks seldom */
     void run(Duration delay) {
         LOG.info("Stopping: handing over leaderships and finishing requests");
-        loop.execute(node::leave);
+        tellAll(Node::leave);
         await(delay, () -> false);
-        await(HANDOVERS, () -> !holds(node::leadsAny));
+        await(HANDOVERS, () -> !holdsOnAny(Node::leadsAny));
         await(NOTICE.minus(delay), this::isQuiet);
         listener.stopAccepting();
-        loop.execute(node::endWaits);
+        tellAll(Node::endWaits);
         long stoppedNanos = System.nanoTime();
         await(LAST_ANSWERS, () -> isQuiet() && listener.requestsInFlight() == 0);
-        await(EXPORTS.minusNanos(System.nanoTime() - stoppedNanos), () -> !holds(node::holdsExports));
+        await(EXPORTS.minusNanos(System.nanoTime() - stoppedNanos), () -> !holdsOnAny(Node::holdsExports));
         await(QUIET, () -> listener.requestsInFlight() == 0); // An export's last line.
     }
 
@@ -67,10 +66,15 @@ final class Drain {
         return System.nanoTime() - lastRequestNanos >= QUIET.toNanos();
     }
 
-    private boolean holds(Supplier<Boolean> onLoop) {
-        return CompletableFuture.supplyAsync(onLoop, loop)
-                .completeOnTimeout(true, QUIET.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
+    private void tellAll(Consumer<Node> order) {
+        loops.forEach(loop -> loop.loop().execute(() -> order.accept(loop.node())));
+    }
+
+    private boolean holdsOnAny(Predicate<Node> condition) {
+        return loops.stream()
+                .anyMatch(loop -> CompletableFuture.supplyAsync(() -> condition.test(loop.node()), loop.loop())
+                        .completeOnTimeout(true, QUIET.toMillis(), TimeUnit.MILLISECONDS)
+                        .join());
     }
 
     private static void await(Duration limit, BooleanSupplier condition) {

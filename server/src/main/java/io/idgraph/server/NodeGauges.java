@@ -17,11 +17,15 @@ import java.util.stream.Collectors;
 final class NodeGauges {
     private NodeGauges() {}
 
-    static void register(Metrics metrics, Node node, HttpListener listener) {
+    static void register(Metrics metrics, Node node) {
         Replicas replicas = node.replicas();
-        metrics.gauge("idgraph.ready", "1 while /readyz answers 200", () -> node.isReady() ? 1 : 0);
+        metrics.gauge("idgraph.loops", "Protocol threads, each with its own replicas and log", () -> 1);
+        metrics.gauge("idgraph.ready", "1 while /readyz answers 200", Math::min, () -> node.isReady() ? 1 : 0);
         metrics.gauge(
-                "idgraph.disk.writable", "0 while the disk is full or failing", () -> replicas.canWrite() ? 1 : 0);
+                "idgraph.disk.writable",
+                "0 while the disk is full or failing",
+                Math::min,
+                () -> replicas.canWrite() ? 1 : 0);
         metrics.countsByKind(
                 "idgraph.problems",
                 "What status lists for this node",
@@ -39,15 +43,13 @@ final class NodeGauges {
         metrics.gauge(
                 "idgraph.nodes.down",
                 "Nodes of the cluster that were down at this node's last heartbeat",
+                Math::max,
                 () -> nodesDown(node.administration().cachedCluster()).size());
         metrics.gauge(
                 "idgraph.shards.degraded",
                 "Shards of the cluster with a replica on such a node",
+                Math::max,
                 () -> degradedShards(node.administration().cachedCluster()));
-        metrics.counter(
-                "idgraph.internal.errors",
-                "Unexpected exceptions since the start; the log has each",
-                InternalErrors::count);
         metrics.counter(
                 "idgraph.write.parts.together",
                 "Parts of collectors' requests sent in one call for their shard",
@@ -56,8 +58,44 @@ final class NodeGauges {
                 "idgraph.write.parts.alone",
                 "Parts sent, or asked for again, in a call of their own",
                 node::partsSentAlone);
+        metrics.counter(
+                "idgraph.lookups.windows.borrowed",
+                "How often one loop has opened a replica for the lookups of another",
+                node::windowsBorrowed);
         metrics.gauge("idgraph.graph.bytes", "Memory held by tenants' graphs", node::graphBytes);
-        metrics.gauge("idgraph.graph.limit.bytes", "The most that they may hold", node::graphBytesMax);
+        metrics.gauge("idgraph.graph.limit.bytes", "The most that they may hold", Math::max, node::graphBytesMax);
+        metrics.counter(
+                "idgraph.lookups.waited",
+                "Lookups with at_least that needed another node or a wait",
+                node::lookupsWaited);
+        metrics.counter(
+                "idgraph.sweeps.finished",
+                "Sweeps for expiry or after erasures that this node has led to their end",
+                node.sweeps()::sweepsFinished);
+        metrics.counter(
+                "idgraph.sweeps.identifiers",
+                "Identifiers that those sweeps' entries have named",
+                node.sweeps()::identifiersNamed);
+
+        metrics.counter(
+                "idgraph.repeats.hinted", "Repeated links that found their profile by a hint", node::hintedRepeats);
+        metrics.counter(
+                "idgraph.repeats.unhinted",
+                "Repeated links that found their profile in the index",
+                node::unhintedRepeats);
+        var epochs = node.epochCounts();
+        metrics.counter("idgraph.epochs", "Epochs of events that this node has drafted", epochs::epochs);
+        metrics.counter("idgraph.epochs.gathered", "Those whose writes waited for a tick", epochs::gathered);
+        metrics.counter("idgraph.epochs.early", "Those drafted before the last had been delivered", epochs::early);
+        metrics.counter("idgraph.epochs.events", "Events in the epochs that it has proposed", epochs::events);
+        metrics.counter("idgraph.epochs.repeats", "Those events that a slice settled", epochs::settledRepeats);
+    }
+
+    static void register(Metrics metrics, HttpListener listener) {
+        metrics.counter(
+                "idgraph.internal.errors",
+                "Unexpected exceptions since the start; the log has each",
+                InternalErrors::count);
         metrics.gauge("idgraph.http.connections", "Open client connections", listener::connectionCount);
         metrics.gauge("idgraph.http.in.flight.bytes", "Memory held by requests and answers", listener::inFlightBytes);
     }

@@ -2,6 +2,7 @@ package io.idgraph.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.idgraph.cluster.NodeSettings;
+import io.idgraph.platform.LoopIds;
 import io.netty.util.NetUtil;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertisedUrl where clients reach it
  * @param seeds node IDs and their peer addresses: for a founder the three founders, for others any nodes of the cluster
  * @param memoryBytes the memory that the whole process may use
+ * @param loops the least number of loops to run. A node never runs fewer than it has before
  * @param https whether the HTTP listener uses TLS
  * @param openMetrics whether {@code /metrics} may be read without the admin key
  */
@@ -33,6 +35,7 @@ public record NodeOptions(
         Map<String, String> seeds,
         String zone,
         long memoryBytes,
+        int loops,
         boolean https,
         boolean openMetrics,
         NodeSettings settings) {
@@ -43,6 +46,12 @@ public record NodeOptions(
     private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
     private static final long MEMORY_BYTES_MIN = 128 << 20;
 
+    /** Parsing, lookups and the kernel take about as much as the loops do. */
+    private static final int CORES_PER_LOOP = 2;
+
+    private static final long MEMORY_BYTES_PER_LOOP = 3L << 29;
+    private static final int USUAL_LOOPS_MAX = 8;
+
     public NodeOptions {
         checkNode(id, advertisedPeer);
         check(!seeds.isEmpty(), "a node needs seeds: the three founders, or any node of a running cluster");
@@ -52,11 +61,16 @@ public record NodeOptions(
                 "a node that is among its own seeds is a founder, and needs exactly the three founders as seeds");
         check(advertisedUrl.matches("https?://[^\\s/]+\\S*"), "the advertised URL must start with http:// or https://");
         check(memoryBytes >= MEMORY_BYTES_MIN, "a node needs at least " + (MEMORY_BYTES_MIN >> 20) + " MiB of memory");
+        check(loops >= 1 && loops <= LoopIds.LOOPS_MAX, "a node runs 1 to " + LoopIds.LOOPS_MAX + " loops");
         seeds = Map.copyOf(seeds);
     }
 
     public static Builder builder(String id, Path dataDirectory, Path credentialsDirectory) {
         return new Builder(id, dataDirectory, credentialsDirectory);
+    }
+
+    static int loopsFor(int cores, long memoryBytes) {
+        return Math.clamp(Math.min(cores / CORES_PER_LOOP, memoryBytes / MEMORY_BYTES_PER_LOOP), 1, USUAL_LOOPS_MAX);
     }
 
     private static void checkNode(String id, String address) {
@@ -83,6 +97,7 @@ public record NodeOptions(
         private String zone = "";
         private long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        private @Nullable Integer loops;
         private boolean plainHttp;
         private boolean openMetrics;
         private NodeSettings settings = NodeSettings.defaults();
@@ -128,6 +143,12 @@ public record NodeOptions(
             return this;
         }
 
+        /** Null lets the number follow the machine. */
+        public Builder loops(@Nullable Integer count) {
+            loops = count;
+            return this;
+        }
+
         /** Goes without TLS even beyond loopback, as behind a proxy that ends TLS. Traffic between nodes keeps it. */
         public Builder plainHttp(boolean plain) {
             plainHttp = plain;
@@ -162,9 +183,17 @@ public record NodeOptions(
                     seeds,
                     zone,
                     memoryBytes,
+                    loops != null ? loops : usualLoops(),
                     https,
                     openMetrics,
                     settings);
+        }
+
+        /** A node on loopback shares its machine with its peers. */
+        private int usualLoops() {
+            return peer.getAddress().isLoopbackAddress()
+                    ? 1
+                    : loopsFor(Runtime.getRuntime().availableProcessors(), memoryBytes);
         }
 
         /** Nobody can dial a wildcard, but a founder's seeds say where it is. */

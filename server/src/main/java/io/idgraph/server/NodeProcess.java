@@ -1,6 +1,7 @@
 package io.idgraph.server;
 
 import io.idgraph.cluster.Node;
+import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.identity.Identity;
@@ -14,11 +15,11 @@ import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.platform.system.TcpNetwork;
 import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.server.api.Api;
+import io.idgraph.server.api.LoopApis;
 import io.idgraph.server.api.Metrics;
 import io.idgraph.server.api.Rehearsal;
 import io.idgraph.server.http.HttpLimits;
 import io.idgraph.server.http.HttpListener;
-import io.idgraph.server.store.Stores;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,10 +27,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,21 +43,36 @@ public final class NodeProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
     private final NodeOptions options;
-    private final SystemLoop loop = new SystemLoop();
+    private final LoopDirectories directories;
+
+    /** Those that it began with. Only they serve clients. */
+    private final List<NodeLoop> serving;
+
+    private final List<NodeLoop> running = new CopyOnWriteArrayList<>();
+    private final Siblings siblings = new Siblings();
+    private final Metrics metrics = new Metrics();
     private final HttpListener listener;
     private volatile boolean listens;
     private final CountDownLatch closed = new CountDownLatch(1);
-    private @Nullable FileDisk disk;
-    private @Nullable Drain drain;
+
     private @Nullable HeapWatch heapWatch;
+    private volatile @Nullable IOException failure;
 
     private NodeProcess(NodeOptions options) {
         this.options = options;
-        this.listener = new HttpListener(loop, HttpLimits.forMemory(options.memoryBytes()));
+        directories = new LoopDirectories(options.dataDirectory());
+        List<SystemLoop> loops = Stream.iterate(new SystemLoop(), SystemLoop::sibling)
+                .limit(Math.max(options.loops(), directories.count()))
+                .toList();
+        serving = loops.stream().map(NodeLoop::new).toList();
+        listener = new HttpListener(loops, HttpLimits.forMemory(options.memoryBytes()));
     }
 
     /** Prepares an empty directory for one of a new cluster's three founders. Any other node starts without this. */
     public static void format(Path dataDirectory) throws IOException {
+        if (new LoopDirectories(dataDirectory).count() > 1) {
+            throw new IOException("cannot format " + dataDirectory + ": it has been used");
+        }
         change(dataDirectory, "format", Control::format);
     }
 
@@ -62,7 +81,11 @@ public final class NodeProcess implements AutoCloseable {
         if (!Files.isDirectory(dataDirectory)) {
             throw new IOException(dataDirectory + " is no directory");
         }
-        change(dataDirectory, "mark", disk -> Control.markRestored(disk, mark));
+        var directories = new LoopDirectories(dataDirectory);
+        int loops = directories.count();
+        for (Path directory : directories.used()) {
+            change(directory, "mark", disk -> Control.markRestored(disk, mark, loops));
+        }
     }
 
     /** Whether a stopped node's directory is a copy, or was marked, and has not run since. */
@@ -128,14 +151,18 @@ public final class NodeProcess implements AutoCloseable {
         return listener.requestsInFlight();
     }
 
-    public void awaitClose() throws InterruptedException {
+    /** Throws if the node had to stop by itself. */
+    public void awaitClose() throws IOException, InterruptedException {
         closed.await();
+        if (failure != null) {
+            throw failure;
+        }
     }
 
     /** Stops in good order, within the delay or 2 seconds, and at most 8 more. */
     public void stop(Duration delay) {
-        if (drain != null && closed.getCount() > 0) {
-            drain.run(delay);
+        if (listens && closed.getCount() > 0) {
+            new Drain(running, listener).run(delay);
         }
         close();
     }
@@ -150,90 +177,101 @@ public final class NodeProcess implements AutoCloseable {
             heapWatch.close();
         }
         listener.close();
-        loop.close();
-        try {
-            if (disk != null) {
-                disk.close();
-            }
-        } catch (IOException e) {
-            LOG.warn("Could not close the data directory", e);
-        }
+        // The first holds the lock that keeps another process from starting.
+        Stream.concat(serving.stream(), running.stream())
+                .distinct()
+                .toList()
+                .reversed()
+                .forEach(NodeLoop::close);
         closed.countDown();
     }
 
     private void open(ClusterCredentials credentials) throws IOException {
         SslContext tls = options.https() ? credentials.httpsContext() : null;
-        var platformDisk = new FileDisk(options.dataDirectory(), loop);
-        disk = platformDisk;
+        NodeLoop first = serving.getFirst();
+        first.lock(options.dataDirectory());
         TcpNetwork network =
-                TcpNetwork.start(loop, options.id(), options.peer(), options.advertisedPeer(), credentials);
-        Platform platform = new Platform(loop, network, disk, new Stores(loop));
-        CompletableFuture<Node> starting = CompletableFuture.supplyAsync(
-                () -> {
-                    Node made = newNode(platform);
-                    network.onTurnedAway(made.replicas()::giveUpProof);
-                    return made;
-                },
-                loop);
-        Metrics metrics = new Metrics();
-        Node node = join(starting);
-        drain = new Drain(loop, node, listener);
-        NodeGauges.register(metrics, node, listener);
-        metrics.counter("idgraph.peer.messages", "Messages from other nodes", network::messagesReceived);
-        metrics.counter(
-                "idgraph.lookups.waited",
-                "Lookups with at_least that needed another node or a wait",
-                node::lookupsWaited);
-        metrics.counter(
-                "idgraph.sweeps.finished",
-                "Sweeps for expiry or after erasures that this node has led to their end",
-                node.sweeps()::sweepsFinished);
-        metrics.counter(
-                "idgraph.sweeps.identifiers",
-                "Identifiers that those sweeps' entries have named",
-                node.sweeps()::identifiersNamed);
+                TcpNetwork.start(first.loop(), options.id(), options.peer(), options.advertisedPeer(), credentials);
+        for (NodeLoop loop : serving) {
+            startNext(loop, serving.size(), network);
+        }
+        first.loop()
+                .execute(() -> first.loop().every(Node.LOOPS_CHECK_MILLIS, () -> {
+                    int listed = first.node().loopsListed();
+                    if (listed > running.size()) {
+                        Thread.startVirtualThread(() -> growTo(listed, network));
+                    }
+                }));
+        watchProcess(first, credentials);
+        String adminKey = credentials.adminKey();
+        Rehearsal.run(
+                listener,
+                serving.stream().map(loop -> backendOf(loop, adminKey)).toList());
+        List<Api> apis = serving.stream()
+                .map(loop -> new Api(backendOf(loop, adminKey), metrics.on(loop.loop())))
+                .toList();
+        listener.bind(options.http(), tls, new LoopApis(apis));
+        listens = true;
+    }
 
-        metrics.counter(
-                "idgraph.repeats.hinted", "Repeated links that found their profile by a hint", node::hintedRepeats);
-        metrics.counter(
-                "idgraph.repeats.unhinted",
-                "Repeated links that found their profile in the index",
-                node::unhintedRepeats);
-        var epochs = node.epochCounts();
-        metrics.counter("idgraph.epochs", "Epochs of events that this node has drafted", epochs::epochs);
-        metrics.counter("idgraph.epochs.gathered", "Those whose writes waited for a tick", epochs::gathered);
-        metrics.counter("idgraph.epochs.early", "Those drafted before the last had been delivered", epochs::early);
-        metrics.counter("idgraph.epochs.events", "Events in the epochs that it has proposed", epochs::events);
-        metrics.counter("idgraph.epochs.repeats", "Those events that a slice settled", epochs::settledRepeats);
-        metrics.gauge("idgraph.disk.free.bytes", "Free space for the data directory", platformDisk::freeBytes);
-        metrics.counter("idgraph.disk.syncs", "Syncs of the log and other files", platformDisk::syncs);
-        loop.onLongHold(
-                metrics.timesByTask("idgraph.loop.holds", "Tasks that held the protocol thread for 1 ms or more"));
-        loop.execute(() -> node.reportProblems(network::problems));
+    private void startNext(NodeLoop loop, int count, TcpNetwork ofFirst) throws IOException {
+        int index = running.size();
+        if (index > 0) {
+            loop.lock(directories.create(index, count));
+        }
+        loop.start(
+                index == 0 ? ofFirst : ofFirst.startSibling(loop.loop(), index),
+                metrics,
+                platform -> newNode(platform, index, count));
+        running.add(loop);
+    }
+
+    /** Groups may be waiting for a loop that an empty or old directory knows nothing of. */
+    private synchronized void growTo(int count, TcpNetwork ofFirst) {
+        while (running.size() < count && closed.getCount() > 0) {
+            LOG.info("Starting another loop, since the cluster knows this node to have {}", count);
+            var loop = new NodeLoop(serving.getFirst().loop().sibling());
+            try {
+                startNext(loop, count, ofFirst);
+            } catch (IOException e) {
+                failure = e;
+                loop.close();
+                close();
+            }
+        }
+    }
+
+    /** The first loop speaks for what the process has only one of. */
+    private void watchProcess(NodeLoop first, ClusterCredentials credentials) throws IOException {
+        NodeGauges.register(metrics, listener);
         if (options.https() || !options.peer().getAddress().isLoopbackAddress()) {
             CertificateCheck certificate = credentials.checkCertificate();
-            loop.execute(() -> node.reportProblems(() -> certificate.problems(Instant.now())));
+            first.loop().execute(() -> first.node().reportProblems(() -> certificate.problems(Instant.now())));
             NodeGauges.register(metrics, certificate);
         }
         if (!JvmMemory.hasFixedHeap()) {
             heapWatch = new HeapWatch(
-                    options.memoryBytes(), node::tableBytes, Runtime.getRuntime()::totalMemory, System::gc);
+                    options.memoryBytes(),
+                    () -> Node.tableBytes(running.stream().map(NodeLoop::node)),
+                    Runtime.getRuntime()::totalMemory,
+                    System::gc);
             heapWatch.start();
         }
-        var backend = new Api.Backend(
+    }
+
+    private Api.Backend backendOf(NodeLoop loop, String adminKey) {
+        Node node = loop.node();
+        return new Api.Backend(
                 node.service(),
                 node.administration(),
                 node.backups(),
-                node.health(),
-                credentials.adminKey(),
+                new LoopHealth(node.health(), running),
+                adminKey,
                 options.openMetrics());
-        Rehearsal.run(listener, backend);
-        listener.bind(options.http(), tls, new Api(backend, metrics));
-        listens = true;
     }
 
-    private Node newNode(Platform platform) {
-        NodeInfo self = new NodeInfo(
+    private Node newNode(Platform platform, int index, int count) {
+        var whole = new NodeInfo(
                 options.id(),
                 options.advertisedPeer(),
                 options.advertisedUrl(),
@@ -241,22 +279,16 @@ public final class NodeProcess implements AutoCloseable {
                 Runtime.getRuntime().availableProcessors(),
                 JvmMemory.usableBytes(options.memoryBytes()));
         try {
-            Node node = new Node(platform, self, options.seeds(), options.settings());
+            var node = new Node(
+                    platform,
+                    whole.loop(index, count),
+                    options.seeds(),
+                    options.settings().forOneOf(count),
+                    siblings);
             node.startOnlyOnce(() -> listens);
             return node;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    private static Node join(CompletableFuture<Node> starting) throws IOException {
-        try {
-            return starting.join();
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof UncheckedIOException failure) {
-                throw failure.getCause();
-            }
-            throw e;
         }
     }
 }

@@ -98,6 +98,7 @@ class NodeProcessTest {
                 plain.seeds(),
                 "",
                 plain.memoryBytes(),
+                plain.loops(),
                 true,
                 false,
                 plain.settings());

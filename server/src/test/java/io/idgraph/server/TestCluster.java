@@ -40,6 +40,11 @@ public final class TestCluster implements AutoCloseable {
 
     /** Waits only for this many of the first nodes to be ready. */
     public TestCluster(Path directory, NodeSettings settings, int readyNodes) throws IOException {
+        this(directory, settings, readyNodes, 1);
+    }
+
+    /** Each node runs at least this many loops. */
+    public TestCluster(Path directory, NodeSettings settings, int readyNodes, int loops) throws IOException {
         this.directory = directory;
         adminKey = ClusterCredentials.create(directory).adminKey();
         List<InetSocketAddress> addresses = freeAddresses(2 * NODES);
@@ -59,6 +64,7 @@ public final class TestCluster implements AutoCloseable {
                     .http(addresses.get(NODES + i))
                     .seeds(seeds)
                     .memoryBytes(1 << 30)
+                    .loops(loops)
                     .settings(_ -> settings)
                     .build()));
         }

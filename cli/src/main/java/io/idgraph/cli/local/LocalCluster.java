@@ -10,6 +10,7 @@ import io.idgraph.platform.system.ClusterCredentials;
 import io.idgraph.platform.system.FileDisk;
 import io.idgraph.platform.system.OwnerOnly;
 import io.idgraph.platform.system.SystemLoop;
+import io.idgraph.server.LoopDirectories;
 import io.idgraph.server.NodeProcess;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -173,9 +174,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Kills a node, and wipes the note that its machine keeps of the disk, as a power loss would. */
     public void reboot(int node) throws IOException {
         kill(node);
-        try (SystemLoop loop = new SystemLoop();
-                FileDisk disk = new FileDisk(nodeDir(node), loop)) {
-            disk.note(new byte[Disk.NOTE_BYTES]);
+        for (Path ofLoop : new LoopDirectories(nodeDir(node)).used()) {
+            try (SystemLoop loop = new SystemLoop();
+                    FileDisk disk = new FileDisk(ofLoop, loop)) {
+                disk.note(new byte[Disk.NOTE_BYTES]);
+            }
         }
     }
 

@@ -73,6 +73,14 @@ public final class NodeCommand implements Callable<Integer> {
     private @Nullable Long memoryBytes;
 
     @Option(
+            names = "--loops",
+            paramLabel = "N",
+            description =
+                    "How many threads run its shards. It can be raised, but not lowered. Default: one for every two"
+                            + " cores and 1.5 GiB, up to 8; on loopback, 1.")
+    private @Nullable Integer loops;
+
+    @Option(
             names = "--rebuild-after",
             paramLabel = "SECONDS",
             description = "How long a node may be gone before its replicas are rebuilt elsewhere. Default: 60")
@@ -135,6 +143,7 @@ public final class NodeCommand implements Callable<Integer> {
                 .advertisedUrl(advertisedUrl)
                 .seeds(seeds)
                 .zone(zone)
+                .loops(loops)
                 .plainHttp(plainHttp)
                 .openMetrics(openMetrics)
                 .settings(this::tuned);

@@ -18,6 +18,7 @@ import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.graph.query.WholeResolution;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.SharedRead.Result;
+import io.idgraph.platform.Loop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -34,6 +35,8 @@ final class LocalLookups {
     private final int tenantId;
     private final LookupHasher hasher;
     private final ProfileIds ids;
+    private final BorrowedWindows borrowedHome;
+    private final BorrowedWindows borrowedSlices;
     private volatile @Nullable ReadWindow homeWindow;
 
     /** By shard. It is replaced, never changed. */
@@ -44,6 +47,8 @@ final class LocalLookups {
         this.tenantId = tenantId;
         hasher = new LookupHasher(keys);
         ids = new ProfileIds(keys);
+        borrowedHome = new BorrowedWindows(shards, tenantId, (window, _) -> homeWindow = window);
+        borrowedSlices = new BorrowedWindows(shards, tenantId, this::addSliceWindow);
     }
 
     /** From any replica of a whole tenant's home that is far enough and fresh enough. */
@@ -137,13 +142,13 @@ final class LocalLookups {
 
     /** Opens the window of the home's replica, if that is here and may answer, and shows that it is still fresh. */
     void openHome(int homeShard) {
-        homeWindow = openWindow(homeShard);
+        homeWindow = openWindow(homeShard, borrowedHome);
     }
 
     void openSlices(Placement placement) {
         var open = new Int2ObjectOpenHashMap<ReadWindow>(2);
         for (int shardId : placement.shards()) {
-            ReadWindow window = openWindow(shardId);
+            ReadWindow window = openWindow(shardId, borrowedSlices);
             if (window != null) {
                 open.put(shardId, window);
             }
@@ -151,12 +156,12 @@ final class LocalLookups {
         sliceWindows = open;
     }
 
-    void shutWindows() {
+    void shutWindows(Loop loop) {
         ReadWindow home = homeWindow;
         if (home != null) {
-            home.shut();
+            home.shutFrom(loop);
         }
-        sliceWindows.values().forEach(ReadWindow::shut);
+        sliceWindows.values().forEach(window -> window.shutFrom(loop));
     }
 
     /** For a default lookup, once this node has proved that it leads the home. Gives null if it does not. */
@@ -171,8 +176,11 @@ final class LocalLookups {
     /** For a lookup that {@link #inHome}, in this very task, has turned down only for a large profile. */
     @Nullable
     Resolution withHeap(int homeShard, List<Identifier> identifiers) {
-        TenantReplica tenant = shards.replica(homeShard).requireTenant(tenantId);
-        return tenant.isBetweenChanges() ? withHeap(tenant, identifiers) : null;
+        Shard shard = shards.replicaIfAny(homeShard);
+        TenantReplica tenant = shard == null ? null : shard.tenant(tenantId);
+        return tenant != null && tenant.openWindow().equals(homeWindow) && tenant.isBetweenChanges()
+                ? withHeap(tenant, identifiers)
+                : null;
     }
 
     private @Nullable Resolution withHeap(TenantReplica tenant, List<Identifier> identifiers) {
@@ -182,10 +190,15 @@ final class LocalLookups {
                 : WholeResolution.resolve(home.rules(), tenant.slice().records(), ids, identifiers);
     }
 
-    private @Nullable ReadWindow openWindow(int shardId) {
-        Shard shard = shards.replicaIfAny(shardId);
-        TenantReplica tenant = shard == null ? null : shard.tenant(tenantId);
-        return tenant == null ? null : tenant.openWindow();
+    private void addSliceWindow(ReadWindow window, int shardId) {
+        var open = new Int2ObjectOpenHashMap<>(sliceWindows);
+        open.put(shardId, window);
+        sliceWindows = open;
+    }
+
+    private @Nullable ReadWindow openWindow(int shardId, BorrowedWindows borrowed) {
+        ReadWindow own = shards.openWindow(shardId, tenantId);
+        return own != null ? own : borrowed.renew(shardId);
     }
 
     /** From which position on the result is true. */

@@ -190,7 +190,7 @@ final class TenantReader {
             keepWindowsOpen();
             keepProofsComing();
         } else if (--visitsLeft == 0) {
-            local.shutWindows();
+            local.shutWindows(loop);
             return false;
         }
         openWindows();

@@ -70,6 +70,15 @@ public final class ReadWindow {
         state = null;
     }
 
+    /** The same from any of the node's loops. Another that still reads it misses once, and opens it again. */
+    public void shutFrom(Loop caller) {
+        if (caller.equals(loop)) {
+            shut();
+        } else {
+            loop.execute(this::shut);
+        }
+    }
+
     void open() {
         isOpen = true;
     }

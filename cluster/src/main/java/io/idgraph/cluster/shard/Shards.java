@@ -19,17 +19,25 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The shard replicas on this node. */
+/** The shard replicas on this loop. */
 public final class Shards {
     private final ShardContext context;
+    private final Siblings siblings;
     private final SortedMap<Integer, Shard> running = new TreeMap<>();
     private final Map<Integer, Map<Integer, FailedCommand>> failedByShard = new HashMap<>();
     private final TenantSizes sizes = new TenantSizes();
     private IntPredicate mayAnswer = _ -> false;
     private BiConsumer<Shard, Boolean> onLeadership = (_, _) -> {};
     private Runnable onClosed = () -> {};
+    private long windowsBorrowed;
 
+    /** For a node of one loop. */
     public Shards(ShardContext context) {
+        this(context, new Siblings());
+    }
+
+    public Shards(ShardContext context, Siblings siblings) {
+        this.siblings = siblings;
         this.context = context;
     }
 
@@ -48,7 +56,9 @@ public final class Shards {
         return new Shard(id, context, sizes, failed, new Shard.Listener() {
             @Override
             public void started(Shard shard) {
-                running.put(id, shard);
+                if (running.put(id, shard) == null) {
+                    siblings.holdersOf(id).add(Shards.this);
+                }
             }
 
             @Override
@@ -59,6 +69,7 @@ public final class Shards {
             @Override
             public void closed(Shard shard) {
                 if (running.remove(id, shard)) {
+                    siblings.holdersOf(id).remove(Shards.this);
                     onLeadership.accept(shard, false);
                     onClosed.run();
                 }
@@ -73,6 +84,34 @@ public final class Shards {
     public @Nullable Shard replicaIfAny(int id) {
         Shard shard = mayAnswer.test(id) ? running.get(id) : null;
         return shard == null || shard.isClosed() ? null : shard;
+    }
+
+    /** Null unless a replica here has the tenant and may answer. */
+    public @Nullable ReadWindow openWindow(int shardId, int tenantId) {
+        Shard shard = replicaIfAny(shardId);
+        TenantReplica tenant = shard == null ? null : shard.tenant(tenantId);
+        return tenant == null ? null : tenant.openWindow();
+    }
+
+    /** Has another of the node's loops open one, and calls back on this loop. Returns false if none has the shard. */
+    public boolean borrowWindow(int shardId, int tenantId, Consumer<@Nullable ReadWindow> then) {
+        for (Shards lender : siblings.holdersOf(shardId)) {
+            if (!lender.equals(this)) {
+                lender.context.loop().execute(() -> {
+                    ReadWindow window = lender.openWindow(shardId, tenantId);
+                    context.loop().execute(() -> {
+                        windowsBorrowed += window == null ? 0 : 1;
+                        then.accept(window);
+                    });
+                });
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public long windowsBorrowed() {
+        return windowsBorrowed;
     }
 
     /** For handlers: the replica here, or else the failure that sends the caller to another node. */

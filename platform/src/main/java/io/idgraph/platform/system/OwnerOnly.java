@@ -27,7 +27,7 @@ public final class OwnerOnly {
         }
     }
 
-    static FileChannel open(Path file, OpenOption... options) throws IOException {
+    public static FileChannel open(Path file, OpenOption... options) throws IOException {
         return FileChannel.open(file, Set.of(options), asFileAttribute(fromString("rw-------")));
     }
 

@@ -1,7 +1,6 @@
 package io.idgraph.platform.system;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -21,52 +20,81 @@ final class PeerSockets {
     private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
     private final SystemLoop loop;
+    private final InetSocketAddress listening;
+    private final PeerPort port;
     private final int connectMillis;
     private final @Nullable SslContext listenerTls;
     private final @Nullable SslContext dialerTls;
 
-    PeerSockets(SystemLoop loop, ClusterCredentials credentials, boolean tls, PeerTimeouts timeouts)
+    PeerSockets(
+            SystemLoop loop,
+            InetSocketAddress listening,
+            ClusterCredentials credentials,
+            boolean tls,
+            PeerTimeouts timeouts)
             throws IOException {
         this.loop = loop;
+        this.listening = listening;
+        this.port = new PeerPort(timeouts);
         this.connectMillis = timeouts.connectTicks() * timeouts.tickMillis();
         this.listenerTls = tls ? credentials.peerListenerContext() : null;
         this.dialerTls = tls ? credentials.peerDialerContext() : null;
     }
 
-    void listen(InetSocketAddress address, Consumer<Channel> onChannel) throws IOException {
-        ChannelFuture bound = new ServerBootstrap()
-                .group(loop.eventLoop())
-                .channel(Transport.BEST.serverChannel())
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(initializer(listenerTls, onChannel))
-                .bind(address)
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            throw new IOException(
-                    "cannot listen for peers on " + address.getHostString() + ":" + address.getPort() + ": "
-                            + bound.cause().getMessage(),
-                    bound.cause());
-        }
+    private PeerSockets(SystemLoop loop, PeerSockets first) {
+        this.loop = loop;
+        listening = first.listening;
+        port = first.port;
+        connectMillis = first.connectMillis;
+        listenerTls = first.listenerTls;
+        dialerTls = first.dialerTls;
+    }
+
+    PeerSockets forSibling(SystemLoop sibling) {
+        return new PeerSockets(sibling, this);
+    }
+
+    /** A node's loops must call this in their order. */
+    void accept(Consumer<Channel> onChannel) {
+        port.add(loop.eventLoop(), channel -> prepare(channel, listenerTls, onChannel));
+    }
+
+    void listen() throws IOException {
+        port.listen(listening);
+    }
+
+    /** The advertised address may not lead back here from within the machine. */
+    String addressForSiblings() {
+        InetAddress host =
+                listening.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : listening.getAddress();
+        return host.getHostAddress() + ":" + listening.getPort();
     }
 
     /** A host name may take seconds to look up, so that is done off the loop. One of the callbacks follows, on it. */
-    void dial(String address, Consumer<Channel> onChannel, Consumer<String> onFailure) {
+    void dial(String node, String address, Consumer<Channel> onChannel, Consumer<String> onFailure) {
         Thread.startVirtualThread(() -> {
             try {
                 InetSocketAddress resolved = resolve(address);
-                loop.execute(() -> connect(resolved, onChannel, onFailure));
+                loop.execute(() -> connect(node, resolved, onChannel, onFailure));
             } catch (IOException | IllegalArgumentException failure) {
                 loop.execute(() -> onFailure.accept(String.valueOf(failure.getMessage())));
             }
         });
     }
 
-    private void connect(InetSocketAddress address, Consumer<Channel> onChannel, Consumer<String> onFailure) {
+    private void connect(
+            String node, InetSocketAddress address, Consumer<Channel> onChannel, Consumer<String> onFailure) {
         ChannelFuture registered = new Bootstrap()
                 .group(loop.eventLoop())
                 .channel(Transport.BEST.clientChannel())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectMillis)
-                .handler(initializer(dialerTls, onChannel))
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        PeerPort.askFor(node, channel);
+                        prepare(channel, dialerTls, onChannel);
+                    }
+                })
                 .register();
         registered.addListener(done -> {
             if (done.isSuccess()) {
@@ -89,19 +117,14 @@ final class PeerSockets {
         return new InetSocketAddress(host, Integer.parseInt(address.substring(colon + 1)));
     }
 
-    private static ChannelInitializer<Channel> initializer(@Nullable SslContext tls, Consumer<Channel> onChannel) {
-        return new ChannelInitializer<>() {
-            @Override
-            protected void initChannel(Channel channel) {
-                channel.config()
-                        .setWriteBufferWaterMark(WRITE_BUFFER)
-                        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 64 << 10, 256 << 10))
-                        .setOption(ChannelOption.TCP_NODELAY, true);
-                if (tls != null) {
-                    channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-                }
-                onChannel.accept(channel);
-            }
-        };
+    private static void prepare(Channel channel, @Nullable SslContext tls, Consumer<Channel> onChannel) {
+        channel.config()
+                .setWriteBufferWaterMark(WRITE_BUFFER)
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 64 << 10, 256 << 10))
+                .setOption(ChannelOption.TCP_NODELAY, true);
+        if (tls != null) {
+            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        onChannel.accept(channel);
     }
 }

@@ -46,7 +46,7 @@ public final class SystemLoop implements Loop, AutoCloseable {
     private final Runnable turn = this::takeTurn;
     private final Runnable queueTurn = this::queueTurn;
     private final RandomGenerator random = new SecureRandom();
-    private final long startNanos = BootClock.nanos();
+    private final long startNanos;
     private volatile boolean stopped;
     private long roundNanos;
 
@@ -60,10 +60,20 @@ public final class SystemLoop implements Loop, AutoCloseable {
 
     /** @param onFailure told of the first task that throws, after which no task runs */
     public SystemLoop(Consumer<Throwable> onFailure) {
+        this(onFailure, BootClock.nanos());
+    }
+
+    private SystemLoop(Consumer<Throwable> onFailure, long startNanos) {
+        this.startNanos = startNanos;
         this.onFailure = onFailure;
         this.eventLoop = (SingleThreadEventLoop)
                 new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("protocol"), Transport.BEST.ioHandlers())
                         .next();
+    }
+
+    /** Another loop of the same node. Its clock reads the same as this one's. */
+    public SystemLoop sibling() {
+        return new SystemLoop(onFailure, startNanos);
     }
 
     /** For other sockets that should share this thread. */

@@ -1,6 +1,7 @@
 package io.idgraph.platform.system;
 
 import io.idgraph.platform.InternalErrors;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Network.Lane;
 import io.idgraph.platform.Parcel;
@@ -38,6 +39,7 @@ public final class TcpNetwork implements Network {
 
     private final SystemLoop loop;
     private final String localNode;
+    private final String advertised;
     private final Gatekeeper gatekeeper;
     private final byte[] secret;
     private final PeerTimeouts timeouts;
@@ -58,19 +60,19 @@ public final class TcpNetwork implements Network {
             SystemLoop loop,
             String node,
             String advertised,
-            ClusterCredentials credentials,
-            boolean tls,
-            PeerTimeouts timeouts)
-            throws IOException {
+            byte[] secret,
+            PeerSockets sockets,
+            PeerTimeouts timeouts) {
+        this.advertised = advertised;
         this.loop = loop;
         this.localNode = node;
         this.gatekeeper = new Gatekeeper(loop, node, advertised, timeouts, () -> {
             disconnectAll();
             turnedAwayListener.run();
         });
-        this.secret = credentials.clusterSecret();
+        this.secret = secret;
         this.timeouts = timeouts;
-        this.sockets = new PeerSockets(loop, credentials, tls, timeouts);
+        this.sockets = sockets;
         this.search = new AddressSearch(loop, peers, (peer, frame) -> enqueue(peer, frame.outgoing()));
     }
 
@@ -101,10 +103,29 @@ public final class TcpNetwork implements Network {
             boolean tls,
             PeerTimeouts timeouts)
             throws IOException {
-        TcpNetwork network = new TcpNetwork(loop, node, advertised, credentials, tls, timeouts);
-        network.sockets.listen(listen, channel -> network.adopt(channel, null));
-        loop.execute(() -> loop.every(timeouts.tickMillis(), network::tick));
+        var sockets = new PeerSockets(loop, listen, credentials, tls, timeouts);
+        TcpNetwork network =
+                new TcpNetwork(loop, node, advertised, credentials.clusterSecret(), sockets, timeouts).open();
+        sockets.listen();
         return network;
+    }
+
+    /** The network of the node's next loop, behind the same port. Any thread may call it. */
+    public TcpNetwork startSibling(SystemLoop sibling, int index) {
+        return new TcpNetwork(
+                        sibling,
+                        LoopIds.of(localNode, index),
+                        advertised,
+                        secret,
+                        sockets.forSibling(sibling),
+                        timeouts)
+                .open();
+    }
+
+    private TcpNetwork open() {
+        sockets.accept(channel -> adopt(channel, null));
+        loop.execute(() -> loop.every(timeouts.tickMillis(), this::tick));
+        return this;
     }
 
     @Override
@@ -230,7 +251,8 @@ public final class TcpNetwork implements Network {
     private void dial(Peer peer, String address) {
         if (!peer.dialing) {
             peer.dialing = true;
-            sockets.dial(address, channel -> adopt(channel, peer), reason -> {
+            String reached = LoopIds.shareNode(peer.node, localNode) ? sockets.addressForSiblings() : address;
+            sockets.dial(peer.node, reached, channel -> adopt(channel, peer), reason -> {
                 warn("Cannot reach " + peer.node + ": " + reason);
                 dialEnded(peer);
             });
@@ -340,7 +362,7 @@ public final class TcpNetwork implements Network {
 
         @Override
         public void received(String node, Frame message) {
-            messagesReceived++;
+            messagesReceived += LoopIds.shareNode(node, localNode) ? 0 : 1;
             int lane = message.kind() - Frame.FIRST_LANE;
             if (lane < LANES.length && gatekeeper.passes(LANES[lane])) {
                 loop.runNow(() -> deliver(node, LANES[lane], message.body()));

@@ -22,10 +22,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -37,26 +39,18 @@ public final class Metrics {
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
 
-    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final PrometheusMeterRegistry registry;
+    private final Executor loop;
     private final Map<RouteStatus, Timer> requests = new ConcurrentHashMap<>();
     private final Map<Enum<?>, Counter> reasons = new ConcurrentHashMap<>();
-    private final List<Runnable> gaugeReaders = new CopyOnWriteArrayList<>();
-    private final Counter[] saved = Arrays.stream(Status.values())
-            .map(status -> Counter.builder("idgraph.events.saved")
-                    .description("Events that came in through this node and were saved")
-                    .tag("status", status.text())
-                    .register(registry))
-            .toArray(Counter[]::new);
-    private final Counter[] localLookups = Arrays.stream(LocalOutcome.values())
-            .map(outcome -> Counter.builder("idgraph.lookups.local")
-                    .description("Lookups with at_least that were tried straight on this node's tables")
-                    .tag("outcome", outcome.name().toLowerCase(Locale.ROOT))
-                    .register(registry))
-            .toArray(Counter[]::new);
+    private final LoopReadings readings;
+    private final Counter[] saved;
+    private final Counter[] localLookups;
 
     private record RouteStatus(String route, int status) {}
 
     public Metrics() {
+        this(new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), new LoopReadings(), Runnable::run);
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
@@ -64,38 +58,77 @@ public final class Metrics {
         ProcessMeters.bindTo(registry);
     }
 
-    /** The value is read on the loop. */
+    private Metrics(PrometheusMeterRegistry registry, LoopReadings readings, Executor loop) {
+        this.registry = registry;
+        this.readings = readings;
+        this.loop = loop;
+        saved = Arrays.stream(Status.values())
+                .map(status -> Counter.builder("idgraph.events.saved")
+                        .description("Events that came in through this node and were saved")
+                        .tag("status", status.text())
+                        .register(registry))
+                .toArray(Counter[]::new);
+        localLookups = Arrays.stream(LocalOutcome.values())
+                .map(outcome -> Counter.builder("idgraph.lookups.local")
+                        .description("Lookups with at_least that were tried straight on this node's tables")
+                        .tag("outcome", outcome.name().toLowerCase(Locale.ROOT))
+                        .register(registry))
+                .toArray(Counter[]::new);
+    }
+
+    /** The same metrics, for registering values that are read on this loop. */
+    public Metrics on(Executor other) {
+        return new Metrics(registry, readings, other);
+    }
+
+    /** The value is read on the loop, and added to those of the other loops. */
     public void gauge(String name, String description, LongSupplier value) {
-        Gauge.builder(name, readOnLoop(value)::get).description(description).register(registry);
+        gauge(name, description, Long::sum, value);
+    }
+
+    /** For a value that the loops' readings do not add up to. */
+    public void gauge(String name, String description, LongBinaryOperator combine, LongSupplier value) {
+        readOnLoop(
+                value,
+                readings.add(
+                        name,
+                        combine,
+                        total -> Gauge.builder(name, total::getAsLong)
+                                .description(description)
+                                .register(registry)));
     }
 
     /** A total that only rises. It is read on the loop. */
     public void counter(String name, String description, LongSupplier total) {
-        FunctionCounter.builder(name, readOnLoop(total), AtomicLong::get)
-                .description(description)
-                .register(registry);
+        readOnLoop(
+                total,
+                readings.add(
+                        name,
+                        Long::sum,
+                        sum -> FunctionCounter.builder(name, sum, LongSupplier::getAsLong)
+                                .description(description)
+                                .register(registry)));
     }
 
-    private AtomicLong readOnLoop(LongSupplier value) {
-        AtomicLong reading = new AtomicLong();
-        gaugeReaders.add(() -> reading.set(value.getAsLong()));
-        return reading;
+    private void readOnLoop(LongSupplier source, AtomicLong reading) {
+        readings.addReader(loop, () -> reading.set(source.getAsLong()));
     }
 
-    /** A gauge for each kind that has ever been among those supplied, of how often it is there now. */
+    /** A gauge for each kind that has ever been among those supplied, of how often any loop has it now. */
     public void countsByKind(String name, String description, Supplier<List<String>> kinds) {
         Map<String, AtomicLong> counts = new HashMap<>();
-        gaugeReaders.add(() -> {
+        readings.addReader(loop, () -> {
             counts.values().forEach(count -> count.set(0));
             for (String kind : kinds.get()) {
-                counts.computeIfAbsent(kind, _ -> {
-                            AtomicLong count = new AtomicLong();
-                            Gauge.builder(name, count::get)
-                                    .description(description)
-                                    .tag("kind", kind)
-                                    .register(registry);
-                            return count;
-                        })
+                counts.computeIfAbsent(
+                                kind,
+                                _ -> readings.add(
+                                        name + "/" + kind,
+                                        Math::max,
+                                        total -> Gauge.builder(name, total::getAsLong)
+                                                .description(description)
+                                                .tag("kind", kind)
+                                                .register(registry)))
                         .incrementAndGet();
             }
         });
@@ -113,9 +146,9 @@ public final class Metrics {
                 .record(nanos, TimeUnit.NANOSECONDS);
     }
 
-    /** To be called on the loop, before a scrape. */
-    void readGauges() {
-        gaugeReaders.forEach(Runnable::run);
+    /** To be called before a scrape. It completes on any thread. */
+    CompletableFuture<Void> readGauges() {
+        return readings.read();
     }
 
     void answered(String route, int status, long nanos) {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The calls about the cluster and this node. */
 record OperatorCalls(Api.Backend backend, Metrics metrics) {
+    private static final String STANDING_STILL = "the node's protocol thread is standing still";
     private static final long HEALTH_MILLIS = 5_000;
     private static final long LOOP_STILL_MILLIS_MAX = 1_500;
 
@@ -175,7 +176,8 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
     }
 
     private CompletableFuture<Response> scrape(Call call) {
-        return call.tellLoop(metrics::readGauges)
+        return call.request()
+                .onOwnThread(metrics.readGauges())
                 .thenApply(_ -> Response.of(
                         "text/plain; version=0.0.4; charset=utf-8",
                         new ByteWriter().raw(metrics.scrape().getBytes(UTF_8))));
@@ -183,13 +185,16 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
 
     /** Goes through the loop, so that a node whose loop is stuck does not look alive. */
     private static CompletableFuture<Response> health(Call call) {
+        if (call.request().loopStillMillis() > HEALTH_MILLIS) {
+            throw HttpError.unavailable(STANDING_STILL);
+        }
         return call.request().within(HEALTH_MILLIS, call.onLoop(() -> completedFuture(status("alive"))));
     }
 
     private CompletableFuture<Response> readiness(Call call) {
         // What the node says of itself is worked out on the loop, and is as old as the loop's last turn.
         String obstacle = call.request().loopStillMillis() > LOOP_STILL_MILLIS_MAX
-                ? "the node's protocol thread is standing still"
+                ? STANDING_STILL
                 : backend.health().whyNotReady();
         if (obstacle != null) {
             throw HttpError.unavailable(obstacle);

@@ -23,20 +23,24 @@ public final class Rehearsal {
     private Rehearsal() {}
 
     /** The calls have a key and metrics of their own, name a tenant that does not exist, and wait for nothing. */
-    public static void run(HttpListener listener, Api.Backend real) {
+    public static void run(HttpListener listener, List<Api.Backend> loops) {
         byte[] event = EVENT_OF_EVERY_KIND.getBytes(UTF_8);
         var _ = new EventParser(event, event.length, Policy.DEFAULT.spelling(), System.currentTimeMillis())
                 .nativeEvents(true);
         String key = UUID.randomUUID().toString();
         String tenant = UUID.randomUUID().toString();
-        var backend =
-                new Api.Backend(real.service(), real.administration(), real.backups(), new Unhindered(), key, false);
-        String unknownKey = new Authenticator(key, real.administration()).newKey();
+        var metrics = new Metrics();
+        List<Api> apis = loops.stream()
+                .map(real -> new Api.Backend(
+                        real.service(), real.administration(), real.backups(), new Unhindered(), key, false))
+                .map(backend -> new Api(backend, metrics))
+                .toList();
+        String unknownKey = new Authenticator(key, loops.getFirst().administration()).newKey();
         String lookup = "GET /v1/tenants/" + tenant + "/resolve?identifier=login:a&timeout=1";
         String write = "POST /v1/events?timeout=1";
         String events = "[{\"tenant\":\"" + tenant + "\",\"ts\":1,\"identifiers\":[\"login:a\"]}]";
         listener.rehearse(
-                new Api(backend, new Metrics()),
+                new LoopApis(apis),
                 List.of(request(lookup, key, ""), request(write, key, events), request(write, unknownKey, events)));
     }
 

@@ -47,6 +47,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private final MemoryBudget budget;
     private final Connections.Seat seat;
     private final HttpLimits limits;
+    private final ConnectionLoop loop;
     private final Deadline deadline;
     private final ResponseWriter writer;
     private final ConnectionInput input;
@@ -76,6 +77,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         this.seat = seat;
         this.limits = limits;
         deadline = new Deadline(limits);
+        loop = new ConnectionLoop(threads);
         worker = threads.workerOf(channel.eventLoop());
         writer = new ResponseWriter(channel, application, this);
         input = new ConnectionInput(channel);
@@ -120,16 +122,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         channel.close();
     }
 
-    LoopBridge bridge() {
-        return worker.bridge();
+    LoopBridge bridge(int toLoop) {
+        return worker.bridge(toLoop);
     }
 
     HttpLimits limits() {
         return limits;
     }
 
-    long loopStillMillis() {
-        return threads.loopStillMillis();
+    ConnectionLoop loop() {
+        return loop;
     }
 
     /** Any thread. */
@@ -283,9 +285,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private void awaitHead(ByteBuf bytes) {
         if (bytes.isReadable() || straight.holdsHead()) {
             deadline.awaitRestOfHead(worker.millis());
-        } else if (straight.isUsual() && !worker.equals(threads.forLookups()) && !isEnding() && channel.isActive()) {
+        } else if (straight.isUsual()
+                && !worker.equals(threads.forLookups(loop.index()))
+                && !isEnding()
+                && channel.isActive()) {
             pause();
-            moveTo(threads.forLookups(), () -> done(true));
+            moveTo(threads.forLookups(loop.index()), () -> done(true));
         } else {
             deadline.awaitRequest(worker.millis());
         }
@@ -299,8 +304,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     /** A move costs more than it saves a client that makes only one request. */
     private void moveToBestThread(Admission admission) {
-        HttpWorker best =
-                threads.choose(worker, current().request.head(), isFirstRequest ? Work.OTHER : admission.work());
+        HttpWorker best = threads.choose(
+                worker, loop.index(), current().request.head(), isFirstRequest ? Work.OTHER : admission.work());
         isFirstRequest = false;
         if (best.equals(worker) || !channel.isActive()) {
             openBody(admission);

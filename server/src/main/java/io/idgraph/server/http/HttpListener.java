@@ -35,11 +35,11 @@ public final class HttpListener implements AutoCloseable {
     private final Connections connections;
     private @Nullable Channel listening;
 
-    public HttpListener(SystemLoop loop, HttpLimits limits) {
+    public HttpListener(List<SystemLoop> loops, HttpLimits limits) {
         this.limits = limits;
         this.budget = new MemoryBudget(limits.inFlightBytes(), limits.requests(), System::nanoTime);
         this.connections = new Connections(limits.connections());
-        this.threads = new HttpThreads(loop, limits);
+        this.threads = new HttpThreads(loops, limits);
     }
 
     /** Starts listening, and returns the address with its real port. */

@@ -12,15 +12,19 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
- * Says which thread serves a request. Every connection starts on an HTTP thread. One that makes small lookups or writes
- * moves to the node's loop, which saves waking a thread twice for each. It moves back for anything that could hold the
+ * Says which thread serves a request. Every connection belongs to one loop, and starts on an HTTP thread.
+ * One that makes small lookups or writes
+ * moves to its loop, which saves waking a thread twice for each. It moves back for anything that could hold the
  * loop for long.
  *
  * <p>A connection whose requests mostly take the {@link StraightPath} waits for them on the lookup thread. That does nothing
@@ -28,7 +32,10 @@ import java.util.stream.Stream;
  */
 final class HttpThreads implements AutoCloseable {
     /** Parsing is about a third of an event's cost, and one loop does the rest, so more threads would only idle. */
-    private static final int THREADS_MAX = 2;
+    private static final int THREADS_FOR_ONE_LOOP = 2;
+
+    /** A lookup costs less the busier its thread is. */
+    private static final int LOOPS_PER_LOOKUP_THREAD = Integer.getInteger("lpl", 4);
 
     private static final long PULSE_MILLIS = 100;
 
@@ -36,32 +43,73 @@ final class HttpThreads implements AutoCloseable {
     private final EventLoopGroup acceptor =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("accept"), Transport.BEST.ioHandlers());
 
-    private final PollPace pace = new PollPace(PacedSockets.CLOCK.nanoTime());
-    private final EventLoopGroup lookups = new MultiThreadIoEventLoopGroup(
-            1,
-            new DefaultThreadFactory("lookup"),
-            thread -> new PacedSockets(Transport.BEST.ioHandlers().newHandler(thread), pace));
-
     private final EventLoopGroup group;
+    private final List<EventLoopGroup> lookupThreads = new ArrayList<>();
     private final Map<EventExecutor, HttpWorker> workers = new HashMap<>();
-    private final HttpWorker onLoop;
-    private final HttpWorker forLookups;
-    private final Future<?> pulse;
-    private volatile long loopSeenNanos = System.nanoTime();
+    private final List<Crew> crews = new ArrayList<>();
+    private final AtomicInteger connectionsDealt = new AtomicInteger();
+    private final AtomicInteger writersDealt = new AtomicInteger();
 
-    HttpThreads(SystemLoop loop, HttpLimits limits) {
-        int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, THREADS_MAX);
-        group = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("http"), Transport.BEST.ioHandlers());
-        group.forEach(thread -> workers.put(thread, new HttpWorker((EventLoop) thread, loop, limits, null)));
-        onLoop = new HttpWorker(loop.eventLoop(), loop, limits, null);
-        forLookups = new HttpWorker(lookups.next(), loop, limits, pace);
-        lookups.execute(TimeSlice::shorten);
-        pulse = loop.eventLoop()
-                .scheduleWithFixedDelay(() -> loopSeenNanos = System.nanoTime(), 0, PULSE_MILLIS, MILLISECONDS);
+    /** The threads that serve one loop's connections. */
+    private static final class Crew {
+        final HttpWorker onLoop;
+        final HttpWorker forLookups;
+        final HttpWorker forBodies;
+        final Future<?> pulse;
+        volatile long loopSeenNanos = System.nanoTime();
+
+        Crew(SystemLoop loop, HttpWorker onLoop, HttpWorker forLookups, HttpWorker forBodies) {
+            this.onLoop = onLoop;
+            this.forLookups = forLookups;
+            this.forBodies = forBodies;
+            pulse = loop.eventLoop()
+                    .scheduleWithFixedDelay(() -> loopSeenNanos = System.nanoTime(), 0, PULSE_MILLIS, MILLISECONDS);
+        }
+
+        long loopStillMillis() {
+            return NANOSECONDS.toMillis(System.nanoTime() - loopSeenNanos);
+        }
     }
 
+    HttpThreads(List<SystemLoop> loops, HttpLimits limits) {
+        int count = Math.clamp(
+                Runtime.getRuntime().availableProcessors() / 2, 1, Math.max(THREADS_FOR_ONE_LOOP, loops.size()));
+        group = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("http"), Transport.BEST.ioHandlers());
+        group.forEach(thread -> workers.put(thread, new HttpWorker((EventLoop) thread, loops, limits, null)));
+        List<HttpWorker> forLookups = Stream.generate(() -> startLookupThread(loops, limits))
+                .limit(Math.ceilDiv(loops.size(), LOOPS_PER_LOOKUP_THREAD))
+                .toList();
+        for (SystemLoop loop : loops) {
+            crews.add(new Crew(
+                    loop,
+                    new HttpWorker(loop.eventLoop(), loops, limits, null),
+                    forLookups.get(crews.size() % forLookups.size()),
+                    workerOf(group.next())));
+        }
+    }
+
+    private HttpWorker startLookupThread(List<SystemLoop> loops, HttpLimits limits) {
+        var pace = new PollPace(PacedSockets.CLOCK.nanoTime());
+        var lookups = new MultiThreadIoEventLoopGroup(
+                1,
+                new DefaultThreadFactory("lookup"),
+                thread -> new PacedSockets(Transport.BEST.ioHandlers().newHandler(thread), pace));
+        lookupThreads.add(lookups);
+        lookups.execute(TimeSlice::shorten);
+        return new HttpWorker(lookups.next(), loops, limits, pace);
+    }
+
+    /** Of the loop that has been still for longest. */
     long loopStillMillis() {
-        return NANOSECONDS.toMillis(System.nanoTime() - loopSeenNanos);
+        return crews.stream().mapToLong(Crew::loopStillMillis).max().orElseThrow();
+    }
+
+    int loopForConnection() {
+        return Math.floorMod(connectionsDealt.getAndIncrement(), crews.size());
+    }
+
+    int loopForWriter() {
+        return Math.floorMod(writersDealt.getAndIncrement(), crews.size());
     }
 
     EventLoopGroup acceptor() {
@@ -76,29 +124,36 @@ final class HttpThreads implements AutoCloseable {
         return Objects.requireNonNull(workers.get(httpThread));
     }
 
-    HttpWorker forLookups() {
-        return forLookups;
+    HttpWorker forLookups(int loop) {
+        return crews.get(loop).forLookups;
     }
 
     Stream<HttpWorker> all() {
-        return Stream.concat(Stream.of(onLoop, forLookups), workers.values().stream());
+        return Stream.concat(
+                        crews.stream().flatMap(crew -> Stream.of(crew.onLoop, crew.forLookups)),
+                        workers.values().stream())
+                .distinct();
     }
 
-    HttpWorker choose(HttpWorker current, RequestHead head, Application.Work work) {
+    HttpWorker choose(HttpWorker current, int loop, RequestHead head, Application.Work work) {
+        Crew crew = crews.get(loop);
         if (head.hasSmallBody() && work != Application.Work.OTHER) {
             // A request's timers are on its thread, so on a loop that stands still it would pass its time limit.
-            if (current.equals(onLoop) || loopStillMillis() < 2 * PULSE_MILLIS) {
-                return onLoop;
+            if (current.equals(crew.onLoop) || crew.loopStillMillis() < 2 * PULSE_MILLIS) {
+                return crew.onLoop;
             }
         }
-        return current.equals(onLoop) || current.equals(forLookups) ? workerOf(group.next()) : current;
+        if (work == Application.Work.EVENTS && crews.size() > 1) {
+            return crew.forBodies;
+        }
+        return workers.containsValue(current) ? current : workerOf(group.next());
     }
 
     @Override
     public void close() {
-        pulse.cancel(false);
+        crews.forEach(crew -> crew.pulse.cancel(false));
         acceptor.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
         group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
-        lookups.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+        lookupThreads.forEach(thread -> thread.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly());
     }
 }

@@ -34,7 +34,7 @@ final class HttpWorker {
     private static final long REFUSAL_DELAY_NANOS_MAX = 1_000_000_000;
 
     private final EventLoop thread;
-    private final LoopBridge bridge;
+    private final List<LoopBridge> bridges;
     private final Set<HttpConnection> connections = new HashSet<>();
     private final FairQueue queue;
     private final @Nullable PollPace pace;
@@ -48,19 +48,21 @@ final class HttpWorker {
     private long millis;
     private long refusalsDueAt = System.nanoTime();
 
-    HttpWorker(EventLoop thread, SystemLoop loop, HttpLimits limits, @Nullable PollPace pace) {
+    HttpWorker(EventLoop thread, List<SystemLoop> loops, HttpLimits limits, @Nullable PollPace pace) {
         this.pace = pace;
         waitingShortcutsMax = limits.connections() / CONNECTIONS_PER_WAITING_SHORTCUT;
         this.thread = thread;
-        bridge = new LoopBridge(thread, loop, thread.equals(loop.eventLoop()));
+        bridges = loops.stream()
+                .map(loop -> new LoopBridge(thread, loop, thread.equals(loop.eventLoop())))
+                .toList();
         // Netty polls the sockets before it next looks at its timers.
         queue = new FairQueue(System::nanoTime, task -> thread.schedule(task, 0, MILLISECONDS));
         long period = limits.stallMillis() / SWEEPS_PER_STALL;
         thread.scheduleWithFixedDelay(() -> sweep(period), period, period, MILLISECONDS);
     }
 
-    LoopBridge bridge() {
-        return bridge;
+    LoopBridge bridge(int loop) {
+        return bridges.get(loop);
     }
 
     FairQueue queue() {

@@ -21,6 +21,7 @@ public final class Request {
     private final HttpConnection connection;
     private final Channel channel;
     private long waitingSinceNanos;
+    private int loop;
     private long unseenMillis;
     private long patienceMillis;
     private @Nullable Parameters parameters;
@@ -35,6 +36,17 @@ public final class Request {
         this.connection = connection;
         this.channel = channel;
         waitingSinceNanos = startNanos;
+        loop = connection.loop().index();
+    }
+
+    /** Which of the node's loops serves it. */
+    public int loop() {
+        return loop;
+    }
+
+    /** To be called before anything else is done for a request that may write. */
+    public void settleLoopForWrites() {
+        loop = connection.loop().settleForWrites();
     }
 
     public HttpMethod method() {
@@ -79,12 +91,12 @@ public final class Request {
 
     /** Whether this request's thread is the node's loop, so that protocol code may be called directly. */
     public boolean isOnLoop() {
-        return connection.bridge().isOnLoop();
+        return connection.bridge(loop).isOnLoop();
     }
 
     /** Starts the call on the node's loop. The result completes on this request's thread. */
     public <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> call) {
-        return connection.bridge().call(call);
+        return connection.bridge(loop).call(call);
     }
 
     /** The result of work on another thread, brought back to this request's. */
@@ -173,9 +185,9 @@ public final class Request {
         tasksIfPipelining.add(task);
     }
 
-    /** For how long the node's loop has not been seen to run. Below a tenth of a second it means nothing. */
+    /** For how long one of the node's loops has not been seen to run. Below a tenth of a second it means nothing. */
     public long loopStillMillis() {
-        return connection.loopStillMillis();
+        return connection.loop().longestStillMillis();
     }
 
     /** Lets a refusal be held back for this long, should the thread be swamped with them. */

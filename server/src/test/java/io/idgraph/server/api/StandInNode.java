@@ -59,7 +59,7 @@ final class StandInNode implements AutoCloseable {
     }
 
     StandInNode(HttpLimits limits) throws IOException {
-        listener = new HttpListener(loop, limits);
+        listener = new HttpListener(List.of(loop), limits);
         var backend = new Api.Backend(
                 standIn(IdentityService.class),
                 standIn(Administration.class),

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,7 @@ class HttpConnectionTest implements Application {
         ByteBuf body = request().writeZero(10);
         try (var peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 var loop = new SystemLoop();
-                var threads = new HttpThreads(loop, LIMITS)) {
+                var threads = new HttpThreads(List.of(loop), LIMITS)) {
             Channel channel = connect(peer, threads);
 
             channel.eventLoop()
@@ -54,7 +55,7 @@ class HttpConnectionTest implements Application {
         isKeyless = true;
         try (var peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 var loop = new SystemLoop();
-                var threads = new HttpThreads(loop, LIMITS)) {
+                var threads = new HttpThreads(List.of(loop), LIMITS)) {
             Channel channel = connect(peer, threads);
 
             channel.eventLoop()

@@ -474,7 +474,7 @@ class HttpListenerTest implements Application {
 
     private RawClient connect(HttpLimits limits) throws IOException {
         if (listener == null) {
-            listener = new HttpListener(loop, limits);
+            listener = new HttpListener(List.of(loop), limits);
             address = listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls, this);
         }
         clients.add(new RawClient(sockets.createSocket(), address));

@@ -34,9 +34,19 @@ class SavedDirectoryTest {
     @ParameterizedTest
     @MethodSource("archives")
     void opensWholeAndCarriesOn(Path archive) throws IOException {
+        checkOpens(archive, 1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("archives")
+    void gainsLoopsAsItOpens(Path archive) throws IOException {
+        checkOpens(archive, 2);
+    }
+
+    private static void checkOpens(Path archive, int loops) throws IOException {
         Path directory = unpack(archive);
         JsonNode facts = TestClient.json(Files.readString(directory.resolve(SaveDirectory.FACTS)));
-        try (var cluster = new TestCluster(directory, NodeSettings.defaults())) {
+        try (var cluster = new TestCluster(directory, NodeSettings.defaults(), 3, loops)) {
             TestClient admin = cluster.admin();
             JsonNode answers = facts.get("answers");
             assertThat(answers.findValues("redirected_from")).isNotEmpty();

@@ -1,0 +1,27 @@
+package io.idgraph.server;
+
+import io.idgraph.control.api.NodeHealth;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One loop's health, except that it is ready only if all of the node's loops are. */
+record LoopHealth(NodeHealth own, List<NodeLoop> loops) implements NodeHealth {
+    @Override
+    public @Nullable String whyNotReady() {
+        return loops.stream()
+                .flatMap(loop -> Stream.ofNullable(loop.node().health().whyNotReady()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public boolean isCutOff() {
+        return own.isCutOff();
+    }
+
+    @Override
+    public long nowMillis() {
+        return own.nowMillis();
+    }
+}

@@ -1,0 +1,30 @@
+package io.idgraph.server.http;
+
+/** Which of the node's loops serves a connection. Those that write are dealt out afresh, since a few may carry all the load. */
+final class ConnectionLoop {
+    private final HttpThreads threads;
+    private int index;
+    private boolean isWriter;
+
+    ConnectionLoop(HttpThreads threads) {
+        this.threads = threads;
+        index = threads.loopForConnection();
+    }
+
+    int index() {
+        return index;
+    }
+
+    /** Only one loop can keep a connection's writes in order, so it never changes again. */
+    int settleForWrites() {
+        if (!isWriter) {
+            isWriter = true;
+            index = threads.loopForWriter();
+        }
+        return index;
+    }
+
+    long longestStillMillis() {
+        return threads.loopStillMillis();
+    }
+}
