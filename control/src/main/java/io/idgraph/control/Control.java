@@ -63,6 +63,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,9 +203,17 @@ public final class Control {
         return new IdentityScreen(identity, copy::catalog);
     }
 
-    /** See {@link Catalog#loopsOf}. An empty or old disk may know of fewer. */
+    /** How many loops the node has to run, since groups may count on them. An empty or old disk may know of fewer. */
     public int loopsListed() {
-        return copy.catalog().loopsOf(LoopIds.nodeOf(self.id()));
+        String node = LoopIds.nodeOf(self.id());
+        Catalog catalog = copy.catalog();
+        return 1
+                + IntStream.range(0, LoopIds.LOOPS_MAX)
+                        .mapToObj(index -> LoopIds.of(node, index))
+                        .filter(loop -> catalog.node(loop) != null && !catalog.isRetired(loop))
+                        .mapToInt(LoopIds::indexOf)
+                        .max()
+                        .orElse(0);
     }
 
     public Identity identity() {

@@ -228,20 +228,8 @@ public final class Catalog {
         return (int) nodes.values().stream().filter(NodeEntry::isActive).count();
     }
 
-    /** How many loops the node has to run, since groups may count on them. */
-    public int loopsOf(String node) {
-        int count = LoopIds.LOOPS_MAX;
-        while (count > 1 && (node(LoopIds.of(node, count - 1)) == null || isRetired(LoopIds.of(node, count - 1)))) {
-            count--;
-        }
-        return count;
-    }
-
     public boolean canSpareNode() {
-        return nodes.values().stream()
-                        .filter(node -> node.isActive() && LoopIds.isFirst(node.id()))
-                        .count()
-                > ShardEntry.REPLICAS;
+        return NodeEntry.countActiveNodes(nodes.values()) > ShardEntry.REPLICAS;
     }
 
     public @Nullable ShardEntry group(int id) {
@@ -363,9 +351,13 @@ public final class Catalog {
             case Change.NodeJoined(var info, long incarnation) ->
                 join(info, incarnation, old -> old.hadOtherDisk(incarnation));
             case Change.NodeRejoined(var info, long incarnation) -> join(info, incarnation, NodeEntry::namedNoDisk);
-            case Change.NodeDraining(var id) -> drain(id);
+            case Change.NodeDraining(var id) -> {
+                if (canSpareNode()) {
+                    nodes.replaceAll((_, loop) -> loop.drainingWith(id));
+                }
+            }
             case Change.NodeRetired(var id, boolean mustConfirm) -> {
-                advance(id, Standing.DRAINING, Standing.RETIRED);
+                nodes.computeIfPresent(id, (_, loop) -> loop.retiredIfDraining());
                 retiredAt.put(id, version);
                 if (mustConfirm) {
                     unconfirmedLeavers.add(id);
@@ -475,17 +467,6 @@ public final class Catalog {
             cells.admit(info, nodes.values());
         }
         nodes.put(info.id(), new NodeEntry(info, incarnation, standing));
-    }
-
-    private void drain(String id) {
-        if (canSpareNode()) {
-            LoopIds.within(List.of(id), nodes.keySet().stream())
-                    .forEach(loop -> advance(loop, Standing.ACTIVE, Standing.DRAINING));
-        }
-    }
-
-    private void advance(String id, Standing from, Standing to) {
-        nodes.computeIfPresent(id, (_, node) -> node.standing() == from ? node.with(to) : node);
     }
 
     /** Its records may then be freed. */

@@ -1,11 +1,13 @@
 package io.idgraph.control.catalog;
 
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.replication.Member;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.Collection;
 
-/** A node that has joined, and the incarnation of the disk it last had. */
+/** One loop of a node that has joined, and the incarnation of the disk it last had. */
 public record NodeEntry(NodeInfo info, long incarnation, Standing standing) {
     /** Stands for the incarnation until a node has one. */
     public static final long NO_DISK = 0;
@@ -53,7 +55,21 @@ public record NodeEntry(NodeInfo info, long incarnation, Standing standing) {
         return incarnation != NO_DISK && incarnation != presentIncarnation;
     }
 
-    NodeEntry with(Standing next) {
+    NodeEntry drainingWith(String node) {
+        return isActive() && LoopIds.shareNode(id(), node) ? with(Standing.DRAINING) : this;
+    }
+
+    static long countActiveNodes(Collection<NodeEntry> loops) {
+        return loops.stream()
+                .filter(loop -> loop.isActive() && LoopIds.isFirst(loop.id()))
+                .count();
+    }
+
+    NodeEntry retiredIfDraining() {
+        return standing == Standing.DRAINING ? with(Standing.RETIRED) : this;
+    }
+
+    private NodeEntry with(Standing next) {
         return new NodeEntry(info, incarnation, next);
     }
 

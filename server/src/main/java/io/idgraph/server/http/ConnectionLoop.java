@@ -27,4 +27,12 @@ final class ConnectionLoop {
     long longestStillMillis() {
         return threads.loopStillMillis();
     }
+
+    HttpWorker forLookups() {
+        return threads.forLookups(index);
+    }
+
+    HttpWorker choose(HttpWorker current, RequestHead head, Application.Work work) {
+        return threads.choose(current, index, head, work);
+    }
 }

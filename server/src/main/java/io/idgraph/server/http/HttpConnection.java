@@ -43,7 +43,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     private final Channel channel;
     private final Application application;
-    private final HttpThreads threads;
     private final MemoryBudget budget;
     private final Connections.Seat seat;
     private final HttpLimits limits;
@@ -72,7 +71,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             HttpLimits limits) {
         this.channel = channel;
         this.application = application;
-        this.threads = threads;
         this.budget = budget;
         this.seat = seat;
         this.limits = limits;
@@ -285,12 +283,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private void awaitHead(ByteBuf bytes) {
         if (bytes.isReadable() || straight.holdsHead()) {
             deadline.awaitRestOfHead(worker.millis());
-        } else if (straight.isUsual()
-                && !worker.equals(threads.forLookups(loop.index()))
-                && !isEnding()
-                && channel.isActive()) {
+        } else if (straight.isUsual() && !worker.equals(loop.forLookups()) && !isEnding() && channel.isActive()) {
             pause();
-            moveTo(threads.forLookups(loop.index()), () -> done(true));
+            moveTo(loop.forLookups(), () -> done(true));
         } else {
             deadline.awaitRequest(worker.millis());
         }
@@ -304,8 +299,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     /** A move costs more than it saves a client that makes only one request. */
     private void moveToBestThread(Admission admission) {
-        HttpWorker best = threads.choose(
-                worker, loop.index(), current().request.head(), isFirstRequest ? Work.OTHER : admission.work());
+        HttpWorker best = loop.choose(worker, current().request.head(), isFirstRequest ? Work.OTHER : admission.work());
         isFirstRequest = false;
         if (best.equals(worker) || !channel.isActive()) {
             openBody(admission);

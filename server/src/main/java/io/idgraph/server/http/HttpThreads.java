@@ -35,7 +35,7 @@ final class HttpThreads implements AutoCloseable {
     private static final int THREADS_FOR_ONE_LOOP = 2;
 
     /** A lookup costs less the busier its thread is. */
-    private static final int LOOPS_PER_LOOKUP_THREAD = Integer.getInteger("lpl", 4);
+    private static final int LOOPS_PER_LOOKUP_THREAD = 4;
 
     private static final long PULSE_MILLIS = 100;
 
