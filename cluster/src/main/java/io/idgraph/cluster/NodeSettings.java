@@ -40,8 +40,8 @@ public record NodeSettings(
         return new NodeSettings(replication, control, shards.withEventsKept(events), beat);
     }
 
-    /** For each of this many loops, which share one disk. */
-    public NodeSettings forOneOf(int loops) {
-        return new NodeSettings(replication.withLoops(loops), control, shards, beat);
+    /** All the loops that get the result share one disk. */
+    public NodeSettings withSharedDisk() {
+        return new NodeSettings(replication.withSharedDisk(), control, shards, beat);
     }
 }

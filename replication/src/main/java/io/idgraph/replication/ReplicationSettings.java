@@ -13,7 +13,6 @@ package io.idgraph.replication;
  * @param reservedDiskBytes free space below which the log takes no more proposals
  * @param syncIntervalMillis the least time between two syncs of a busy log; a lone writer never waits for it
  * @param trustsDisk the operator's word, in advance, that the disk never goes back, so that a reboot needs no roll call
- * @param loops how many logs share the disk
  */
 public record ReplicationSettings(
         long heartbeatMillis,
@@ -26,18 +25,19 @@ public record ReplicationSettings(
         long reservedDiskBytes,
         long syncIntervalMillis,
         boolean trustsDisk,
-        int loops) {
+        DiskShares diskShares) {
     private static final long MIB = 1 << 20;
     private static final long SYNC_INTERVAL_MILLIS_MAX = 50;
 
     public static ReplicationSettings defaults() {
         return new ReplicationSettings(
-                250, 32 * MIB, 256 * MIB, 2048 * MIB, 1024, 32 * MIB, 128 * MIB, 64 * MIB, 2, false, 1);
+                250, 32 * MIB, 256 * MIB, 2048 * MIB, 1024, 32 * MIB, 128 * MIB, 64 * MIB, 2, false, DiskShares.ALONE);
     }
 
     /** The default times with sizes so small that a short test meets every kind of checkpoint and truncation. */
     public static ReplicationSettings tiny() {
-        return new ReplicationSettings(250, 16 << 10, 64 << 10, 256 << 10, 50, 4 << 10, 4 * MIB, 4 << 10, 4, false, 1);
+        return new ReplicationSettings(
+                250, 16 << 10, 64 << 10, 256 << 10, 50, 4 << 10, 4 * MIB, 4 << 10, 4, false, DiskShares.ALONE);
     }
 
     public ReplicationSettings withSyncIntervalMillis(long millis) {
@@ -45,18 +45,19 @@ public record ReplicationSettings(
             throw new IllegalArgumentException(
                     "the sync interval must be from 0 to " + SYNC_INTERVAL_MILLIS_MAX + " ms");
         }
-        return with(millis, trustsDisk, loops);
+        return with(millis, trustsDisk, diskShares);
     }
 
     public ReplicationSettings withTrustedDisk() {
-        return with(syncIntervalMillis, true, loops);
+        return with(syncIntervalMillis, true, diskShares);
     }
 
-    public ReplicationSettings withLoops(int count) {
-        return with(syncIntervalMillis, trustsDisk, count);
+    /** All the loops that get the result share one disk. */
+    public ReplicationSettings withSharedDisk() {
+        return with(syncIntervalMillis, trustsDisk, DiskShares.amongLoops());
     }
 
-    private ReplicationSettings with(long syncInterval, boolean trusts, int loopCount) {
+    private ReplicationSettings with(long syncInterval, boolean trusts, DiskShares shares) {
         return new ReplicationSettings(
                 heartbeatMillis,
                 segmentBytes,
@@ -68,7 +69,7 @@ public record ReplicationSettings(
                 reservedDiskBytes,
                 syncInterval,
                 trusts,
-                loopCount);
+                shares);
     }
 
     /** From this size on, a leader has one follower pass an append on to the other. */

@@ -122,8 +122,8 @@ class CheckpointTest {
 
     @Test
     void fetchingKeepsToItsRate() {
-        TestCluster paced = TestCluster.ofThree(
-                new ReplicationSettings(250, 16 << 10, 64 << 10, 256 << 10, 50, 0, 2000, 0, 0, false, 1));
+        TestCluster paced = TestCluster.ofThree(new ReplicationSettings(
+                250, 16 << 10, 64 << 10, 256 << 10, 50, 0, 2000, 0, 0, false, DiskShares.ALONE));
         paced.write(2000);
         paced.machine("c").kill();
         paced.drive("c").wipe();
@@ -213,7 +213,7 @@ class CheckpointTest {
     @Test
     void anEntryDamagedUnderARunningLeaderIsNeverSent() {
         TestCluster uncached = TestCluster.ofThree(
-                new ReplicationSettings(250, 1 << 20, 1 << 30, 1 << 30, 50, 0, 1 << 20, 0, 0, false, 1));
+                new ReplicationSettings(250, 1 << 20, 1 << 30, 1 << 30, 50, 0, 1 << 20, 0, 0, false, DiskShares.ALONE));
         uncached.machine("c").kill();
         uncached.write(0, 10, 50_000);
         uncached.drive("a").corrupt(uncached.drive("a").fileNames().getLast(), 120_000);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group whose state is large beside the log's limits, the disk and the rate of copying. */
@@ -16,7 +17,7 @@ class LargeGroupTest {
     private static final int STATE_BYTES = VALUES * Long.BYTES;
     private static final int ENTRY_BYTES = 4_000;
     private static final ReplicationSettings SETTINGS = new ReplicationSettings(
-            250, 8 << 10, 16 << 10, 64 << 10, 50, 4 << 10, STATE_BYTES / 20, 1 << 10, 0, false, 1);
+            250, 8 << 10, 16 << 10, 64 << 10, 50, 4 << 10, STATE_BYTES / 20, 1 << 10, 0, false, DiskShares.ALONE);
 
     private final TestCluster cluster = new TestCluster(1, 4, 1, SETTINGS);
     private final Set<Long> filesSent = new HashSet<>();
@@ -118,14 +119,17 @@ class LargeGroupTest {
         assertThat(longestLogOnB()).isBetween(STATE_BYTES * 2L / 5, (long) STATE_BYTES);
     }
 
-    @Test
-    void loopsThatShareADiskEachTakeTheirPartOfIt() {
+    @ParameterizedTest
+    @CsvSource({"0, 0.4, 1", "5, 0.1, 0.25"})
+    void loopsShareADiskByTheSizeOfTheirState(int othersInStates, double statesMin, double statesMax) {
+        ReplicationSettings shared = SETTINGS.withSharedDisk();
+        shared.diskShares().shareOf("b~1", new DiskShares.Claim((long) othersInStates * STATE_BYTES, 0), 0);
         cluster.machine("b").kill();
-        cluster.start("b", SETTINGS.withLoops(6));
+        cluster.start("b", shared);
         cluster.awaitAgreement();
         cluster.drive("b").fill(3L * STATE_BYTES);
 
-        assertThat(longestLogOnB()).isLessThan(3L * STATE_BYTES / 6 / 2);
+        assertThat((double) longestLogOnB() / STATE_BYTES).isBetween(statesMin, statesMax);
     }
 
     private long longestLogOnB() {

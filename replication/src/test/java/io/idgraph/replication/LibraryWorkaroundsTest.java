@@ -63,8 +63,8 @@ class LibraryWorkaroundsTest {
 
     @Test
     void aRestartJustBeforeTheWindowTurnsLeavesNoHoleInIt() {
-        TestCluster small =
-                TestCluster.ofThree(new ReplicationSettings(250, 1 << 20, 1, 1 << 30, 500, 0, 1 << 20, 0, 0, false, 1));
+        TestCluster small = TestCluster.ofThree(
+                new ReplicationSettings(250, 1 << 20, 1, 1 << 30, 500, 0, 1 << 20, 0, 0, false, DiskShares.ALONE));
         small.write(470);
         small.machine("c").kill();
         small.write(15);

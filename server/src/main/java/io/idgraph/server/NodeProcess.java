@@ -1,6 +1,7 @@
 package io.idgraph.server;
 
 import io.idgraph.cluster.Node;
+import io.idgraph.cluster.NodeSettings;
 import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.NodeInfo;
@@ -43,6 +44,7 @@ public final class NodeProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
     private final NodeOptions options;
+    private final NodeSettings settings;
     private final LoopDirectories directories;
 
     /** Those that it began with. Only they serve clients. */
@@ -60,6 +62,7 @@ public final class NodeProcess implements AutoCloseable {
 
     private NodeProcess(NodeOptions options) {
         this.options = options;
+        settings = options.settings().withSharedDisk();
         directories = new LoopDirectories(options.dataDirectory());
         List<SystemLoop> loops = Stream.iterate(new SystemLoop(), SystemLoop::sibling)
                 .limit(Math.max(options.loops(), directories.count()))
@@ -279,12 +282,7 @@ public final class NodeProcess implements AutoCloseable {
                 Runtime.getRuntime().availableProcessors(),
                 JvmMemory.usableBytes(options.memoryBytes()));
         try {
-            var node = new Node(
-                    platform,
-                    whole.loop(index, count),
-                    options.seeds(),
-                    options.settings().forOneOf(count),
-                    siblings);
+            var node = new Node(platform, whole.loop(index, count), options.seeds(), settings, siblings);
             node.startOnlyOnce(() -> listens);
             return node;
         } catch (IOException e) {

@@ -4,6 +4,7 @@ import io.idgraph.cluster.NodeSettings;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.platform.Beat;
+import io.idgraph.replication.DiskShares;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.simulated.NetworkConditions;
 import io.idgraph.simulated.World;
@@ -31,8 +32,8 @@ record Scenario(
     static final NetworkConditions SLIGHTLY_FLAKY = new NetworkConditions(200, 3_000, 0.002, 0.01, 0.01, 100);
 
     /** Checkpoints at nearly every heartbeat, so that restarts and catching up go through them. */
-    private static final ReplicationSettings RESTLESS =
-            new ReplicationSettings(250, 2 << 10, 1 << 10, 8 << 10, 50, 1 << 10, 4 << 20, 4 << 10, 0, false, 1);
+    private static final ReplicationSettings RESTLESS = new ReplicationSettings(
+            250, 2 << 10, 1 << 10, 8 << 10, 50, 1 << 10, 4 << 20, 4 << 10, 0, false, DiskShares.ALONE);
 
     /** Seeds in a row begin with each fault in turn, so that meeting them all takes no luck. */
     static Scenario draw(World world, long seed) {

@@ -3,6 +3,7 @@ package io.idgraph.replication.log;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
+import io.idgraph.replication.DiskShares;
 import io.idgraph.replication.Member;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.model.Run;
@@ -47,6 +48,7 @@ public final class NodeStore {
 
     private final Loop loop;
     private final Disk disk;
+    private final String self;
     private final ReplicationSettings settings;
     private final SyncNote note;
     private final DirectoryChanges changes;
@@ -61,6 +63,7 @@ public final class NodeStore {
     private boolean hasDamagedFiles;
     private long lastLeftSegment = Segment.NO_NUMBER;
     private long freeBytes;
+    private long ownFreeBytes;
     private long draftBytes;
     private boolean isFull;
 
@@ -68,7 +71,8 @@ public final class NodeStore {
         this.loop = platform.loop();
         this.disk = platform.disk();
         this.settings = settings;
-        this.note = new SyncNote(disk, platform.network().localNode());
+        this.self = platform.network().localNode();
+        this.note = new SyncNote(disk, self);
         this.changes = new DirectoryChanges(disk);
         this.log = new SharedLog(platform, settings, note, changes, this::writeAllStates);
         // Stands unless recovery finds a record.
@@ -225,7 +229,7 @@ public final class NodeStore {
      * lowered when the disk is short of space.
      */
     public long logBytesMax() {
-        long room = freeBytes / settings.loops() + draftBytes / settings.loops() + bytesFrom(0);
+        long room = ownFreeBytes + bytesFrom(0);
         LongSummaryStatistics state =
                 groups.values().stream().mapToLong(GroupStore::checkpointBytes).summaryStatistics();
         // The growth must leave room for the next checkpoint, which may be larger, beside the one that it replaces.
@@ -233,7 +237,6 @@ public final class NodeStore {
         return Math.min(Math.max(settings.logBytesMax(), grown), Math.max(2 * settings.segmentBytes(), room / 3));
     }
 
-    /** Drafts count as free in the log's limit, which has left room for them, or each would make the next one due. */
     public void countDraftBytes(long change) {
         draftBytes += change;
     }
@@ -399,6 +402,10 @@ public final class NodeStore {
     private void measureFreeSpace() {
         boolean wasFull = isFull;
         freeBytes = disk.freeBytes();
+        long stateBytes =
+                groups.values().stream().mapToLong(GroupStore::checkpointBytes).sum();
+        var claim = new DiskShares.Claim(settings.checkpointLogBytes() + stateBytes, draftBytes);
+        ownFreeBytes = settings.diskShares().shareOf(self, claim, freeBytes);
         isFull = freeBytes < settings.reservedDiskBytes();
         if (isFull && !wasFull) {
             LOG.warn("The disk has only {} MiB free, so this node saves no events until it has more", freeBytes >> 20);
