@@ -8,6 +8,7 @@ import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.ShardSettings;
+import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ControlSettings;
@@ -24,6 +25,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Beat;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Network;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.model.Envelope;
@@ -42,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -54,6 +57,7 @@ public final class TestCluster {
     final World world = new World(1);
     private final NodeSettings settings;
     private final long memoryBytes;
+    private final ToIntFunction<String> loopsOf;
     private final Map<String, Node> nodes = new TreeMap<>();
     private final List<Machine> joiners = new ArrayList<>();
     private final Map<String, String> seeds = new TreeMap<>();
@@ -67,6 +71,11 @@ public final class TestCluster {
     }
 
     TestCluster(NodeSettings settings, long memoryBytes, int nodeCount) {
+        this(settings, memoryBytes, nodeCount, _ -> 1);
+    }
+
+    TestCluster(NodeSettings settings, long memoryBytes, int nodeCount, ToIntFunction<String> loopsOf) {
+        this.loopsOf = loopsOf;
         this.settings = settings;
         this.memoryBytes = memoryBytes;
         for (int i = 0; i < 3; i++) {
@@ -129,8 +138,14 @@ public final class TestCluster {
     void start(String node) {
         Machine machine = world.machine(node);
         var self = new NodeInfo(node, machine.address(), "http://" + node, "", 1, memoryBytes);
+        var siblings = new Siblings();
+        int loops = loopsOf.applyAsInt(node);
         try {
-            nodes.put(node, new Node(machine.start(), self, seeds, settings));
+            for (int i = 0; i < loops; i++) {
+                nodes.put(
+                        LoopIds.of(node, i),
+                        new Node(machine.loop(i).start(), self.loop(i, loops), seeds, settings, siblings));
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -44,6 +44,8 @@ class SimulationTest {
                         "in a log: ERASE",
                         "in a log: UNSUPPRESS",
                         "in a log: CONCEAL",
+                        "windows borrowed from another loop",
+                        "looks at a move between two loops of a node",
                         "copies restored")
                 .containsAll(Stream.of("BLOCK", "PART", "RETRY")
                         .map(op -> "in a log: automatic " + op)

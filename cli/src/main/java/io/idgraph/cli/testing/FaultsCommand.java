@@ -56,6 +56,7 @@ public final class FaultsCommand implements Callable<Integer> {
 
     private boolean inflictFaults(ScratchCluster cluster) throws IOException {
         Switchboard network = cluster.behindSwitchboard();
+        cluster.varyLoops();
         cluster.growTo(LocalCluster.FOUNDERS);
         try (Api api = cluster.connect()) {
             var runner = new FaultRunner(cluster, network, api, seed, cluster.directory());

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster in a new directory, for one test. It is stopped and deleted afterwards, even on Ctrl-C. */
@@ -30,6 +31,7 @@ public final class ScratchCluster implements Nodes, AutoCloseable {
 
     private final Path directory;
     private final LocalCluster cluster;
+    private final List<String> nodeOptions;
     private final Switchboard switchboard = new Switchboard(this);
     private volatile boolean keepFiles;
 
@@ -39,6 +41,7 @@ public final class ScratchCluster implements Nodes, AutoCloseable {
         this.cluster = port == null
                 ? LocalCluster.onFreePorts(directory, nodes + SPARE_NODES)
                 : new LocalCluster(directory, port);
+        this.nodeOptions = nodeOptions;
         cluster.nodeOptions(_ -> nodeOptions);
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
@@ -47,6 +50,12 @@ public final class ScratchCluster implements Nodes, AutoCloseable {
     public Switchboard behindSwitchboard() {
         cluster.advertise(switchboard::addressOf);
         return switchboard;
+    }
+
+    /** Gives the nodes one, two and three loops in turn, unless their options name a number. Call before starting any. */
+    public void varyLoops() {
+        cluster.nodeOptions(node -> Stream.concat(Stream.of("--loops=" + (1 + node % 3)), nodeOptions.stream())
+                .toList());
     }
 
     public void useJvmOptions(List<String> options) {

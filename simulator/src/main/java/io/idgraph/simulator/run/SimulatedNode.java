@@ -330,7 +330,9 @@ public final class SimulatedNode {
 
     /** Adds what the running process has done to the run's counts. */
     public void countEpochs() {
-        peekAll(Node::windowsBorrowed).forEach(count -> observer.count("windows borrowed from another loop", count));
+        peekAll(Node::windowsBorrowed)
+                .filter(count -> count > 0)
+                .forEach(count -> observer.count("windows borrowed from another loop", count));
         peekAll(Node::epochCounts).forEach(counts -> {
             observer.count("epochs", counts.epochs());
             observer.count("epochs gathered for a tick", counts.gathered());
