@@ -302,7 +302,12 @@ public final class Node {
         return memory.hints().misses();
     }
 
-    public EpochCounts epochCounts() {
+    /** How many parts of mixed batches have run with an earlier one. Any thread, roughly. */
+ public long joinedParts() {
+ return shards.joinedParts();
+ }
+
+ public EpochCounts epochCounts() {
         return epochCounts;
     }
 

@@ -44,9 +44,7 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         return new Command(kind, tenant, NO_REQUESTS, body.array(), 0, body.size());
     }
 
-    static Command of(Kind kind, TenantRef tenant, byte[] array, int offset, int length) {
-        return new Command(kind, tenant, NO_REQUESTS, array, offset, length);
-    }
+
 
     public static Command ofEvents(TenantRef tenant, EventBatch events) {
         return of(Kind.EVENTS, tenant, new ByteWriter(events.byteSize() + Long.BYTES).add(events::writeTo));

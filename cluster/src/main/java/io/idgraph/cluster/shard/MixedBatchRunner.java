@@ -1,5 +1,7 @@
 package io.idgraph.cluster.shard;
 
+import java.util.function.ObjIntConsumer;
+import java.util.ArrayList;
 import io.idgraph.cluster.request.MixedBatch;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestLedger;
@@ -16,57 +18,97 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Hands the parts of each committed {@link MixedBatch} to their tenants, once, and gathers their results. */
+/**
+ * Hands the parts of each committed {@link MixedBatch} to their tenants, once, and gathers their results.
+ *
+ * <p>A job costs about as much as three events, and a part has two. So a tenant's parts in adjacent batches run as one batch, and
+ * make one record of its log. That depends on the entry alone, so all replicas get the same digests.
+ */
 final class MixedBatchRunner {
     private static final int USUAL_RESULT_BYTES = 16;
+ private static final int JOINED_SINCE_VERSION = 5;
 
     private final RequestLedger<byte[]> ledger;
     private final Map<RequestId, CompletableFuture<byte[]>> running = new HashMap<>();
     private final IntFunction<@Nullable TenantReplica> tenants;
     private final Beat beat;
+ private final WorkScheduler scheduler;
+
+    
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
     private long prefetched;
 
     MixedBatchRunner(ShardContext context, IntFunction<@Nullable TenantReplica> tenants) {
         beat = context.beat();
+ scheduler = context.scheduler();
         ledger = new RequestLedger<>(context.recentResults(), (results, out) -> out.blob(results), ByteReader::blob);
         this.tenants = tenants;
     }
 
-    /** Reads a batch in place. A later copy changes nothing, and gets the results of the first. */
-    CompletableFuture<byte[]> accept(ByteReader in, long logFreshAt) {
+    /** Reads a batch and those that follow it directly, and gives the results of each. */
+    List<CompletableFuture<byte[]>> accept(ByteReader in, int entryVersion, long logFreshAt) {
+        var parts = new MixedParts(in.array());
+        List<Batch> batchOfPart = new ArrayList<>();
+        List<CompletableFuture<byte[]>> results = new ArrayList<>();
+        do {
+            results.add(read(in, parts, batchOfPart));
+        } while (entryVersion >= JOINED_SINCE_VERSION && in.hasMore() && in.skipIf(Command.MIXED_BATCH));
+        handOut(parts, batchOfPart, logFreshAt);
+        return results;
+    }
+
+    /** A later copy changes nothing, and gets the results of the first. */
+    private CompletableFuture<byte[]> read(ByteReader in, MixedParts parts, List<Batch> batchOfPart) {
         RequestId id = RequestId.read(in);
-        var parts = new Parts(in);
-        beat.countWrites(parts.tenants.length);
+        int firstPart = parts.size();
+        parts.read(in);
+        int count = parts.size() - firstPart;
+        beat.countWrites(count);
         if (ledger.saved(id) != 0) {
+            parts.dropFrom(firstPart);
             return resultsOfEarlierCopy(id);
         }
         ledger.file(id, 1, null);
-        var batch = new Batch(id, parts.tenants.length);
+        var batch = new Batch(id, firstPart, count);
         running.put(id, batch.results);
-        handOut(parts, batch, logFreshAt);
+        for (int part = firstPart; part < parts.size(); part++) {
+            batchOfPart.add(batch);
+            batch.open += parts.hasEvents(part) ? 1 : 0;
+        }
         batch.countDown();
         return batch.results;
     }
 
-    private void handOut(Parts parts, Batch batch, long logFreshAt) {
-        @Nullable TenantReplica[] replicas = find(parts.tenants);
-        for (int i = 0; i < replicas.length; i++) {
+    private void handOut(MixedParts parts, List<Batch> batches, long logFreshAt) {
+        int[] firsts = parts.linkByTenant();
+        @Nullable TenantReplica[] replicas = find(parts, firsts);
+        for (int i = 0; i < firsts.length; i++) {
             TenantReplica tenant = replicas[i];
-            if (tenant != null && parts.lengths[i] > 0) {
-                var command =
-                        Command.of(Command.Kind.EVENTS, tenant.ref(), parts.entry, parts.starts[i], parts.lengths[i]);
-                tenant.accept(batch.new Part(i, command, logFreshAt));
+            if (tenant == null) {
+                endAll(parts, batches, firsts[i], (out, _) -> out.constant(MixedBatch.Fate.DECLINED));
+            } else {
+                var command = Command.of(Command.Kind.EVENTS, tenant.ref(), parts.join(firsts[i]));
+                tenant.accept(new PartsJob(command, logFreshAt, parts, batches, firsts[i]));
             }
         }
+        scheduler.countJoinedParts(parts.joinedCount());
+    }
+
+    /** Ends a tenant's parts, in their order. */
+    private static void endAll(MixedParts parts, List<Batch> batches, int first, ObjIntConsumer<ByteWriter> resultOfPart) {
+        int part = first;
+        do {
+            batches.get(part).end(part, resultOfPart);
+            part = parts.next(part);
+        } while (part != MixedParts.NONE);
     }
 
     /** In loops of its own, so that the cache misses overlap. */
-    private @Nullable TenantReplica[] find(int[] ids) {
-        var replicas = new @Nullable TenantReplica[ids.length];
-        for (int i = 0; i < ids.length; i++) {
-            replicas[i] = tenants.apply(ids[i]);
+    private @Nullable TenantReplica[] find(MixedParts parts, int[] firsts) {
+ var replicas = new @Nullable TenantReplica[firsts.length];
+ for (int i = 0; i < firsts.length; i++) {
+ replicas[i] = tenants.apply(parts.tenant(firsts[i]));
         }
         long loaded = 0;
         for (TenantReplica tenant : replicas) {
@@ -106,26 +148,29 @@ final class MixedBatchRunner {
                 id, ServiceException.failed(Failure.CONFLICT, "the events may be saved, but their results were lost"));
     }
 
-    /** Where each part's events lie in the entry. One that the leader declined has no length. */
-    private static final class Parts {
-        final byte[] entry;
-        final int[] tenants;
-        final int[] starts;
-        final int[] lengths;
+    /** All the parts of one tenant. */
+    private static final class PartsJob extends Job {
+        private final MixedParts parts;
+        private final List<Batch> batches;
+        private final int first;
 
-        Parts(ByteReader in) {
-            entry = in.array();
-            tenants = new int[in.count()];
-            starts = new int[tenants.length];
-            lengths = new int[tenants.length];
-            for (int i = 0; i < tenants.length; i++) {
-                tenants[i] = in.smallVarint();
-                if (in.bool()) {
-                    starts[i] = in.position();
-                    in.skip(in.count());
-                    lengths[i] = in.position() - starts[i];
-                }
-            }
+        PartsJob(Command command, long logFreshAt, MixedParts parts, List<Batch> batches, int first) {
+            super(command, logFreshAt);
+            this.parts = parts;
+            this.batches = batches;
+            this.first = first;
+        }
+
+        @Override
+        void end(List<Outcomes> pieces) {
+            var cutter = new Outcomes.Cutter(Outcomes.concat(pieces));
+            endAll(parts, batches, first, (out, part) -> cutter.writeNext(parts.eventCount(part), out.constant(MixedBatch.Fate.SAVED)));
+        }
+
+        @Override
+        void fail(ServiceException why) {
+            boolean wasVoid = why.failure() == Failure.OVERTAKEN || why.failure() == Failure.HOME_MOVED;
+            endAll(parts, batches, first, (out, _) -> out.constant(wasVoid ? MixedBatch.Fate.DECLINED : MixedBatch.Fate.IN_DOUBT));
         }
     }
 
@@ -134,6 +179,7 @@ final class MixedBatchRunner {
         final CompletableFuture<byte[]> results = new CompletableFuture<>();
 
         private final RequestId id;
+ private final int firstPart;
 
         /** The parts' results, in the order of their ending. As objects they would have left the cache by the last. */
         private final ByteWriter ended;
@@ -142,14 +188,23 @@ final class MixedBatchRunner {
         private final int[] starts;
         private final int[] lengths;
 
-        /** One more than the parts that are open, until all have been handed out. */
-        private int open = 1;
+        /** One more than the parts that are open, until all have been counted. */
+ int open = 1;
 
-        Batch(RequestId id, int parts) {
-            this.id = id;
+        Batch(RequestId id, int firstPart, int parts) {
+ this.id = id;
+ this.firstPart = firstPart;
             ended = new ByteWriter(parts * USUAL_RESULT_BYTES);
             starts = new int[parts];
             lengths = new int[parts];
+        }
+
+        void end(int part, ObjIntConsumer<ByteWriter> resultOfPart) {
+            int start = ended.size();
+            resultOfPart.accept(ended, part);
+            starts[part - firstPart] = start;
+            lengths[part - firstPart] = ended.size() - start;
+            countDown();
         }
 
         void countDown() {
@@ -173,34 +228,6 @@ final class MixedBatchRunner {
             results.complete(bytes);
         }
 
-        private final class Part extends Job {
-            private final int place;
 
-            Part(int place, Command command, long logFreshAt) {
-                super(command, logFreshAt);
-                this.place = place;
-                open++;
-            }
-
-            @Override
-            void end(List<Outcomes> pieces) {
-                int start = ended.size();
-                Outcomes.concat(pieces).writeTo(ended.constant(MixedBatch.Fate.SAVED));
-                endAt(start);
-            }
-
-            @Override
-            void fail(ServiceException why) {
-                boolean wasVoid = why.failure() == Failure.OVERTAKEN || why.failure() == Failure.HOME_MOVED;
-                ended.constant(wasVoid ? MixedBatch.Fate.DECLINED : MixedBatch.Fate.IN_DOUBT);
-                endAt(ended.size() - 1);
-            }
-
-            private void endAt(int start) {
-                starts[place] = start;
-                lengths[place] = ended.size() - start;
-                countDown();
-            }
-        }
     }
 }

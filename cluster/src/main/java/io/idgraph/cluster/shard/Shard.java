@@ -284,10 +284,10 @@ public final class Shard implements StateMachine {
         long freshAt = logFreshAt();
         List<CompletableFuture<?>> results = new ArrayList<>();
         var in = new ByteReader(entry);
-        in.requireVersion("an entry of a shard's log", Command.FORMAT_VERSION);
+        int version = in.requireVersion("an entry of a shard's log", Command.FORMAT_VERSION);
         while (in.hasMore()) {
             if (in.skipIf(Command.MIXED_BATCH)) {
-                results.add(mixedBatches.accept(in, freshAt));
+                results.addAll(mixedBatches.accept(in, version, freshAt));
             } else if (in.skipIf(Command.OPEN_SHARD)) {
                 losses.open(in.i64(), in.i64());
                 results.add(CompletableFuture.completedFuture(null));

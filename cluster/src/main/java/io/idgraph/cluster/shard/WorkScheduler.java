@@ -57,6 +57,7 @@ public final class WorkScheduler {
     private long crowdedSince;
     private boolean isCrowded;
     private long backlogBytes;
+ private long joinedParts;
     /** What one tenant may do at a time. It follows what units cost, which is more while tables grow or code is cold. */
     private long budget;
 
@@ -71,6 +72,15 @@ public final class WorkScheduler {
         budget = workPerTurn;
         arrived = new Line(loop, 1);
         unfinished = new Line(task -> loop.schedule(0, task), UNFINISHED_TURNS_AT_ONCE);
+    }
+
+    /** How many parts of mixed batches have run with an earlier one. */
+    long joinedParts() {
+        return joinedParts;
+    }
+
+    void countJoinedParts(int parts) {
+        joinedParts += parts;
     }
 
     LookAhead lookAhead() {

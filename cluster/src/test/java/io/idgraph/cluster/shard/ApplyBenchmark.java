@@ -32,7 +32,7 @@ final class ApplyBenchmark {
     private static final int MIXED_BATCH = 1_375;
 
     /** Making the next ones empties the core's caches, as a node's other work does. */
-    private static final int ENTRIES_AT_ONCE = 4;
+    private static final int BATCHES_PER_ENTRY = 4;
 
     private static final int SPREAD_TENANTS = 24;
     private static final int ROUNDS = 5;
@@ -161,15 +161,16 @@ final class ApplyBenchmark {
 
     private void time(byte[] entry) {
         committed.add(entry);
-        if (committed.size() == ENTRIES_AT_ONCE) {
+        if (committed.size() == BATCHES_PER_ENTRY) {
             runCommitted();
         }
     }
 
     private void runCommitted() {
-        allocated -= THREADS.getCurrentThreadAllocatedBytes();
+        byte[] entry = LoneShard.together(committed);
+ allocated -= THREADS.getCurrentThreadAllocatedBytes();
         nanos -= THREADS.getCurrentThreadCpuTime();
-        shard.run(committed.toArray(byte[][]::new));
+        shard.run(entry);
         nanos += THREADS.getCurrentThreadCpuTime();
         allocated += THREADS.getCurrentThreadAllocatedBytes();
         committed.clear();

@@ -95,6 +95,13 @@ final class LoneShard {
         return entry.toBytes();
     }
 
+    /** One entry with the commands of all these, as a busy leader makes it. */
+    static byte[] together(List<byte[]> entries) {
+        var joint = new ByteWriter().u8(Command.FORMAT_VERSION);
+        entries.forEach(entry -> joint.raw(entry, 1, entry.length - 1));
+        return joint.toBytes();
+    }
+
     /** Gives the result of the entry's first command, which has yet to run. */
     CompletableFuture<?> commit(byte[] entry) {
         return ((Proposer.Accepted) shard.apply(entry)).results().getFirst();
@@ -112,7 +119,7 @@ final class LoneShard {
     List<Object> run(byte[]... entries) {
         List<CompletableFuture<?>> results = new ArrayList<>();
         for (byte[] entry : entries) {
-            results.add(commit(entry));
+            results.addAll(((Proposer.Accepted) shard.apply(entry)).results());
         }
         while (takeTurn()) {}
         return results.stream().<Object>map(CompletableFuture::resultNow).toList();

@@ -47,10 +47,43 @@ class RowsTest {
     }
 
     @Test
+    void batchesOfOneEntryRunTogetherWithTheSameResults() {
+        LoneShard single = withTenants(ShardSettings.defaults());
+        List<LoneShard> joining = List.of(withTenants(ShardSettings.defaults()), withTenants(ShardSettings.tiny()));
+        for (int round = 2; round <= 8; round++) {
+            List<byte[]> entries = new ArrayList<>(
+                    Stream.generate(() -> single.entryOf(parts())).limit(round).toList());
+            entries.add(1, entries.getFirst()); // A second copy.
+            List<String> expected = new ArrayList<>();
+            entries.forEach(entry -> expected.addAll(outcomesOf(single.run(entry))));
+
+            for (LoneShard replica : joining) {
+                assertThat(outcomesOf(replica.run(LoneShard.together(entries)))).isEqualTo(expected);
+                assertThat(digestsOfRecords(replica)).isEqualTo(digestsOfRecords(single));
+            }
+            assertThat(digestsOf(joining.getLast())).isEqualTo(digestsOf(joining.getFirst())).isNotEqualTo(digestsOf(single));
+        }
+    }
+
+    @Test
+    void anEntryOfAnEarlierReleaseMakesTheSameLogAsItDid() {
+        LoneShard single = withTenants(ShardSettings.defaults());
+        LoneShard replaying = withTenants(ShardSettings.defaults());
+        List<byte[]> entries = List.of(single.entryOf(parts()), single.entryOf(parts()));
+        byte[] old = LoneShard.together(entries);
+        old[0] = 4;
+
+        entries.forEach(single::run);
+        replaying.run(old);
+
+        assertThat(digestsOf(replaying)).isEqualTo(digestsOf(single));
+    }
+
+    @Test
     void aCheckpointBetweenTurnsKeepsThePartsThatWait() {
         LoneShard original = withTenants(ShardSettings.tiny());
         CompletableFuture<?> first = original.commit(original.entryOf(parts()));
-        CompletableFuture<?> second = original.commit(original.entryOf(parts()));
+        CompletableFuture<?> second = original.commit(LoneShard.together(List.of(original.entryOf(parts()), original.entryOf(parts()))));
         List<List<Long>> restored = new ArrayList<>();
         for (int turn = 0; original.takeTurn(); turn++) {
             if (turn % 25 == 0) {
@@ -111,13 +144,18 @@ class RowsTest {
 
     /** Of each tenant's records, home and log. */
     private static List<Long> digestsOf(LoneShard replica) {
+        List<Long> digests = digestsOfRecords(replica);
+        replica.shard.tenants().forEach(tenant -> digests.add(tenant.ownership().require().chain().digest()));
+        return digests;
+    }
+
+    private static List<Long> digestsOfRecords(LoneShard replica) {
         List<Long> digests = new ArrayList<>();
         for (TenantReplica tenant : replica.shard.tenants()) {
             var digest = new RangeDigest();
             digest.add(tenant.slice().records(), 0, Keys.END);
             tenant.ownership().require().rules().chunksBesideGiants().forEach(digest::add);
             digests.add(digest.value());
-            digests.add(tenant.ownership().require().chain().digest());
         }
         return digests;
     }

@@ -111,7 +111,7 @@ public final class EventBatch {
     }
 
     public int count() {
-        return LittleEndian.getInt(bytes, offset) >>> 1;
+        return countIn(header());
     }
 
     public int byteSize() {
@@ -208,6 +208,20 @@ public final class EventBatch {
     /** Begins a batch whose packed events are put behind it in place. */
     public static void writeHeader(byte[] target, int at, int count, boolean hasLinks) {
         LittleEndian.putInt(target, at, header(count, hasLinks));
+    }
+
+    /** Its first {@link #HEADER_BYTES}. */
+    public int header() {
+        return LittleEndian.getInt(bytes, offset);
+    }
+
+    public static int countIn(int header) {
+        return header >>> 1;
+    }
+
+    /** The header of a batch with the events of both. */
+    public static int joinHeaders(int one, int other) {
+        return header(countIn(one) + countIn(other), ((one | other) & 1) != 0);
     }
 
     static int header(int count, boolean hasLinks) {

@@ -204,6 +204,38 @@ public final class Outcomes {
         return new Index(positions, offsets, (codes & LEFT_OUT) != 0);
     }
 
+    /** Hands out outcomes a few at a time, from the first on. */
+    public static final class Cutter {
+        private final ByteReader in;
+        private long position;
+
+        public Cutter(Outcomes outcomes) {
+            in = new ByteReader(outcomes.bytes);
+            position = in.varint();
+        }
+
+        /** Writes the next ones as {@link #writeTo} would. */
+        public void writeNext(int count, ByteWriter out) {
+            enterNextRun();
+            long firstPosition = position;
+            int start = in.position();
+            for (int left = count; left > 0; left--) {
+                enterNextRun();
+                skipDetails(in.u8(), in);
+                position++;
+            }
+            int length = in.position() - start;
+            out.varint(count).varint(ByteWriter.varintBytes(firstPosition) + length + 1);
+            out.varint(firstPosition).raw(in.array(), start, length).u8(END_OF_RUN);
+        }
+
+        private void enterNextRun() {
+            if (in.skipIf(END_OF_RUN)) {
+                position = in.varint();
+            }
+        }
+    }
+
     /** Puts outcomes in a row that lie in other arrays, with no object for each. */
     public static final class Joiner {
         private final ByteWriter out;
