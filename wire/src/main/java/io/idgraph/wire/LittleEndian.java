@@ -1,5 +1,6 @@
 package io.idgraph.wire;
 
+import java.util.Arrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -17,6 +18,13 @@ public final class LittleEndian {
 
     public static long getLong(byte[] bytes, int offset) {
         return (long) LONG.get(bytes, offset);
+    }
+
+    /** Like {@link #getLong}, with zeros past the array's end. */
+    public static long getPadded(byte[] bytes, int offset) {
+        return bytes.length - offset >= Long.BYTES
+                ? getLong(bytes, offset)
+                : getLong(Arrays.copyOfRange(bytes, offset, offset + Long.BYTES), 0);
     }
 
     public static void putInt(byte[] bytes, int offset, int value) {

@@ -64,6 +64,16 @@ public final class PackedIdentifier {
         return value - offset + PackedText.length(encoding(bytes, offset), bytes, value);
     }
 
+    /** For bytes that lie in no array: where the value starts in an identifier whose first eight are this word. */
+    public static int valueStart(long firstWord) {
+        return (byte) firstWord >> KIND_SHIFT == OTHER ? 2 + (byte) (firstWord >> Byte.SIZE) : 1;
+    }
+
+    /** The bytes from {@link #valueStart} on, given the word that starts there. */
+    public static int valueLength(long firstWord, long wordOfValue) {
+        return PackedText.length((int) firstWord & ENCODING_MASK, wordOfValue);
+    }
+
     /** Passes over an identifier from another node, making sure that every other method here can work on it. */
     public static void skipChecked(ByteReader in) {
         int header = in.u8();

@@ -74,6 +74,12 @@ public final class PackedText {
         return known != 0 ? known : packedLength(encoding, textLength(bytes, offset));
     }
 
+    /** The same from the form's first two bytes, which are the word's lowest. */
+    static int length(int encoding, long word) {
+        int known = SHORT_LENGTHS[(encoding << Byte.SIZE) | ((int) word & 0xFF)] & 0xFF;
+        return known != 0 ? known : length(encoding, new byte[] {(byte) word, (byte) (word >> Byte.SIZE)}, 0);
+    }
+
     /** By encoding and first byte, or 0 if that is not enough. Encodings alternate, so branching on them is slow. */
     private static byte[] shortLengths() {
         byte[] lengths = new byte[ENCODINGS << Byte.SIZE];

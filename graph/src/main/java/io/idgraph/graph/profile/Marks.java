@@ -1,5 +1,6 @@
 package io.idgraph.graph.profile;
 
+import io.idgraph.graph.table.RecordView;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.TimeUnit;
@@ -69,14 +70,14 @@ public final class Marks {
     }
 
     /** Applies what {@link #write} wrote to a packed record. */
-    public static void raise(byte[] record, int offset, ByteReader in) {
+    public static void raise(RecordView record, ByteReader in) {
         long ts = in.zigzag();
         long members = 0;
         int head = in.u8();
         for (int left = head % VOUCHED; left > 0; left--) {
             members |= 1L << in.smallVarint();
         }
-        PackedProfile.raiseMarks(record, offset, members, ts, head >= VOUCHED);
+        PackedProfile.raiseMarks(record, members, PackedProfile.findEdges(record, members), ts, head >= VOUCHED);
     }
 
     /** Applies what {@link #write} wrote to a live profile. */

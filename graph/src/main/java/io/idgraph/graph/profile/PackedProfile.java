@@ -1,5 +1,6 @@
 package io.idgraph.graph.profile;
 
+import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.wire.ByteReader;
@@ -27,16 +28,29 @@ public final class PackedProfile {
 
     private PackedProfile() {}
 
+    /** A record's first two bytes, which tell its form and the sizes of its head's parts. */
+    public static int form(RecordView record) {
+        return (char) record.word(0);
+    }
+
+    private static int form(byte[] record, int offset) {
+        return (record[offset] & 0xFF) | (record[offset + 1] & 0xFF) << Byte.SIZE;
+    }
+
     public static boolean isPacked(byte[] record, int offset) {
-        return size(record, offset) != ProfileRecord.LONG_FORM;
+        return isPacked(record[offset]);
     }
 
-    public static boolean hasSeen(byte[] record, int offset) {
-        return (record[offset] & 0xFF) > MEMBERS_MAX;
+    public static boolean isPacked(int form) {
+        return size(form) != ProfileRecord.LONG_FORM;
     }
 
-    public static boolean hasHistories(byte[] record, int offset) {
-        return (record[offset] & (ProfileRecord.WITH_SEEN - 1)) > ProfileRecord.WITH_HISTORIES;
+    public static boolean hasSeen(int form) {
+        return (form & 0xFF) > MEMBERS_MAX;
+    }
+
+    public static boolean hasHistories(int form) {
+        return (form & (ProfileRecord.WITH_SEEN - 1)) > ProfileRecord.WITH_HISTORIES;
     }
 
     /** Whether the profile is stored as bytes, rather than kept as an object. */
@@ -82,8 +96,24 @@ public final class PackedProfile {
         return IdentifierList.ABSENT;
     }
 
-    /** The same for a member with these very bytes. */
-    public static int indexOfSpelling(byte[] record, int offset, byte[] array, int start, int end) {
+    /** The number of the member with these very bytes, or {@link IdentifierList#ABSENT}. */
+    public static int indexOfSpelling(RecordView record, byte[] array, int start, int length) {
+        int form = form(record);
+        long wanted = LittleEndian.getPadded(array, start);
+        long compared = -1L >>> (Byte.SIZE * Math.max(0, Long.BYTES - length));
+        int at = headLength(form);
+        for (int member = 0, members = size(form); member < members; member++) {
+            long word = record.word(at);
+            // No identifier is a prefix of another, so the lengths need no comparing.
+            if (((word ^ wanted) & compared) == 0 && (length <= Long.BYTES || record.has(at, array, start, length))) {
+                return member;
+            }
+            int value = PackedIdentifier.valueStart(word);
+            at += value + PackedIdentifier.valueLength(word, value == 1 ? word >>> Byte.SIZE : record.word(at + value));
+        }
+        return IdentifierList.ABSENT;
+    }
+    private static int indexOfSpelling(byte[] record, int offset, byte[] array, int start, int end) {
         int at = offset + headLength(record, offset);
         for (int member = 0, members = size(record, offset); member < members; member++) {
             if (PackedIdentifier.isAt(record, at, array, start, end - start)) {
@@ -95,31 +125,50 @@ public final class PackedProfile {
     }
 
     public static int size(byte[] record, int offset) {
-        int size = record[offset] & (ProfileRecord.WITH_SEEN - 1);
+        return size(record[offset]);
+    }
+
+    private static int size(int form) {
+        int size = form & (ProfileRecord.WITH_SEEN - 1);
         return size > ProfileRecord.WITH_HISTORIES ? size - ProfileRecord.WITH_HISTORIES : size;
     }
 
     /** The length of the record's first part, in which all its marks and seen times are. */
     public static int headLength(byte[] record, int offset) {
-        return seenStart(record, offset) + (hasSeen(record, offset) ? SEEN_BYTES * size(record, offset) : 0);
+        return headLength(form(record, offset));
     }
 
-    /** How many of the pairs among these members are linked. */
-    public static int countEdges(byte[] record, int offset, long members) {
+    private static int headLength(int form) {
+        return seenStart(form) + (hasSeen(form) ? SEEN_BYTES * size(form) : 0);
+    }
+
+    /**
+     * The edges among these members: their number in the low byte, and above it the last one's. Which edges those are
+     * cannot be guessed, so it does not branch on that.
+     */
+    public static int findEdges(RecordView record, long members) {
         int found = 0;
-        for (int i = 0, count = edgeCount(record, offset); i < count; i++) {
-            found += joins(edge(record, offset, i), members);
+        int last = 0;
+        for (int i = 0, count = edgeCount(form(record)); i < count; i++) {
+            int isFound = joins(record.word(edgeAt(i)), members);
+            found += isFound;
+            last += (i - last) & -isFound;
         }
-        return found;
+        return last << Byte.SIZE | found;
+    }
+
+    /** For a result of {@link #findEdges}. */
+    public static int countOf(int edges) {
+        return edges & 0xFF;
     }
 
     /** Whether {@link LinkFlags#needRules} holds for a pair among these members. The record must have histories. */
-    public static boolean needsRules(byte[] record, int offset, long members, long ts, boolean vouched) {
-        boolean watched = (record[offset] & ProfileRecord.WATCHED) != 0;
-        for (int i = 0, count = watched || vouched ? edgeCount(record, offset) : 0; i < count; i++) {
-            long edge = edge(record, offset, i);
-            if (LinkFlags.needRules(flags(edge), edge >> MARK_SHIFT, ts, vouched, watched)
-                    && joins(edge, members) == 1) {
+    public static boolean needsRules(RecordView record, long members, long ts, boolean vouched) {
+        int form = form(record);
+        boolean watched = (form & ProfileRecord.WATCHED) != 0;
+        for (int i = 0, count = watched || vouched ? edgeCount(form) : 0; i < count; i++) {
+            long edge = record.word(edgeAt(i));
+            if (joins(edge, members) == 1 && LinkFlags.needRules(flags(edge), edge >> MARK_SHIFT, ts, vouched, watched)) {
                 return true;
             }
         }
@@ -129,30 +178,28 @@ public final class PackedProfile {
     /**
      * Raises these members' seen times, and the marks among them, to a time that {@link #holdsMark}, and does to the flags what
      * {@link LinkFlags#afterLink} does. Returns whether anything changed.
-     * Which edges those are cannot be guessed, so it does not branch on that.
+     *
+     * @param edges what {@link #findEdges} gives for the members
      */
-    public static boolean raiseMarks(byte[] record, int offset, long members, long ts, boolean vouched) {
+    public static boolean raiseMarks(RecordView record, long members, int edges, long ts, boolean vouched) {
+        int form = form(record);
         long risen = 0;
-        long confirmed = hasHistories(record, offset) ? bitsOf(LinkFlags.CONFIRMED) : 0;
-        long alwaysSet = vouched ? confirmed : 0;
-        long cleared = vouched ? bitsOf(LinkFlags.DOUBTED) : 0;
-        long today = Marks.startOfDay(ts);
-        for (int i = 0, count = edgeCount(record, offset); i < count; i++) {
-            long edge = edge(record, offset, i);
-            long mark = edge >> MARK_SHIFT;
-            long named = -joins(edge, members);
-            long ofAnEarlierDay = ((mark - today) & (Marks.FIRST_DATE - 1 - mark)) >> (Long.SIZE - 1);
-            long set = (alwaysSet | (confirmed & ofAnEarlierDay)) & named;
-            long after = ((edge + rise(edge, members, ts)) | set) & ~(cleared & named);
-            LittleEndian.putLong(record, offset + EDGES_START + Long.BYTES * i, after);
-            risen |= after ^ edge;
+        for (int i = edges >>> Byte.SIZE, left = countOf(edges); left > 0; i--) {
+            long edge = record.word(edgeAt(i));
+            if (joins(edge, members) == 1) {
+                long mark = edge >> MARK_SHIFT;
+                int flags = hasHistories(form) ? LinkFlags.afterLink(flags(edge), mark, ts, vouched) : flags(edge);
+                long after = edge(low(edge), high(edge), Math.max(mark, ts), flags);
+                record.setWord(edgeAt(i), after);
+                risen |= after ^ edge;
+                left--;
+            }
         }
-        int seenStart = offset + seenStart(record, offset);
-        for (long left = hasSeen(record, offset) ? members : 0; left != 0; left &= left - 1) {
-            int at = seenWordAt(seenStart, Long.numberOfTrailingZeros(left));
-            long word = LittleEndian.getLong(record, at);
+        for (long left = hasSeen(form) ? members : 0; left != 0; left &= left - 1) {
+            int at = seenWordAt(seenStart(form), Long.numberOfTrailingZeros(left));
+            long word = record.word(at);
             long rise = Math.max(0, ts - (word >> MARK_SHIFT)) << MARK_SHIFT;
-            LittleEndian.putLong(record, at, word + rise);
+            record.setWord(at, word + rise);
             risen |= rise;
         }
         return risen != 0;
@@ -173,8 +220,8 @@ public final class PackedProfile {
         }
     }
 
-    private static int seenStart(byte[] record, int offset) {
-        return EDGES_START + Long.BYTES * edgeCount(record, offset);
+    private static int seenStart(int form) {
+        return edgeAt(edgeCount(form));
     }
 
     /** Where the long starts whose high bytes are this member's seen time. */
@@ -182,10 +229,7 @@ public final class PackedProfile {
         return seenStart + SEEN_BYTES * (member + 1) - Long.BYTES;
     }
 
-    private static long rise(long edge, long members, long ts) {
-        long lag = ts - (edge >> MARK_SHIFT);
-        return (lag & ~(lag >> (Long.SIZE - 1)) & -joins(edge, members)) << MARK_SHIFT;
-    }
+
 
     static void readEdges(ByteReader in, Edges edges) {
         int count = in.u8();
@@ -202,20 +246,21 @@ public final class PackedProfile {
         for (int edge = 0; edge < edges.slots(); edge++) {
             if (!edges.isHole(edge)) {
                 long mark = Math.max(edges.mark(edge), PACKED_NO_MARK);
-                out.i64(mark << MARK_SHIFT
-                        | (long) edges.high(edge) << Byte.SIZE
-                        | edges.low(edge)
-                        | bitsOf(edges.flags(edge)));
+                out.i64(edge(edges.low(edge), edges.high(edge), mark, edges.flags(edge)));
             }
         }
     }
 
-    private static int edgeCount(byte[] record, int offset) {
-        return record[offset + 1] & 0xFF;
+    private static int edgeCount(int form) {
+        return form >>> Byte.SIZE;
     }
 
-    private static long edge(byte[] record, int offset, int i) {
-        return LittleEndian.getLong(record, offset + EDGES_START + Long.BYTES * i);
+    private static int edgeAt(int i) {
+        return EDGES_START + Long.BYTES * i;
+    }
+
+    private static long edge(int low, int high, long mark, int flags) {
+        return mark << MARK_SHIFT | (long) high << Byte.SIZE | low | bitsOf(flags);
     }
 
     private static int low(long edge) {

@@ -1,5 +1,8 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.identifier.HashedEmails;
+import java.util.Objects;
+import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
@@ -22,7 +25,13 @@ import io.idgraph.wire.ByteWriter;
 public final class Repeats {
     private final ProfileReader reader = new ProfileReader();
     private final int[] members = new int[Event.IDENTIFIERS_MAX];
+    private final RecordView record = new RecordView();
+
+    // Of a repeat within a packed profile: its members as a set, and its edges.
     private long packedMembers;
+    private int packedEdges;
+
+    /** Of a repeat within a live profile. */
     private boolean marksRise;
 
     /** An unsure link is none, since it raises marks and seen times to different heights. Nor is one with a time to remember. */
@@ -38,80 +47,114 @@ public final class Repeats {
     public boolean check(Slice slice, long handle, EventCursor link, ByteWriter marks) {
         boolean repeat = reader.look(slice, handle) && isRepeat(link, Edition.CURRENT);
         if (repeat) {
-            Marks.writeMembers(members, marksRise ? link.identifierCount() : 0, link.is(Flags.CONFIRMED), marks);
+            boolean anyRises = reader.live() == null ? raiseInRecord(link, Edition.CURRENT) : marksRise; // The record is a copy.
+            Marks.writeMembers(members, anyRises ? link.identifierCount() : 0, link.is(Flags.CONFIRMED), marks);
         }
         return repeat;
     }
 
     /** Applies the link if it is a repeat within this profile, and returns whether it was. */
     boolean apply(Slice slice, long handle, EventCursor link, Edition edition) {
+        long profileKey = slice.keys().profile(handle);
+        if (viewIfPacked(slice, profileKey)) {
+            return applyInView(slice, profileKey, link, edition);
+        }
         if (!reader.fetch(slice, handle) || reader.isBigAsBytes() || !isRepeat(link, edition)) {
             return false;
         }
-        if (marksRise) {
-            Profile live = reader.live();
-            if (live == null) {
-                writeMarks(slice, slice.keys().profile(handle));
-            } else {
-                slice.beforeMarksChange(handle);
-                Marks.raise(live, members, link.identifierCount(), link.ts(), link.is(Flags.CONFIRMED));
-            }
+        Profile live = reader.live();
+        if (live == null && raiseInRecord(link, edition)) {
+            slice.patchProfileAt(profileKey, reader.packed(), PackedProfile.headLength(reader.packed(), 0));
+        } else if (live != null && marksRise) {
+            slice.beforeMarksChange(handle);
+            Marks.raise(live, members, link.identifierCount(), link.ts(), link.is(Flags.CONFIRMED));
         }
         return true;
     }
 
-    /** The same for the profile with this key, but only if it is packed. */
-    boolean applyIfPacked(Slice slice, long profileKey, EventCursor link, Edition edition) {
-        if (!reader.peek(slice, profileKey)
-                || reader.live() != null
-                || reader.isBigAsBytes()
-                || !isRepeat(link, edition)) {
+    /** The same for the profile with this key, but only if it is packed and lies in a cell. */
+    boolean applyInCell(Slice slice, long profileKey, EventCursor link, Edition edition) {
+        return viewIfPacked(slice, profileKey) && applyInView(slice, profileKey, link, edition);
+    }
+
+    private boolean viewIfPacked(Slice slice, long profileKey) {
+        return slice.viewProfileAt(profileKey, record) && PackedProfile.isPacked(PackedProfile.form(record));
+    }
+
+    private boolean applyInView(Slice slice, long profileKey, EventCursor link, Edition edition) {
+        if (!isRepeatInRecord(link, edition)) {
             return false;
         }
-        if (marksRise) {
-            writeMarks(slice, profileKey);
-        }
+        slice.beforeMarksChangeInView(profileKey);
+        raiseInRecord(link, edition);
         return true;
     }
 
-    private void writeMarks(Slice slice, long profileKey) {
-        slice.patchProfileAt(profileKey, reader.packed(), PackedProfile.headLength(reader.packed(), 0));
+    /** Returns whether anything rose. */
+    private boolean raiseInRecord(EventCursor link, Edition edition) {
+        return PackedProfile.raiseMarks(record, packedMembers, packedEdges, link.ts(), isVouched(link, edition));
     }
 
+    /** Within the profile that the reader fetched last. */
     private boolean isRepeat(EventCursor link, Edition edition) {
-        if (!PackedProfile.holdsMark(link.ts())) {
+        Profile live = reader.live();
+        if (live == null) {
+            reader.view(record);
+            return isRepeatInRecord(link, edition);
+        }
+        if (!takesMarks(link, edition, live.hasSeen(), live.hasHistories())) {
             return false;
         }
-        boolean confirms = edition.isAtLeast(Edition.FOURTH);
-        if (confirms ? !reader.hasHistories() : edition != Edition.FIRST && !reader.hasSeen()) {
-            return false; // The record has yet to be given room for them.
-        }
-        int count = link.identifierCount();
-        packedMembers = 0;
-        // Weakest first, because that is the one most likely to be new.
-        for (int i = count - 1; i >= 0; i--) {
+        for (int i = link.identifierCount() - 1; i >= 0; i--) {
             members[i] = reader.indexOfKnown(link.array(), link.identifierOffset(i), link.identifierLength(i));
             if (members[i] == IdentifierList.ABSENT) {
                 return false;
             }
-            packedMembers |= 1L << members[i];
         }
-
-        Profile live = reader.live();
-        boolean vouched = confirms && link.is(Flags.CONFIRMED);
-        return live == null
-                ? allLinkedInRecord(count, link.ts(), confirms, vouched)
-                : allLinked(live, count, link.ts(), confirms, vouched);
+        return allLinked(
+                Objects.requireNonNull(reader.live()), link.identifierCount(), link.ts(), confirms(edition), isVouched(link, edition));
     }
 
-    private boolean allLinkedInRecord(int count, long ts, boolean confirms, boolean vouched) {
-        byte[] record = reader.packed();
-        if (confirms && PackedProfile.needsRules(record, 0, packedMembers, ts, vouched)) {
+    private boolean isRepeatInRecord(EventCursor link, Edition edition) {
+        int form = PackedProfile.form(record);
+        if (!takesMarks(link, edition, PackedProfile.hasSeen(form), PackedProfile.hasHistories(form))) {
             return false;
         }
-        // The record is a copy, so this changes nothing until it is written back.
-        marksRise = PackedProfile.raiseMarks(record, 0, packedMembers, ts, vouched);
-        return PackedProfile.countEdges(record, 0, packedMembers) == count * (count - 1) / 2;
+        int count = link.identifierCount();
+        long found = 0;
+        // Weakest first, because that is the one most likely to be new.
+        for (int i = count - 1; i >= 0; i--) {
+            members[i] = indexInRecord(link.array(), link.identifierOffset(i), link.identifierLength(i));
+            if (members[i] == IdentifierList.ABSENT) {
+                return false;
+            }
+            found |= 1L << members[i];
+        }
+        packedMembers = found;
+        packedEdges = count == 1 ? 0 : PackedProfile.findEdges(record, found);
+        return PackedProfile.countOf(packedEdges) == count * (count - 1) / 2
+                && !(confirms(edition) && PackedProfile.needsRules(record, found, link.ts(), link.is(Flags.CONFIRMED)));
+    }
+
+    /** A hash stands for its address, but an address is absent while the profile knows only its hash. */
+    private int indexInRecord(byte[] array, int offset, int length) {
+        int member = PackedProfile.indexOfSpelling(record, array, offset, length);
+        return member == IdentifierList.ABSENT && HashedEmails.isHash(array, offset)
+                ? PackedProfile.indexOf(record.toBytes(), 0, array, offset, offset + length)
+                : member;
+    }
+
+    /** A record of an earlier edition has yet to be given room for seen times or histories. */
+    private static boolean takesMarks(EventCursor link, Edition edition, boolean hasSeen, boolean hasHistories) {
+        return PackedProfile.holdsMark(link.ts()) && (confirms(edition) ? hasHistories : edition == Edition.FIRST || hasSeen);
+    }
+
+    private static boolean confirms(Edition edition) {
+        return edition.isAtLeast(Edition.FOURTH);
+    }
+
+    private static boolean isVouched(EventCursor link, Edition edition) {
+        return link.is(Flags.CONFIRMED) && confirms(edition);
     }
 
     private boolean allLinked(Profile live, int count, long ts, boolean confirms, boolean vouched) {

@@ -196,7 +196,7 @@ public final class Rules {
         }
         long profileKey = slice.followHint(link.linkHash);
         if (profileKey == RecordTable.NO_KEY
-                || !buffers.repeats.applyIfPacked(slice, profileKey, link.event, home.edition())) {
+                || !buffers.repeats.applyInCell(slice, profileKey, link.event, home.edition())) {
             return false;
         }
         hints.countHit();

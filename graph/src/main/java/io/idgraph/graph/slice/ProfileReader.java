@@ -1,5 +1,7 @@
 package io.idgraph.graph.slice;
 
+import java.util.Objects;
+import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.IdentifierList;
@@ -112,28 +114,22 @@ public final class ProfileReader {
         return member;
     }
 
-    /** Like {@link #indexOf}, but an address is absent while the profile knows only its hash. */
+    /** Like {@link #indexOf}, for a live profile. An address is absent while the profile knows only its hash. */
     public int indexOfKnown(byte[] array, int offset, int length) {
-        if (!HashedEmails.isAddress(array, offset)) {
-            return indexOf(array, offset, length);
-        }
-        if (live == null) {
-            return PackedProfile.indexOfSpelling(record.array(), 0, array, offset, offset + length);
-        }
-        IdentifierList members = live.members();
+        IdentifierList members = Objects.requireNonNull(live).members();
         int member = indexOf(array, offset, length);
-        return member != IdentifierList.ABSENT && members.kind(member) == Kind.EMAIL ? member : IdentifierList.ABSENT;
+        boolean isKnown = member != IdentifierList.ABSENT && (!HashedEmails.isAddress(array, offset) || members.kind(member) == Kind.EMAIL);
+        return isKnown ? member : IdentifierList.ABSENT;
     }
 
-    /** Whether the members of the profile fetched last have seen times. */
-    public boolean hasSeen() {
-        return live == null ? PackedProfile.hasSeen(record.array(), 0) : live.hasSeen();
+    /** Points the view at what {@link #packed} gives. */
+    public void view(RecordView view) {
+        view.of(record.array(), 0, record.size());
     }
 
-    /** The same for histories. */
-    public boolean hasHistories() {
-        return live == null ? PackedProfile.hasHistories(record.array(), 0) : live.hasHistories();
-    }
+
+
+
 
     private ByteReader reader() {
         return new ByteReader(record.array(), 0, record.size());

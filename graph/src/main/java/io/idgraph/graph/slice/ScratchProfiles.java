@@ -1,5 +1,6 @@
 package io.idgraph.graph.slice;
 
+import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
@@ -87,7 +88,7 @@ final class ScratchProfiles {
         if (slot.live instanceof Profile live) {
             Marks.raise(live, marks);
         } else {
-            Marks.raise(slot.ownCopy(), 0, marks);
+            Marks.raise(new RecordView().of(slot.ownCopy(), 0, slot.length), marks);
         }
     }
 

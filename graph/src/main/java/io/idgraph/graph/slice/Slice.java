@@ -1,5 +1,6 @@
 package io.idgraph.graph.slice;
 
+import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Keys;
@@ -152,6 +153,16 @@ public class Slice implements AutoCloseable {
     public void patchProfileAt(long profileKey, byte[] head, int length) {
         store.beforeMarksChange(profileKey);
         profiles.patch(profileKey, 0, head, 0, length);
+    }
+
+    /** Points the view at the profile, and returns true, if that lies in a cell. None of a {@link ScratchSlice} does. */
+    public final boolean viewProfileAt(long profileKey, RecordView view) {
+        return profiles.view(profileKey, view);
+    }
+
+    /** Must come before marks are raised through a view. */
+    public final void beforeMarksChangeInView(long profileKey) {
+        store.beforeMarksChange(profileKey);
     }
 
     public final boolean hasHints() {

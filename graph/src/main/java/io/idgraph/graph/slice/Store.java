@@ -1,5 +1,6 @@
 package io.idgraph.graph.slice;
 
+import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
@@ -26,8 +27,6 @@ final class Store {
     private static final int KEYS_PER_STEP = 1 << 14;
     private static final int ALWAYS_CACHED_KEYS = 256;
 
-    /** The marks and seen times of a dozen members. So much lies within what {@link #touch} has loaded. */
-    private static final int USUAL_HEAD_BYTES = 184;
 
     private static final WriteWatcher[] NO_WATCHERS = {};
 
@@ -214,27 +213,20 @@ final class Store {
         });
     }
 
-    /** Applies what {@link Marks#write} wrote. */
     void raiseMarks(long key, ByteReader marks) {
         beforeMarksChange(key);
         RecordTable profiles = profiles();
-        if (profiles.live(key) instanceof Profile live) {
+        if (profiles.view(key, memory.view) && PackedProfile.isPacked(PackedProfile.form(memory.view))) {
+            Marks.raise(memory.view, marks);
+        } else if (profiles.live(key) instanceof Profile live) {
             Marks.raise(live, marks);
-            return;
-        }
-        if (!profiles.readStart(key, USUAL_HEAD_BYTES, emptiedRecord()) || record.size() == 0) {
+        } else if (!read(Table.PROFILES, key).hasMore()) {
             throw new IllegalStateException("marks arrived for a profile that this slice does not hold");
-        }
-        if (PackedProfile.isPacked(record.array(), 0)) {
-            int headLength = PackedProfile.headLength(record.array(), 0);
-            if (headLength > record.size()) {
-                profiles.readStart(key, headLength, emptiedRecord());
-            }
-            Marks.raise(record.array(), 0, marks);
-            profiles.patch(key, 0, record.array(), 0, headLength);
+        } else if (PackedProfile.isPacked(record.array(), 0)) {
+            Marks.raise(new RecordView().of(record.array(), 0, record.size()), marks);
+            profiles.patch(key, 0, record.array(), 0, PackedProfile.headLength(record.array(), 0));
         } else {
-            boolean isWhole = record.size() != USUAL_HEAD_BYTES;
-            Profile profile = Profile.read(keys, isWhole ? record.reader() : read(Table.PROFILES, key));
+            Profile profile = Profile.read(keys, record.reader());
             Marks.raise(profile, marks);
             // A repeat is admitted as taking no room, so the record stays bytes.
             profile.writeTo(emptiedRecord());

@@ -35,7 +35,10 @@ public final class Memory {
     /** Room for the keys of one call of {@link Records#touch}. */
     public final long[] keysToTouch = new long[Prefetch.KEYS_MAX];
 
-    private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
+    /** For whoever is done with it before the next call. */
+ public final RecordView view = new RecordView();
+
+ private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
     private final Hints hints = new Hints(this);
     private final long spareBelowBytes;
     private final FreshPages fresh;

@@ -103,22 +103,27 @@ public final class RecordTable implements Records {
 
     @Override
     public boolean read(long key, ByteWriter out) {
-        return readStart(key, Integer.MAX_VALUE, out);
-    }
-
-    /** Like {@link #read}, but may leave out what follows this many bytes. */
-    public boolean readStart(long key, int bytesWanted, ByteWriter out) {
+        
         long value = valueOf(key);
         if (value == ON_HEAP) {
             largeRecord(key).writeTo(out);
         } else if (value != SlotTable.ABSENT) {
             long cell = value << ALIGNMENT_BITS;
-            int length = Math.min(bytesWanted, lengthAt(cell));
+            int length = lengthAt(cell);
             out.reserve(length);
             Native.read(cell + HEADER_BYTES, out.array(), out.size(), length);
             out.resize(out.size() + length);
         }
         return value != SlotTable.ABSENT;
+    }
+
+    /** Points the view at the record, and returns true, if that lies in a cell. */
+    public boolean view(long key, RecordView view) {
+        long value = valueOf(key);
+        if (value > ON_HEAP) {
+            view.ofCell(cellOf(value) + HEADER_BYTES, lengthAt(cellOf(value)));
+        }
+        return value > ON_HEAP;
     }
 
     /** {@link #read} for any thread. The stamp is checked before each use of an address or a length. */

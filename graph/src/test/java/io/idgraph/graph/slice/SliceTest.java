@@ -1,5 +1,6 @@
 package io.idgraph.graph.slice;
 
+import io.idgraph.graph.table.RecordView;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -69,7 +70,7 @@ class SliceTest {
         var stored = new ByteWriter();
         assertThat(slice.readProfileAt(keys.profile(2), stored)).isTrue();
         assertThat(stored.toBytes()).isNotEqualTo(expected);
-        Marks.raise(expected, 0, marks.reader());
+        Marks.raise(new RecordView().of(expected, 0, expected.length), marks.reader());
         assertThat(stored.toBytes()).isEqualTo(expected);
     }
 
