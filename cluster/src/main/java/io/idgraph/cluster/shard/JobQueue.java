@@ -82,15 +82,8 @@ final class JobQueue {
     }
 
     /** See {@link Prefetch}. */
-    long prefetch(int depth) {
-        if (depth == 0) {
-            return bytes + Prefetch.of(scheduler) + Prefetch.of(whyParked);
-        }
-        Job job = first;
-        for (int passed = 1; passed < depth && job != null; passed++) {
-            job = job.next;
-        }
-        return job == null ? 0 : job.command.prefetch() + Prefetch.of(job.next);
+    long prefetch() {
+        return bytes + Prefetch.of(scheduler) + Prefetch.of(whyParked);
     }
 
     long done() {

@@ -112,7 +112,7 @@ final class MixedBatchRunner {
         }
         long loaded = 0;
         for (TenantReplica tenant : replicas) {
-            loaded += tenant == null ? 0 : tenant.prefetch(0);
+            loaded += tenant == null ? 0 : tenant.prefetch();
         }
         for (TenantReplica tenant : replicas) {
             loaded += tenant == null ? 0 : tenant.prefetchQueue();

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.graph.table.Prefetch;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.SliceEpochs;
 import io.idgraph.cluster.state.SliceReplica;
@@ -83,7 +84,11 @@ public final class ReadWindow {
         isOpen = true;
     }
 
-    boolean isOpen() {
+    int prefetch() {
+ return Prefetch.of(loop);
+ }
+
+ boolean isOpen() {
         return isOpen;
     }
 

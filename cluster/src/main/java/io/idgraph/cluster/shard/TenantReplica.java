@@ -261,21 +261,26 @@ public final class TenantReplica extends WorkScheduler.Worker {
 
     /** Loads what {@link #accept} goes through. */
     long prefetchQueue() {
-        return jobs.prefetch(0);
+        return jobs.prefetch();
+ }
+
+    /** See {@link RowPrefetcher}. */
+    long prefetch() {
+        return uncountedWork + Prefetch.of(ref) + Prefetch.of(runner) + Prefetch.of(news);
     }
 
-    @Override
-    long prefetch(int depth) {
-        return switch (depth) {
-            case 0 -> uncountedWork + Prefetch.of(ref) + Prefetch.of(runner) + Prefetch.of(news);
-            case 1 ->
-                jobs.prefetch(0)
-                        + runner.prefetch()
-                        + slice.prefetch(0)
-                        + ownership.prefetch(0)
-                        + (waiters.isEmpty() == window.isOpen() ? 0 : 1);
-            default -> jobs.prefetch(depth - 1) + slice.prefetch(depth - 1) + ownership.prefetch(depth - 1);
-        };
+    long prefetchParts() {
+        return jobs.prefetch()
+                + runner.prefetch()
+                + slice.prefetch()
+                + ownership.prefetch()
+                + waiters.prefetch()
+                + window.prefetch();
+    }
+
+    long prefetchJob() {
+        Job job = jobs.next();
+        return (job == null ? 0 : job.command.prefetch()) + (slice.isMidWriteSet() ? 1 : 0);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.graph.table.Prefetch;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -43,9 +44,9 @@ final class Waiters {
         return waiter.met();
     }
 
-    boolean isEmpty() {
-        return isEmpty;
-    }
+    int prefetch() {
+ return Prefetch.of(waiting) + (isEmpty ? 0 : 1);
+ }
 
     void recheck() {
         if (isEmpty) {

@@ -39,7 +39,7 @@ public final class WorkScheduler {
     private static final int UNFINISHED_TURNS_AT_ONCE = 5;
 
     private static final int ROW_MAX = 32;
-    private static final int PREFETCH_DEPTHS = 5;
+    
 
     private final Loop loop;
     private final ScratchFile scratch;
@@ -61,8 +61,7 @@ public final class WorkScheduler {
     /** What one tenant may do at a time. It follows what units cost, which is more while tables grow or code is cold. */
     private long budget;
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
-    private long sum;
+    private final RowPrefetcher prefetcher = new RowPrefetcher(ROW_MAX);
 
     public WorkScheduler(Loop loop, ScratchFile scratch, Memory memory, long workPerTurn) {
         lookAhead = new LookAhead(memory.hints());
@@ -182,19 +181,15 @@ public final class WorkScheduler {
     }
 
     private void prefetch(Line line) {
-        Worker[] first = new Worker[Math.min(ROW_MAX, line.workers.size())];
+        int count = Math.min(ROW_MAX, line.workers.size());
         Iterator<Worker> workers = line.workers.iterator();
-        for (int i = 0; i < first.length; i++) {
-            first[i] = workers.next();
-        }
-        long loaded = 0;
-        for (int depth = 0; depth < PREFETCH_DEPTHS; depth++) {
-            for (int i = line.prefetched; i < first.length; i++) {
-                loaded += first[i].prefetch(depth);
+        for (int i = 0; i < count; i++) {
+            if (workers.next() instanceof TenantReplica tenant && i >= line.prefetched) {
+                prefetcher.add(tenant);
             }
         }
-        sum = loaded;
-        line.prefetched = first.length;
+        prefetcher.fetch();
+        line.prefetched = count;
     }
 
     private long run(Worker worker) {
@@ -283,8 +278,7 @@ public final class WorkScheduler {
         /** Whether it is in a line, running or resting. */
         private boolean isAwake;
 
-        /** See {@link io.idgraph.graph.table.Prefetch}. */
-        abstract long prefetch(int depth);
+        
 
         /** Tells the {@link #lookAhead} of the events that it will run next. Says whether the row can go on after it. */
         abstract boolean announce();

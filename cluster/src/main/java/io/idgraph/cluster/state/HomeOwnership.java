@@ -49,9 +49,9 @@ public final class HomeOwnership {
         return phase == Phase.ACTIVE ? home : null;
     }
 
-    /** What every batch of events goes through. See {@link Prefetch}. */
-    public long prefetch(int depth) {
-        return depth == 0 || home == null ? Prefetch.of(home) + Prefetch.of(phase) : home.prefetch(depth - 1);
+    /** See {@link Prefetch}. */
+    public long prefetch() {
+        return Prefetch.of(home) + Prefetch.of(phase);
     }
 
     /** The home, if it has stopped and its successor has not yet confirmed having it. */

@@ -111,11 +111,13 @@ public final class HomeReplica {
         return rules;
     }
 
-    /** What every batch of events goes through. See {@link Prefetch}. */
-    public long prefetch(int depth) {
-        return depth == 0
-                ? unearnedPositions + Prefetch.of(idGap) + Prefetch.of(shift)
-                : rules.prefetch(depth - 1) + chain.prefetch() + idGap.prefetch();
+    /** See {@link Prefetch}. */
+    public long prefetch() {
+        return unearnedPositions + Prefetch.of(idGap) + Prefetch.of(shift);
+    }
+
+    public long prefetchParts() {
+        return rules.prefetch() + chain.prefetch() + idGap.prefetch();
     }
 
     public Receipts receipts() {

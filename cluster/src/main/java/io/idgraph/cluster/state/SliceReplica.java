@@ -40,11 +40,9 @@ public final class SliceReplica {
         return records;
     }
 
-    /** What every batch of events goes through. See {@link Prefetch}. */
-    public long prefetch(int depth) {
-        return depth == 0
-                ? position + Prefetch.of(records) + Prefetch.of(unapplied)
-                : records.prefetch(depth - 1) + Prefetch.of(unappliedParts.stash());
+    /** See {@link Prefetch}. */
+    public long prefetch() {
+        return position + Prefetch.of(records) + Prefetch.of(unapplied);
     }
 
     /** Of a write set that has not arrived in full. */

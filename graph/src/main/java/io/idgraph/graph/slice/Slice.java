@@ -325,9 +325,17 @@ public class Slice implements AutoCloseable {
         }
     }
 
-    /** Loads the objects that a repeat goes through. See {@link Prefetch}. */
-    public final long prefetch(int depth) {
-        return depth == 0 ? Prefetch.of(store) + Prefetch.of(candidates) : store.prefetch() + profiles.prefetch(0);
+    /** This and the next two load the objects that a repeat goes through. See {@link Prefetch}. */
+    public final long prefetch() {
+        return Prefetch.of(store) + Prefetch.of(candidates);
+    }
+
+    public final long prefetchParts() {
+        return store.prefetch() + profiles.prefetch(0);
+    }
+
+    public final long prefetchLock() {
+        return store.profilesLock.prefetch();
     }
 
     /** The same for any other link. */

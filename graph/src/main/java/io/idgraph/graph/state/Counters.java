@@ -28,7 +28,12 @@ public final class Counters {
     long lastId;
     private long lastHandle;
 
-    public long newId() {
+    /** See {@code Prefetch}. */
+ public long prefetch() {
+ return position + highestBar + lastHandle;
+ }
+
+ public long newId() {
         return ++lastId;
     }
 

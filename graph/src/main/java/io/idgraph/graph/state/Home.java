@@ -123,11 +123,9 @@ public final class Home implements AutoCloseable {
         return counters;
     }
 
-    /** Loads what every event reads. See {@link Prefetch}. */
-    public long prefetch(int depth) {
-        return depth == 0
-                ? pairsUsed + Prefetch.of(paused) + Prefetch.of(lookupCoverage) + Prefetch.of(edition)
-                : counters.position + counters.highestBar + counters.comingHandle(0);
+    /** See {@link Prefetch}. */
+    public long prefetch() {
+        return pairsUsed + Prefetch.of(paused) + Prefetch.of(lookupCoverage) + Prefetch.of(edition);
     }
 
     /** The same for a new link. */

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * loop that does nothing else.
  *
  * <p>Objects that many tenants each have one of offer a method {@code prefetch}. It returns a meaningless sum of fields
- * from each end of the object, which may lie in two cache lines. One that takes a depth loads the objects that are that
- * many pointers away, so that a loop need wait for only one miss in a row.
+ * from each end of the object, which may lie in two cache lines. Others load the objects that are one pointer
+ * further away, so that a loop need wait for only one miss in a row.
  */
 public final class Prefetch {
     public static final int KEYS_MAX = 64;

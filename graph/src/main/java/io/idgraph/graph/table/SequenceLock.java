@@ -31,7 +31,7 @@ public final class SequenceLock {
         }
     }
 
-    long prefetch() {
+    public long prefetch() {
         return count;
     }
 
