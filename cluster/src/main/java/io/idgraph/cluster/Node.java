@@ -303,11 +303,11 @@ public final class Node {
     }
 
     /** How many parts of mixed batches have run with an earlier one. Any thread, roughly. */
- public long joinedParts() {
- return shards.joinedParts();
- }
+    public long joinedParts() {
+        return shards.joinedParts();
+    }
 
- public EpochCounts epochCounts() {
+    public EpochCounts epochCounts() {
         return epochCounts;
     }
 

@@ -18,6 +18,7 @@ public final class Beat {
     private static final long MILLIS_FOR_SYNC = 3;
 
     private static final int BEATS_PER_TICK = 6;
+    private static final int COLLECTORS_TICK_MILLIS = 48;
 
     private static final int CALM_WRITES_PER_COLLECTORS_CALL = 50;
 
@@ -91,16 +92,22 @@ public final class Beat {
     }
 
     /**
-     * The longer rhythm, on which epochs begin and collectors' writes are proposed. It is 0 while the node is calm. It
+     * The longer rhythm, on which epochs begin. It is 0 while the node is calm. It
      * goes by doubling, so that the ticks of nodes which are not equally busy still coincide.
      */
     public long tickMillis() {
         return BEATS_PER_TICK * Long.highestOneBit(periodMillis());
     }
 
-    /** Ticks go by the wall clock, so that a follower gets its leaders' entries together, and syncs them once. */
-    public long millisUntilTick() {
+    /** A small cluster's ticks are short, which is good for its epochs. Collectors' writes take every second one of those. */
+    public long collectorsTickMillis() {
         long tick = tickMillis();
+        return 2 * tick <= COLLECTORS_TICK_MILLIS ? 2 * tick : tick;
+    }
+
+    /** Ticks go by the wall clock, so that a follower gets its leaders' entries together, and syncs them once. */
+    public long millisUntilCollectorsTick() {
+        long tick = collectorsTickMillis();
         return tick == 0 ? 0 : tick - Math.floorMod(loop.wallMillis(), tick);
     }
 

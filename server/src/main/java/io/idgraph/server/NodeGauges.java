@@ -83,7 +83,10 @@ final class NodeGauges {
                 "idgraph.repeats.unhinted",
                 "Repeated links that found their profile in the index",
                 node::unhintedRepeats);
- metrics.counter("idgraph.parts.joined", "Parts of requests that ran with an earlier one of their tenant", node::joinedParts);
+        metrics.counter(
+                "idgraph.parts.joined",
+                "Parts of requests that ran with an earlier one of their tenant",
+                node::joinedParts);
         var epochs = node.epochCounts();
         metrics.counter("idgraph.epochs", "Epochs of events that this node has drafted", epochs::epochs);
         metrics.counter("idgraph.epochs.gathered", "Those whose writes waited for a tick", epochs::gathered);

@@ -1,9 +1,9 @@
 package io.idgraph.wire;
 
-import java.util.Arrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Fixed-width integers at any offset of a byte array. */
 public final class LittleEndian {

@@ -44,8 +44,6 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         return new Command(kind, tenant, NO_REQUESTS, body.array(), 0, body.size());
     }
 
-
-
     public static Command ofEvents(TenantRef tenant, EventBatch events) {
         return of(Kind.EVENTS, tenant, new ByteWriter(events.byteSize() + Long.BYTES).add(events::writeTo));
     }

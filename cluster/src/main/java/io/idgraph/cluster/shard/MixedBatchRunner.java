@@ -1,7 +1,5 @@
 package io.idgraph.cluster.shard;
 
-import java.util.function.ObjIntConsumer;
-import java.util.ArrayList;
 import io.idgraph.cluster.request.MixedBatch;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestLedger;
@@ -11,11 +9,13 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,22 +26,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class MixedBatchRunner {
     private static final int USUAL_RESULT_BYTES = 16;
- private static final int JOINED_SINCE_VERSION = 5;
+    private static final int JOINED_SINCE_VERSION = 5;
 
     private final RequestLedger<byte[]> ledger;
     private final Map<RequestId, CompletableFuture<byte[]>> running = new HashMap<>();
     private final IntFunction<@Nullable TenantReplica> tenants;
     private final Beat beat;
- private final WorkScheduler scheduler;
-
-    
+    private final WorkScheduler scheduler;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
     private long prefetched;
 
     MixedBatchRunner(ShardContext context, IntFunction<@Nullable TenantReplica> tenants) {
         beat = context.beat();
- scheduler = context.scheduler();
+        scheduler = context.scheduler();
         ledger = new RequestLedger<>(context.recentResults(), (results, out) -> out.blob(results), ByteReader::blob);
         this.tenants = tenants;
     }
@@ -96,7 +94,8 @@ final class MixedBatchRunner {
     }
 
     /** Ends a tenant's parts, in their order. */
-    private static void endAll(MixedParts parts, List<Batch> batches, int first, ObjIntConsumer<ByteWriter> resultOfPart) {
+    private static void endAll(
+            MixedParts parts, List<Batch> batches, int first, ObjIntConsumer<ByteWriter> resultOfPart) {
         int part = first;
         do {
             batches.get(part).end(part, resultOfPart);
@@ -106,9 +105,9 @@ final class MixedBatchRunner {
 
     /** In loops of its own, so that the cache misses overlap. */
     private @Nullable TenantReplica[] find(MixedParts parts, int[] firsts) {
- var replicas = new @Nullable TenantReplica[firsts.length];
- for (int i = 0; i < firsts.length; i++) {
- replicas[i] = tenants.apply(parts.tenant(firsts[i]));
+        var replicas = new @Nullable TenantReplica[firsts.length];
+        for (int i = 0; i < firsts.length; i++) {
+            replicas[i] = tenants.apply(parts.tenant(firsts[i]));
         }
         long loaded = 0;
         for (TenantReplica tenant : replicas) {
@@ -164,13 +163,21 @@ final class MixedBatchRunner {
         @Override
         void end(List<Outcomes> pieces) {
             var cutter = new Outcomes.Cutter(Outcomes.concat(pieces));
-            endAll(parts, batches, first, (out, part) -> cutter.writeNext(parts.eventCount(part), out.constant(MixedBatch.Fate.SAVED)));
+            endAll(
+                    parts,
+                    batches,
+                    first,
+                    (out, part) -> cutter.writeNext(parts.eventCount(part), out.constant(MixedBatch.Fate.SAVED)));
         }
 
         @Override
         void fail(ServiceException why) {
             boolean wasVoid = why.failure() == Failure.OVERTAKEN || why.failure() == Failure.HOME_MOVED;
-            endAll(parts, batches, first, (out, _) -> out.constant(wasVoid ? MixedBatch.Fate.DECLINED : MixedBatch.Fate.IN_DOUBT));
+            endAll(
+                    parts,
+                    batches,
+                    first,
+                    (out, _) -> out.constant(wasVoid ? MixedBatch.Fate.DECLINED : MixedBatch.Fate.IN_DOUBT));
         }
     }
 
@@ -179,7 +186,7 @@ final class MixedBatchRunner {
         final CompletableFuture<byte[]> results = new CompletableFuture<>();
 
         private final RequestId id;
- private final int firstPart;
+        private final int firstPart;
 
         /** The parts' results, in the order of their ending. As objects they would have left the cache by the last. */
         private final ByteWriter ended;
@@ -189,11 +196,11 @@ final class MixedBatchRunner {
         private final int[] lengths;
 
         /** One more than the parts that are open, until all have been counted. */
- int open = 1;
+        int open = 1;
 
         Batch(RequestId id, int firstPart, int parts) {
- this.id = id;
- this.firstPart = firstPart;
+            this.id = id;
+            this.firstPart = firstPart;
             ended = new ByteWriter(parts * USUAL_RESULT_BYTES);
             starts = new int[parts];
             lengths = new int[parts];
@@ -227,7 +234,5 @@ final class MixedBatchRunner {
             ledger.addResult(id, bytes);
             results.complete(bytes);
         }
-
-
     }
 }

@@ -18,14 +18,14 @@ final class MixedParts {
     private int[] starts = {};
     private int[] lengths = {};
 
- /** Each part's {@link EventBatch#header}, noted while its bytes are in the cache. */
- private int[] headers = {};
+    /** Each part's {@link EventBatch#header}, noted while its bytes are in the cache. */
+    private int[] headers = {};
 
     /** The same tenant's next part. */
     private int[] nexts = {};
 
     private int size;
- private int joinedCount;
+    private int joinedCount;
     private final ByteWriter joined = new ByteWriter(0);
 
     MixedParts(byte[] entry) {
@@ -43,13 +43,15 @@ final class MixedParts {
             tenants = Arrays.copyOf(tenants, Math.max(end, 3 * size));
             starts = Arrays.copyOf(starts, tenants.length);
             lengths = Arrays.copyOf(lengths, tenants.length);
- headers = Arrays.copyOf(headers, tenants.length);
+            headers = Arrays.copyOf(headers, tenants.length);
         }
         for (; size < end; size++) {
             tenants[size] = in.smallVarint();
             lengths[size] = in.bool() ? in.count() : 0;
             starts[size] = in.skip(lengths[size]);
- headers[size] = hasEvents(size) ? EventBatch.of(entry, starts[size], lengths[size]).header() : 0;
+            headers[size] = hasEvents(size)
+                    ? EventBatch.of(entry, starts[size], lengths[size]).header()
+                    : 0;
         }
     }
 
@@ -72,7 +74,7 @@ final class MixedParts {
                     firsts[count++] = part;
                 } else {
                     nexts[before] = part;
- joinedCount++;
+                    joinedCount++;
                     bytes += lengths[part];
                 }
             }
@@ -85,19 +87,19 @@ final class MixedParts {
     }
 
     /** How many parts run with an earlier one. */
- int joinedCount() {
- return joinedCount;
- }
+    int joinedCount() {
+        return joinedCount;
+    }
 
- int tenant(int part) {
+    int tenant(int part) {
         return tenants[part];
     }
 
     boolean hasEvents(int part) {
- return lengths[part] > 0;
- }
+        return lengths[part] > 0;
+    }
 
- int next(int part) {
+    int next(int part) {
         return nexts[part];
     }
 
@@ -116,7 +118,7 @@ final class MixedParts {
         int part = first;
         do {
             length += lengths[part] - EventBatch.HEADER_BYTES;
- header = EventBatch.joinHeaders(header, headers[part]);
+            header = EventBatch.joinHeaders(header, headers[part]);
             part = nexts[part];
         } while (part != NONE);
         int start = joined.size();

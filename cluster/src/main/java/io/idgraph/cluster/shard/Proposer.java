@@ -1,6 +1,7 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.request.WriteCall;
+import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Ramp;
@@ -20,7 +21,8 @@ import java.util.function.Consumer;
 
 /**
  * Packs the commands of all a shard's tenants into few entries, so that many small writes cost one round. On a busy node
- * collectors' writes <em>linger</em> until the tick, unless an earlier entry takes them along.
+ * collectors' writes <em>linger</em> until the tick, so that each tenant's run together. Other tenants' commands
+ * go ahead of them.
  */
 final class Proposer {
     private static final int ENTRIES_IN_FLIGHT_MAX = 2;
@@ -34,9 +36,10 @@ final class Proposer {
     private final Deque<Proposal<?>> waiting = new ArrayDeque<>();
     private int entriesInFlight;
     private boolean flushScheduled;
-    private long bytesWaiting;
+    private final List<Lingering> lingering = new ArrayList<>();
+    private long bytesLingering;
 
-    /** When the first of those waiting must go. */
+    /** When the first of those that linger must go. */
     private long dueAt = Long.MAX_VALUE;
 
     private Loop.Timer linger = () -> {};
@@ -50,45 +53,66 @@ final class Proposer {
 
     /** The result is what {@link Shard#apply} gives for the bytes written, which may be fewer than stated. */
     <R> CompletableFuture<R> propose(int bytesMax, Consumer<ByteWriter> command) {
-        return propose(bytesMax, command, 0);
+        endLinger();
+        return enqueue(bytesMax, command);
+    }
+
+    CompletableFuture<List<Outcomes>> propose(Command command) {
+        if (lingering.stream().anyMatch(each -> each.hasPartOf(command.tenant().id()))) {
+            endLinger();
+        }
+        return enqueue(command.byteSize(), command::writeTo);
     }
 
     CompletableFuture<byte[]> propose(WriteCall call, BitSet admitted) {
-        long lingerMillis = 0;
-        if (call.terms().mayLinger()) {
-            collectorsCalls.count(1);
-            collectorsCalls.measure();
-            long most = Math.min(
-                    collectorsCalls.millisUpTo(beat.tickMillis()), call.terms().patienceMillis() / 2);
-            lingerMillis = Math.min(beat.millisUntilTick(), most);
+        int bytes = 1 + call.mixedBatchBytes(admitted);
+        Consumer<ByteWriter> batch = out -> call.writeMixedBatch(admitted, out.u8(Command.MIXED_BATCH));
+        long millis = lingerMillis(call.terms());
+        if (millis == 0 || bytesLingering + bytes >= ENTRY_BYTES_WANTED) {
+            return propose(bytes, batch);
         }
-        return propose(
-                1 + call.mixedBatchBytes(admitted),
-                out -> call.writeMixedBatch(admitted, out.u8(Command.MIXED_BATCH)),
-                lingerMillis);
+        var proposal = new Proposal<byte[]>(bytes, batch, new CompletableFuture<>());
+        lingering.add(new Lingering(call, admitted, proposal));
+        bytesLingering += bytes;
+        if (loop.millis() + millis < dueAt) {
+            dueAt = loop.millis() + millis;
+            linger.cancel();
+            linger = loop.schedule(millis, this::endLinger);
+        }
+        return proposal.result();
     }
 
-    private <R> CompletableFuture<R> propose(int bytesMax, Consumer<ByteWriter> command, long lingerMillis) {
+    private long lingerMillis(WriteCall.Terms terms) {
+        if (!terms.mayLinger()) {
+            return 0;
+        }
+        collectorsCalls.count(1);
+        collectorsCalls.measure();
+        long most = Math.min(collectorsCalls.millisUpTo(beat.collectorsTickMillis()), terms.patienceMillis() / 2);
+        return Math.min(beat.millisUntilCollectorsTick(), most);
+    }
+
+    private void endLinger() {
+        linger.cancel();
+        lingering.forEach(each -> waiting.add(each.proposal()));
+        lingering.clear();
+        bytesLingering = 0;
+        dueAt = Long.MAX_VALUE;
+        scheduleFlush();
+    }
+
+    private <R> CompletableFuture<R> enqueue(int bytesMax, Consumer<ByteWriter> command) {
         if (bytesMax > COMMAND_BYTES_MAX) {
             return ServiceException.failed(Failure.TOO_LARGE, "the write is too large for one entry of the log");
         }
         var proposal = new Proposal<R>(bytesMax, command, new CompletableFuture<>());
         waiting.add(proposal);
-        bytesWaiting += bytesMax;
-        dueAt = Math.min(dueAt, loop.millis() + (bytesWaiting < ENTRY_BYTES_WANTED ? lingerMillis : 0));
         scheduleFlush();
         return proposal.result();
     }
 
     private void scheduleFlush() {
-        if (flushScheduled || waiting.isEmpty() || entriesInFlight >= ENTRIES_IN_FLIGHT_MAX) {
-            return;
-        }
-        linger.cancel();
-        long waitMillis = dueAt - loop.millis();
-        if (waitMillis > 0) {
-            linger = loop.schedule(waitMillis, this::scheduleFlush);
-        } else {
+        if (!flushScheduled && !waiting.isEmpty() && entriesInFlight < ENTRIES_IN_FLIGHT_MAX) {
             flushScheduled = true;
             beat.at(Beat.Step.PROPOSE, this::flush);
         }
@@ -102,10 +126,7 @@ final class Proposer {
             proposals.add(waiting.removeFirst());
             bytes += proposals.getLast().bytesMax();
         }
-        bytesWaiting -= bytes;
-        if (waiting.isEmpty()) {
-            dueAt = Long.MAX_VALUE;
-        }
+
         var entry = new ByteWriter(1 + bytes).u8(Command.FORMAT_VERSION);
         proposals.forEach(proposal -> proposal.command().accept(entry));
         entriesInFlight++;
@@ -131,6 +152,17 @@ final class Proposer {
 
     /** What applying an entry gives: for each command, its result once it has run. */
     record Accepted(List<CompletableFuture<?>> results) {}
+
+    private record Lingering(WriteCall call, BitSet admitted, Proposal<byte[]> proposal) {
+        boolean hasPartOf(int tenant) {
+            for (int part = 0; part < call.parts(); part++) {
+                if (call.tenant(part) == tenant && admitted.get(part)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
 
     private record Proposal<R>(int bytesMax, Consumer<ByteWriter> command, CompletableFuture<R> result) {
         @SuppressWarnings("unchecked")

@@ -1,11 +1,11 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.graph.table.Prefetch;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.SliceEpochs;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.graph.slice.OverwrittenLookups;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.table.Prefetch;
 import io.idgraph.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,10 +85,10 @@ public final class ReadWindow {
     }
 
     int prefetch() {
- return Prefetch.of(loop);
- }
+        return Prefetch.of(loop);
+    }
 
- boolean isOpen() {
+    boolean isOpen() {
         return isOpen;
     }
 

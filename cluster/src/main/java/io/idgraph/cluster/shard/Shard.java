@@ -197,7 +197,7 @@ public final class Shard implements StateMachine {
         if (known != null && !known.ref().equals(command.tenant())) {
             throw new ServiceException(Failure.CONFLICT, "shard " + id + " holds a lost tenant with the same number");
         }
-        return leading.propose(command.byteSize(), command::writeTo);
+        return leading.propose(command);
     }
 
     /** Stops the tenant on this shard for good. The cause ends the sentence "it is set aside, since". */

@@ -140,12 +140,12 @@ public final class Shards {
     /** Whether this node runs committed work, as a leader or a follower, more slowly than it comes. */
     public boolean isBehind() {
         return context.scheduler().isBehind();
- }
+    }
 
- /** See {@link WorkScheduler#joinedParts}. */
- public long joinedParts() {
- return context.scheduler().joinedParts();
- }
+    /** See {@link WorkScheduler#joinedParts}. */
+    public long joinedParts() {
+        return context.scheduler().joinedParts();
+    }
 
     public long bytes() {
         return running.values().stream().mapToLong(Shard::bytes).sum();

@@ -262,7 +262,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
     /** Loads what {@link #accept} goes through. */
     long prefetchQueue() {
         return jobs.prefetch();
- }
+    }
 
     /** See {@link RowPrefetcher}. */
     long prefetch() {

@@ -45,8 +45,8 @@ final class Waiters {
     }
 
     int prefetch() {
- return Prefetch.of(waiting) + (isEmpty ? 0 : 1);
- }
+        return Prefetch.of(waiting) + (isEmpty ? 0 : 1);
+    }
 
     void recheck() {
         if (isEmpty) {

@@ -39,7 +39,6 @@ public final class WorkScheduler {
     private static final int UNFINISHED_TURNS_AT_ONCE = 5;
 
     private static final int ROW_MAX = 32;
-    
 
     private final Loop loop;
     private final ScratchFile scratch;
@@ -57,7 +56,7 @@ public final class WorkScheduler {
     private long crowdedSince;
     private boolean isCrowded;
     private long backlogBytes;
- private long joinedParts;
+    private long joinedParts;
     /** What one tenant may do at a time. It follows what units cost, which is more while tables grow or code is cold. */
     private long budget;
 
@@ -277,8 +276,6 @@ public final class WorkScheduler {
     abstract static class Worker {
         /** Whether it is in a line, running or resting. */
         private boolean isAwake;
-
-        
 
         /** Tells the {@link #lookAhead} of the events that it will run next. Says whether the row can go on after it. */
         abstract boolean announce();

@@ -168,7 +168,7 @@ final class ApplyBenchmark {
 
     private void runCommitted() {
         byte[] entry = LoneShard.together(committed);
- allocated -= THREADS.getCurrentThreadAllocatedBytes();
+        allocated -= THREADS.getCurrentThreadAllocatedBytes();
         nanos -= THREADS.getCurrentThreadCpuTime();
         shard.run(entry);
         nanos += THREADS.getCurrentThreadCpuTime();

@@ -61,7 +61,9 @@ class RowsTest {
                 assertThat(outcomesOf(replica.run(LoneShard.together(entries)))).isEqualTo(expected);
                 assertThat(digestsOfRecords(replica)).isEqualTo(digestsOfRecords(single));
             }
-            assertThat(digestsOf(joining.getLast())).isEqualTo(digestsOf(joining.getFirst())).isNotEqualTo(digestsOf(single));
+            assertThat(digestsOf(joining.getLast()))
+                    .isEqualTo(digestsOf(joining.getFirst()))
+                    .isNotEqualTo(digestsOf(single));
         }
     }
 
@@ -83,7 +85,8 @@ class RowsTest {
     void aCheckpointBetweenTurnsKeepsThePartsThatWait() {
         LoneShard original = withTenants(ShardSettings.tiny());
         CompletableFuture<?> first = original.commit(original.entryOf(parts()));
-        CompletableFuture<?> second = original.commit(LoneShard.together(List.of(original.entryOf(parts()), original.entryOf(parts()))));
+        CompletableFuture<?> second =
+                original.commit(LoneShard.together(List.of(original.entryOf(parts()), original.entryOf(parts()))));
         List<List<Long>> restored = new ArrayList<>();
         for (int turn = 0; original.takeTurn(); turn++) {
             if (turn % 25 == 0) {
@@ -145,7 +148,10 @@ class RowsTest {
     /** Of each tenant's records, home and log. */
     private static List<Long> digestsOf(LoneShard replica) {
         List<Long> digests = digestsOfRecords(replica);
-        replica.shard.tenants().forEach(tenant -> digests.add(tenant.ownership().require().chain().digest()));
+        replica.shard
+                .tenants()
+                .forEach(tenant ->
+                        digests.add(tenant.ownership().require().chain().digest()));
         return digests;
     }
 

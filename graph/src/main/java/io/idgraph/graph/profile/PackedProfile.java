@@ -1,8 +1,8 @@
 package io.idgraph.graph.profile;
 
-import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.table.RecordView;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;
@@ -113,6 +113,7 @@ public final class PackedProfile {
         }
         return IdentifierList.ABSENT;
     }
+
     private static int indexOfSpelling(byte[] record, int offset, byte[] array, int start, int end) {
         int at = offset + headLength(record, offset);
         for (int member = 0, members = size(record, offset); member < members; member++) {
@@ -168,7 +169,8 @@ public final class PackedProfile {
         boolean watched = (form & ProfileRecord.WATCHED) != 0;
         for (int i = 0, count = watched || vouched ? edgeCount(form) : 0; i < count; i++) {
             long edge = record.word(edgeAt(i));
-            if (joins(edge, members) == 1 && LinkFlags.needRules(flags(edge), edge >> MARK_SHIFT, ts, vouched, watched)) {
+            if (joins(edge, members) == 1
+                    && LinkFlags.needRules(flags(edge), edge >> MARK_SHIFT, ts, vouched, watched)) {
                 return true;
             }
         }
@@ -228,8 +230,6 @@ public final class PackedProfile {
     private static int seenWordAt(int seenStart, int member) {
         return seenStart + SEEN_BYTES * (member + 1) - Long.BYTES;
     }
-
-
 
     static void readEdges(ByteReader in, Edges edges) {
         int count = in.u8();

@@ -1,12 +1,10 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.identifier.HashedEmails;
-import java.util.Objects;
-import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.IdentifierList;
@@ -16,7 +14,9 @@ import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.table.RecordView;
 import io.idgraph.wire.ByteWriter;
+import java.util.Objects;
 
 /**
  * Recognises a link whose pairs are all linked already. Nine live events in ten are such repeats; they can only raise
@@ -47,7 +47,8 @@ public final class Repeats {
     public boolean check(Slice slice, long handle, EventCursor link, ByteWriter marks) {
         boolean repeat = reader.look(slice, handle) && isRepeat(link, Edition.CURRENT);
         if (repeat) {
-            boolean anyRises = reader.live() == null ? raiseInRecord(link, Edition.CURRENT) : marksRise; // The record is a copy.
+            boolean anyRises =
+                    reader.live() == null ? raiseInRecord(link, Edition.CURRENT) : marksRise; // The record is a copy.
             Marks.writeMembers(members, anyRises ? link.identifierCount() : 0, link.is(Flags.CONFIRMED), marks);
         }
         return repeat;
@@ -112,7 +113,11 @@ public final class Repeats {
             }
         }
         return allLinked(
-                Objects.requireNonNull(reader.live()), link.identifierCount(), link.ts(), confirms(edition), isVouched(link, edition));
+                Objects.requireNonNull(reader.live()),
+                link.identifierCount(),
+                link.ts(),
+                confirms(edition),
+                isVouched(link, edition));
     }
 
     private boolean isRepeatInRecord(EventCursor link, Edition edition) {
@@ -146,7 +151,8 @@ public final class Repeats {
 
     /** A record of an earlier edition has yet to be given room for seen times or histories. */
     private static boolean takesMarks(EventCursor link, Edition edition, boolean hasSeen, boolean hasHistories) {
-        return PackedProfile.holdsMark(link.ts()) && (confirms(edition) ? hasHistories : edition == Edition.FIRST || hasSeen);
+        return PackedProfile.holdsMark(link.ts())
+                && (confirms(edition) ? hasHistories : edition == Edition.FIRST || hasSeen);
     }
 
     private static boolean confirms(Edition edition) {

@@ -1,7 +1,5 @@
 package io.idgraph.graph.slice;
 
-import java.util.Objects;
-import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.IdentifierList;
@@ -9,8 +7,10 @@ import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileRecord;
 import io.idgraph.graph.profile.Roster;
+import io.idgraph.graph.table.RecordView;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches profiles from slices, one at a time: a small one as a copy of its bytes, a big one as its live object. */
@@ -118,7 +118,8 @@ public final class ProfileReader {
     public int indexOfKnown(byte[] array, int offset, int length) {
         IdentifierList members = Objects.requireNonNull(live).members();
         int member = indexOf(array, offset, length);
-        boolean isKnown = member != IdentifierList.ABSENT && (!HashedEmails.isAddress(array, offset) || members.kind(member) == Kind.EMAIL);
+        boolean isKnown = member != IdentifierList.ABSENT
+                && (!HashedEmails.isAddress(array, offset) || members.kind(member) == Kind.EMAIL);
         return isKnown ? member : IdentifierList.ABSENT;
     }
 
@@ -126,10 +127,6 @@ public final class ProfileReader {
     public void view(RecordView view) {
         view.of(record.array(), 0, record.size());
     }
-
-
-
-
 
     private ByteReader reader() {
         return new ByteReader(record.array(), 0, record.size());

@@ -1,6 +1,5 @@
 package io.idgraph.graph.slice;
 
-import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
@@ -8,6 +7,7 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.LargeRecord;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.graph.table.RecordTable;
+import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.table.Stash;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;

@@ -1,6 +1,5 @@
 package io.idgraph.graph.slice;
 
-import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Keys;
@@ -11,6 +10,7 @@ import io.idgraph.graph.table.PagedTable;
 import io.idgraph.graph.table.Prefetch;
 import io.idgraph.graph.table.Probes;
 import io.idgraph.graph.table.RecordTable;
+import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.table.SharedRead;
 import io.idgraph.graph.table.SlotTable;
 import io.idgraph.wire.ByteReader;

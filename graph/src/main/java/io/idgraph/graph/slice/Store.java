@@ -1,6 +1,5 @@
 package io.idgraph.graph.slice;
 
-import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
@@ -10,6 +9,7 @@ import io.idgraph.graph.table.Memory;
 import io.idgraph.graph.table.PagedTable;
 import io.idgraph.graph.table.Prefetch;
 import io.idgraph.graph.table.RecordTable;
+import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.table.Records;
 import io.idgraph.graph.table.SequenceLock;
 import io.idgraph.graph.table.SlotTable;
@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class Store {
     private static final int KEYS_PER_STEP = 1 << 14;
     private static final int ALWAYS_CACHED_KEYS = 256;
-
 
     private static final WriteWatcher[] NO_WATCHERS = {};
 

@@ -29,11 +29,11 @@ public final class Counters {
     private long lastHandle;
 
     /** See {@code Prefetch}. */
- public long prefetch() {
- return position + highestBar + lastHandle;
- }
+    public long prefetch() {
+        return position + highestBar + lastHandle;
+    }
 
- public long newId() {
+    public long newId() {
         return ++lastId;
     }
 

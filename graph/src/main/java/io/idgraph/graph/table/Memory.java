@@ -36,9 +36,9 @@ public final class Memory {
     public final long[] keysToTouch = new long[Prefetch.KEYS_MAX];
 
     /** For whoever is done with it before the next call. */
- public final RecordView view = new RecordView();
+    public final RecordView view = new RecordView();
 
- private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
+    private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
     private final Hints hints = new Hints(this);
     private final long spareBelowBytes;
     private final FreshPages fresh;

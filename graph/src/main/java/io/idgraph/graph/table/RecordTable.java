@@ -103,7 +103,7 @@ public final class RecordTable implements Records {
 
     @Override
     public boolean read(long key, ByteWriter out) {
-        
+
         long value = valueOf(key);
         if (value == ON_HEAP) {
             largeRecord(key).writeTo(out);

@@ -1,6 +1,5 @@
 package io.idgraph.graph.slice;
 
-import io.idgraph.graph.table.RecordView;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.graph.table.OpHash;
+import io.idgraph.graph.table.RecordView;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;

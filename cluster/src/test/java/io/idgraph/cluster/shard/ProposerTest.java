@@ -1,0 +1,100 @@
+package io.idgraph.cluster.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.request.RequestId;
+import io.idgraph.cluster.request.WriteCall;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.platform.Beat;
+import io.idgraph.platform.Platform;
+import io.idgraph.replication.Group;
+import io.idgraph.simulated.World;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What may go ahead of collectors' writes that linger on a busy leader. */
+class ProposerTest {
+    private final World world = new World(1);
+    private final Platform platform = world.addMachine("n0").start();
+    private final List<List<String>> entries = new ArrayList<>();
+    private final Proposer proposer = new Proposer(platform.loop(), platform.beat(), (Group) Proxy.newProxyInstance(
+            Group.class.getClassLoader(),
+            new Class<?>[] {Group.class},
+            (_, _, arguments) -> commit((byte[]) arguments[0])));
+
+    @BeforeEach
+    void aTickHasJustBegun() {
+        platform.beat().start(Beat.Settings.DEFAULT);
+        while (world.millis() < 1_000
+                || platform.beat().millisUntilCollectorsTick()
+                        != platform.beat().collectorsTickMillis()) {
+            platform.beat().countWrites(100);
+            if (world.millis() < 950) {
+                collect(1);
+            }
+            world.runFor(1);
+        }
+        entries.clear();
+    }
+
+    @Test
+    void anotherTenantsCommandGoesAhead() {
+        collect(1);
+        command(2);
+        world.runFor(10);
+        collect(1);
+        world.runFor(100);
+
+        assertThat(entries).containsExactly(List.of("command 2"), List.of("part 1", "part 1"));
+    }
+
+    @Test
+    void aCommandOfTheSameTenantTakesThemAlong() {
+        collect(1);
+        collect(2);
+        command(2);
+        world.runFor(10);
+
+        assertThat(entries).containsExactly(List.of("part 1", "part 2", "command 2"));
+    }
+
+    private void collect(int tenant) {
+        var writer = new WriteCall.Writer(1, 1, EventBatch.HEADER_BYTES);
+        writer.addPart(tenant, "", false, EventBatch.HEADER_BYTES);
+        ByteReader call = writer.finish(new RequestId(1, 1, 1, 1), new WriteCall.Terms(300, true, false))
+                .reader();
+        call.smallVarint();
+        var _ = proposer.propose(new WriteCall(call), BitSet.valueOf(new long[] {1}));
+    }
+
+    private void command(int tenant) {
+        var _ = proposer.propose(Command.of(Command.Kind.POLICY, new TenantRef(tenant, 1), new ByteWriter()));
+    }
+
+    private CompletableFuture<Proposer.Accepted> commit(byte[] entry) {
+        List<String> commands = new ArrayList<>();
+        List<CompletableFuture<?>> results = new ArrayList<>();
+        for (var in = new ByteReader(entry, 1, entry.length - 1);
+                in.hasMore();
+                results.add(new CompletableFuture<>())) {
+            if (in.skipIf(Command.MIXED_BATCH)) {
+                RequestId.read(in);
+                var parts = new MixedParts(entry);
+                parts.read(in);
+                commands.add("part " + parts.tenant(0));
+            } else {
+                commands.add("command " + Command.read(in).tenant().id());
+            }
+        }
+        entries.add(commands);
+        return CompletableFuture.completedFuture(new Proposer.Accepted(results));
+    }
+}
