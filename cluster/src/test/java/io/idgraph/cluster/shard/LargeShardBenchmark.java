@@ -1,5 +1,7 @@
 package io.idgraph.cluster.shard;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
@@ -30,6 +32,7 @@ final class LargeShardBenchmark {
     private static final int BROWSERS_EACH = 4;
     private static final int BATCH = 100;
     private static final int LIVE_EVENTS = 3_000_000;
+    private static final int VISITS = 50_000;
     private static final int END = -1;
 
     /** The digest is timed on this part of the keys. */
@@ -55,6 +58,7 @@ final class LargeShardBenchmark {
             benchmark.load(Path.of(args[1]));
             benchmark.digest();
             benchmark.replay(people);
+            benchmark.replayVisits(people);
         }
     }
 
@@ -72,7 +76,17 @@ final class LargeShardBenchmark {
             long browser = random.nextInt(10) == 0 ? random.nextLong() : random.nextInt(BROWSERS_EACH);
             return List.of(login(person), cookie(person, browser));
         });
-        report("replay of " + LIVE_EVENTS + " events");
+        report("replay of " + LIVE_EVENTS + " scattered events");
+    }
+
+    /** A tenth of the events begin a visit, with a new cookie, and the others repeat one. */
+    private void replayVisits(int people) {
+        Map<Integer, List<Identifier>> visits = new HashMap<>();
+        link(LIVE_EVENTS, _ -> visits.compute(random.nextInt(VISITS), (_, visit) -> {
+            int person = random.nextInt(people);
+            return visit == null || random.nextInt(10) == 0 ? List.of(login(person), cookie(person, random.nextLong())) : visit;
+        }));
+        report("replay of " + LIVE_EVENTS + " events in visits");
     }
 
     private void link(int events, IntFunction<List<Identifier>> identifiers) {
