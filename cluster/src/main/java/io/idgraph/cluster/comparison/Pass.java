@@ -13,6 +13,7 @@ import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -89,6 +90,9 @@ final class Pass {
         long round = loop.random().nextLong();
         List<CompletableFuture<?>> commands = proposeSome(round);
         return Futures.all(commands).thenCompose(_ -> {
+            if (!shard.isRunning()) {
+                throw ServiceException.tryOtherNode(); // A closed replica has no tenants, so no command has failed.
+            }
             List<String> nodes = shard.group().voters();
             long deadline = loop.millis() + ANSWER_MILLIS;
             List<CompletableFuture<Tally>> tallies = nodes.stream()

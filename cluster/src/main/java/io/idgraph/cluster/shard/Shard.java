@@ -102,7 +102,7 @@ public final class Shard implements StateMachine {
         return tally.bytes;
     }
 
-    boolean isRunning() {
+    public boolean isRunning() {
         return group != null;
     }
 

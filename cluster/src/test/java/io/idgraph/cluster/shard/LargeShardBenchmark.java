@@ -1,7 +1,5 @@
 package io.idgraph.cluster.shard;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
@@ -16,7 +14,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.IntFunction;
@@ -82,10 +82,14 @@ final class LargeShardBenchmark {
     /** A tenth of the events begin a visit, with a new cookie, and the others repeat one. */
     private void replayVisits(int people) {
         Map<Integer, List<Identifier>> visits = new HashMap<>();
-        link(LIVE_EVENTS, _ -> visits.compute(random.nextInt(VISITS), (_, visit) -> {
-            int person = random.nextInt(people);
-            return visit == null || random.nextInt(10) == 0 ? List.of(login(person), cookie(person, random.nextLong())) : visit;
-        }));
+        link(
+                LIVE_EVENTS,
+                _ -> visits.compute(random.nextInt(VISITS), (_, visit) -> {
+                    int person = random.nextInt(people);
+                    return visit == null || random.nextInt(10) == 0
+                            ? List.of(login(person), cookie(person, random.nextLong()))
+                            : visit;
+                }));
         report("replay of " + LIVE_EVENTS + " events in visits");
     }
 
