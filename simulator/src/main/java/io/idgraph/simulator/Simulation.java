@@ -15,6 +15,7 @@ import io.idgraph.testkit.history.Verdict;
 import io.idgraph.testkit.model.Event;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -69,7 +70,7 @@ public final class Simulation {
         return new Report(seed, failure, world.traceHash(), observer.counts());
     }
 
-    /** Of any six seeds in a row, two have expiry and three have erasures. */
+    /** Of any six seeds in a row, two have expiry and three have erasures. Every seventh purges. */
     private void play(long seed) {
         boolean expires = Math.floorMod(seed, 3) == 2;
         Scenario scenario = Scenario.draw(world, seed);
@@ -97,12 +98,15 @@ public final class Simulation {
             clients.forEach(Client::erase);
         }
         clients.forEach(Client::start);
+        Optional<Purging> purging =
+                Math.floorMod(seed, 7) == 3 ? Optional.of(new Purging(world, observer, cluster)) : Optional.empty();
         world.runFor(world.chance(0.8) ? CALM_START_MILLIS : 0);
         nemesis.start(scenario.firstFault(), scenario.faults(), scenario.faultGapMillis());
         world.runFor(scenario.stormMillis());
         nemesis.heal();
 
         archive.stopSnapshots();
+        purging.ifPresent(Purging::stopErasing);
         recovery.demand(tenants, clients);
         for (Tenant tenant : tenants) {
             judge(tenant);
@@ -117,6 +121,7 @@ public final class Simulation {
         if (scenario.hasArchive()) {
             judge(archive.restoreCopyOf(world.pick(tenants), expires));
         }
+        purging.ifPresent(it -> it.demand(scenario.hasArchive()));
         cluster.nodes().forEach(SimulatedNode::countEpochs);
     }
 

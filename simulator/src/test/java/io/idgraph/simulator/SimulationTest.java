@@ -46,6 +46,9 @@ class SimulationTest {
                         "in a log: CONCEAL",
                         "windows borrowed from another loop",
                         "looks at a move between two loops of a node",
+"values found before their purge",
+"searches of the disks after a purge",
+"searches of the archive after a purge",
                         "copies restored")
                 .containsAll(Stream.of("BLOCK", "PART", "RETRY")
                         .map(op -> "in a log: automatic " + op)

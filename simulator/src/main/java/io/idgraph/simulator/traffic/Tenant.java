@@ -367,7 +367,7 @@ public final class Tenant {
     }
 
     /** Looking a name up has its own time limit, so a call that had to wait for that goes no further. */
-    static <R extends @Nullable Object> CompletableFuture<R> withEntry(
+    public static <R extends @Nullable Object> CompletableFuture<R> withEntry(
             String name,
             IdentityService service,
             BiFunction<IdentityService, TenantEntry, CompletableFuture<R>> request) {
