@@ -208,6 +208,29 @@ class PurgeTest extends PurgeFixture {
         assertThat(ada.inArchive()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void withTheUsualHoursItTakesNoLonger(int partitions) {
+        TenantEntry busy = fixture.tenant("busy", 1);
+        archiveFor(Duration.ofDays(7));
+        TenantEntry shop = tenantWithAda(partitions);
+        fixture.snapshotAll();
+        long erasure = erase(shop, 168);
+        int home = fixture.describe(shop).home() % 4 + 1;
+        cluster.moveHome(shop, home, partitions == 1 ? List.of(home) : List.of(1, 2, 3, 4));
+        cluster.world.runFor(10_000);
+        passHours(172, busy);
+        awaitPurge(shop, erasure);
+        assertThat(ada.inArchive()).isNotEmpty();
+
+        for (int hours = 4; fixture.describe(shop).archivePurgedTo() < erasure; hours += 4) {
+            assertThat(hours).isLessThan(168);
+            passHours(4, busy);
+        }
+
+        assertThat(ada.inArchive()).isEmpty();
+    }
+
     @Test
     void anEarlierFolderOfTheArchiveHoldsItBackUntilThatIsDeleted() {
         TenantEntry shop = tenantWithAda(1);
@@ -256,6 +279,14 @@ class PurgeTest extends PurgeFixture {
     private void awaitPurge(TenantEntry tenant, long erasure) {
         within(Duration.ofMinutes(2), () -> fixture.describe(tenant).purgedTo() >= erasure);
         assertThat(ada.onNodes()).isEmpty();
+    }
+
+    private void passHours(int hours, TenantEntry busy) {
+        for (int hour = 0; hour < hours; hour += 4) {
+            jumpClocks(4);
+            cluster.world.runFor(12_000);
+            cluster.write("n0", busy, link(1, "cookie:busy"));
+        }
     }
 
     private void jumpClocks(int hours) {

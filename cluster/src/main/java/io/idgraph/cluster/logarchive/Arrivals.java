@@ -39,10 +39,8 @@ final class Arrivals {
             return arrival.isArchived ? Verdict.UNBROKEN : Verdict.BROKEN;
         }
         hasMadeWait = true;
-        ByteWriter request = new Address(former.shard(), tenant).request().i64(cluster);
         Futures.onSuccess(
-                context.groups().toLeader(former.shard(), Method.HURRY_ARCHIVE, request, arrival.giveUpAt),
-                reply -> arrival.isArchived |= reply.varint() >= former.throughPosition());
+                LogArchiver.hasShipped(context, tenant, former, cluster), has -> arrival.isArchived |= has);
         return Verdict.WAIT;
     }
 

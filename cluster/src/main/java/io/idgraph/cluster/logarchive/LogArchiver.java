@@ -1,5 +1,6 @@
 package io.idgraph.cluster.logarchive;
 
+import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ArchiveMarks;
@@ -55,6 +56,14 @@ public final class LogArchiver {
             return CompletableFuture.completedFuture(new ByteWriter().varint(through));
         });
         context.loop().every(TICK_MILLIS, this::tick);
+    }
+
+    /** Asks a former home whether this folder of the archive has its part of the tenant's log, and hurries it. */
+    public static CompletableFuture<Boolean> hasShipped(LeaderContext context, int tenant, FormerHome former, long cluster) {
+        ByteWriter request = new Address(former.shard(), tenant).request().i64(cluster);
+        return context.groups()
+                .toLeader(former.shard(), Method.HURRY_ARCHIVE, request, context.deadline())
+                .thenApply(reply -> reply.varint() >= former.throughPosition());
     }
 
     /** How much of each tenant's log this shard has put in the present archive. */

@@ -1,5 +1,7 @@
 package io.idgraph.cluster.purge;
 
+import io.idgraph.cluster.logarchive.LogArchiver;
+import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.home.Sequencers;
@@ -191,7 +193,39 @@ public final class Purger {
         if (next.equals(purges)) {
             next = purges.seeing(new Purges.Reach(erasures.latest(), erasures.lastMention()), now, hours);
         }
-        return note(shard, tenant, next);
+        return next.equals(purges) ? noteShipped(shard, tenant, now) : note(shard, tenant, next);
+    }
+
+    /**
+     * Dates values by when the archive had them all. Pruning takes a day longer than the archive's keep, so by the date of
+     * their purge they would seem to outlast it.
+     */
+    private CompletableFuture<Void> noteShipped(Shard shard, TenantReplica tenant, long now) {
+        int id = tenant.ref().id();
+        HomeReplica home = tenant.ownership().require();
+        Purges purges = home.purges();
+        ArchiveMarks marks = shard.histories().archived();
+        long folder = marks.cluster();
+        Purges.Reach reach = purges.halfway(
+                        now, home.rules().policy().purgeAfterHours(), home.rules().erasures().concealedThrough(), folder)
+                .filter(_ -> folder != ArchiveMarks.NO_ARCHIVE && keptCopyOf(id).isEmpty())
+                .orElse(null);
+        if (reach == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+        long asked = purges.done().last();
+        for (FormerHome former : home.formerHomes()) {
+            if (former.throughPosition() > asked && asked < reach.last()) {
+                asked = former.throughPosition();
+                answers.add(LogArchiver.hasShipped(context, id, former, folder));
+            }
+        }
+        answers.add(CompletableFuture.completedFuture(Math.max(asked, marks.spanOf(id).through()) >= reach.last()));
+        return Futures.all(answers)
+                .thenCompose(_ -> answers.stream().allMatch(CompletableFuture::join)
+                        ? note(shard, tenant, purges.shipped(reach, context.directory().nowMillis(), folder))
+                        : CompletableFuture.completedFuture(null));
     }
 
     /** The slices must have the erasure, and the home must be rid of the write sets that took it there. */
@@ -249,7 +283,7 @@ public final class Purger {
                             shard,
                             tenant,
                             home.purges()
-                                    .purged(order.reach(), context.directory().nowMillis()))
+                                    .purged(order.reach(), context.directory().nowMillis(), context.directory().backups().setting().cluster()))
                     .thenCompose(_ -> notePurged(shard, order));
         });
     }

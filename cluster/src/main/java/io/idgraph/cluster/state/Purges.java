@@ -12,11 +12,12 @@ import java.util.stream.Stream;
  * so the home's leader works out each next state, and commits it whole.
  *
  * @param waiting oldest first, each dated when the leader saw it
+ * @param shipped those of the waiting of which the archive gets no more values
  * @param done what has left every replica's files
- * @param inArchive earlier values of {@code done} that the archive may still have, each dated when it was reached
+ * @param inArchive earlier values of {@code done} that the archive may still have, each dated after the last object that can have its values
  */
-public record Purges(long version, List<Dated> waiting, Reach done, List<Dated> inArchive, long archivePurgedTo) {
-    public static final Purges NONE = new Purges(0, List.of(), new Reach(0, 0), List.of(), 0);
+public record Purges(long version, List<Dated> waiting, List<Shipped> shipped, Reach done, List<Dated> inArchive, long archivePurgedTo) {
+    public static final Purges NONE = new Purges(0, List.of(), List.of(), new Reach(0, 0), List.of(), 0);
 
     /** Even a purge at once leaves mirrors, retries and the archive this long to get the erasure. */
     private static final long DELAY_MILLIS_MIN = 10_000;
@@ -50,12 +51,25 @@ public record Purges(long version, List<Dated> waiting, Reach done, List<Dated> 
         }
     }
 
+    /** No object that this folder of the archive gets after the date has values of the reach. */
+    public record Shipped(Dated dated, long folder) {
+
+        static Shipped read(ByteReader in) {
+            return new Shipped(Dated.read(in), in.i64());
+        }
+
+        void writeTo(ByteWriter out) {
+            dated.writeTo(out);
+            out.i64(folder);
+        }
+    }
+
     public static Purges read(ByteReader in) {
-        return new Purges(in.varint(), in.list(Dated::read), Reach.read(in), in.list(Dated::read), in.varint());
+        return new Purges(in.varint(), in.list(Dated::read), in.list(Shipped::read), Reach.read(in), in.list(Dated::read), in.varint());
     }
 
     public ByteWriter writeTo(ByteWriter out) {
-        done.writeTo(out.varint(version).list(waiting, Dated::writeTo));
+        done.writeTo(out.varint(version).list(waiting, Dated::writeTo).list(shipped, Shipped::writeTo));
         return out.list(inArchive, Dated::writeTo).varint(archivePurgedTo);
     }
 
@@ -65,7 +79,7 @@ public record Purges(long version, List<Dated> waiting, Reach done, List<Dated> 
         long step = stepMillis(afterHours);
         return reach.last() <= last.reach().last() || nowMillis / step == last.millis() / step
                 ? this
-                : new Purges(version + 1, with(waiting, new Dated(reach, nowMillis)), done, inArchive, archivePurgedTo);
+                : new Purges(version + 1, with(waiting, new Dated(reach, nowMillis)), shipped, done, inArchive, archivePurgedTo);
     }
 
     /**
@@ -73,22 +87,48 @@ public record Purges(long version, List<Dated> waiting, Reach done, List<Dated> 
      * that many tenants share one rewrite of the files.
      */
     public Optional<Reach> due(long nowMillis, int afterHours, long concealedThrough) {
-        long latest = nowMillis - nowMillis % stepMillis(afterHours) - delayMillis(afterHours);
+        return seenBy(nowMillis - nowMillis % stepMillis(afterHours) - delayMillis(afterHours), concealedThrough);
+    }
+
+    /** The furthest that has waited half its hours, unless it is shipped. By then no deposed leader is still uploading it. */
+    public Optional<Reach> halfway(long nowMillis, int afterHours, long concealedThrough, long folder) {
+        return seenBy(nowMillis - delayMillis(afterHours) / 2, concealedThrough)
+                .filter(reach -> afterHours > 0 && shippedAt(reach, folder).isEmpty());
+    }
+
+    public Purges shipped(Reach reach, long nowMillis, long folder) {
+        var added = new Shipped(new Dated(reach, nowMillis), folder);
+        return new Purges(version + 1, waiting, with(shipped, added), done, inArchive, archivePurgedTo);
+    }
+
+    private Optional<Long> shippedAt(Reach reach, long folder) {
+        return shipped.stream()
+                .filter(one -> one.folder() == folder && one.dated().reach().last() >= reach.last())
+                .map(one -> one.dated().millis())
+                .findFirst();
+    }
+
+    private Optional<Reach> seenBy(long latest, long concealedThrough) {
         return waiting.stream()
                 .takeWhile(one -> one.millis() <= latest && one.reach().erasure() <= concealedThrough)
                 .map(Dated::reach)
                 .reduce((_, later) -> later);
     }
 
-    public Purges purged(Reach reach, long nowMillis) {
+    /** A new folder of the archive gets the log anew, so what was shipped to another does not count. */
+    public Purges purged(Reach reach, long nowMillis, long folder) {
         if (reach.last() <= done.last()) {
             return this;
         }
         List<Dated> left = waiting.stream()
                 .filter(one -> one.reach().last() > reach.last())
                 .toList();
+        List<Shipped> shippedLeft = shipped.stream()
+                .filter(one -> one.dated().reach().last() > reach.last())
+                .toList();
+        var dated = new Dated(reach, shippedAt(reach, folder).orElse(nowMillis));
         return new Purges(
-                version + 1, left, reach, with(thinned(inArchive), new Dated(reach, nowMillis)), archivePurgedTo);
+                version + 1, left, shippedLeft, reach, with(thinned(inArchive), dated), archivePurgedTo);
     }
 
     /** For an archive that has nothing with values from before this time. */
@@ -100,6 +140,7 @@ public record Purges(long version, List<Dated> waiting, Reach done, List<Dated> 
                 : new Purges(
                         version + 1,
                         waiting,
+                        shipped,
                         done,
                         List.copyOf(inArchive.subList(gone, inArchive.size())),
                         inArchive.get(gone - 1).reach().erasure());
@@ -115,7 +156,7 @@ public record Purges(long version, List<Dated> waiting, Reach done, List<Dated> 
         return gap < (all.getLast().millis() - all.getFirst().millis()) / (4 * STEPS_PER_DELAY) ? earlier : all;
     }
 
-    private static List<Dated> with(List<Dated> list, Dated added) {
+    private static <T> List<T> with(List<T> list, T added) {
         return Stream.concat(list.stream(), Stream.of(added)).toList();
     }
 
