@@ -1,5 +1,8 @@
 package io.idgraph.cli.testing;
 
+import io.idgraph.testkit.field.ErasureBench;
+import io.idgraph.testkit.field.ChurnBench;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.cli.terminal.Terminal;
@@ -108,7 +111,23 @@ public final class BenchCommand implements Callable<Integer> {
             return field.run(traffic, anyNode, target, terminal);
         }
         refuse(command.mixins().getOrDefault("field", command).optionsMap().keySet(), "is for field traffic");
-        return runBatches();
+        boolean forgets = traffic.kind() == TrafficOptions.Kind.CHURN || traffic.kind() == TrafficOptions.Kind.ERASURES;
+        return forgets && !traffic.isFile() ? runForgetting() : runBatches();
+    }
+
+    private int runForgetting() throws IOException {
+        refuse(BATCH_OPTIONS, "is for --traffic steady or backfill, or --file");
+        boolean churns = traffic.kind() == TrafficOptions.Kind.CHURN;
+        double rate = traffic.rateOr(churns ? 50_000 : 1_000);
+        int seconds = traffic.secondsOr(120);
+        TrafficOptions.require(rate > 0 && seconds > 0, "--rate and --seconds must be above 0");
+        return target.run(terminal, (api, ownPids, directory) -> {
+            Map<String, Object> figures = churns
+                    ? new ChurnBench(api, ownPids.isEmpty() ? null : directory, traffic.population().seed()).run(rate, seconds)
+                    : new ErasureBench(api, traffic.population(), rate).run(seconds);
+            terminal.say(new String(Json.bytes(figures), UTF_8));
+            return Boolean.TRUE.equals(figures.get("correct"));
+        });
     }
 
     private void refuse(Collection<String> options, String reason) {

@@ -18,14 +18,16 @@ final class TrafficOptions {
     enum Kind {
         FIELD,
         STEADY,
-        BACKFILL
+        BACKFILL,
+        CHURN,
+        ERASURES
     }
 
     @Option(
             names = "--traffic",
             paramLabel = "KIND",
             description =
-                    "field (the default): a backfill, then many tenants' events interleaved and single lookups, at a fixed rate. steady: a backfill, then full batches with 90%% repeats. backfill: full batches, all new.")
+                    "field (the default): a backfill, then many tenants' events interleaved and single lookups, at a fixed rate. steady: a backfill, then full batches with 90%% repeats. backfill: full batches, all new. churn: new cookies that soon expire. erasures: to run beside field traffic.")
     private Kind kind = Kind.FIELD;
 
     @Option(names = "--by-person", description = "Backfill each person's events together, which loads faster.")
@@ -124,6 +126,10 @@ final class TrafficOptions {
             description = "First send the file this many times to other tenants, so that the JIT compiler's work is not"
                     + " timed.")
     private int rehearsals;
+
+    Kind kind() {
+        return kind;
+    }
 
     boolean isField() {
         return kind == Kind.FIELD && !isFile();

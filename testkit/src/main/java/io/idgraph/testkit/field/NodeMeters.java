@@ -49,6 +49,10 @@ record NodeMeters(Map<URI, String> pages) {
         tally.add(Count.BUSIEST_NODE_CPU_NANOS, busiest);
     }
 
+    long highest(String metric) {
+        return pages.keySet().stream().mapToLong(node -> value(node, metric)).max().orElse(0);
+    }
+
     private long value(URI node, String metric) {
         return (long) pages.getOrDefault(node, "")
                 .lines()

@@ -54,12 +54,12 @@ public final class Population {
         return tenants.stream().collect(Collectors.toMap(Tenant::name, tenant -> tenant));
     }
 
-    long seed() {
+    public long seed() {
         return seed;
     }
 
     /** A tenant chosen by {@code randomBits}, in proportion to its size. */
-    Tenant pick(long randomBits) {
+    public Tenant pick(long randomBits) {
         return tenants.get(indexOf(Math.floorMod(randomBits, peopleUpTo[peopleUpTo.length - 1]), peopleUpTo));
     }
 
