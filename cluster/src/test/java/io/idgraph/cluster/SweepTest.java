@@ -109,6 +109,24 @@ class SweepTest {
         await("n0", shop, START_MILLIS, info -> info.counts().identifiers() == 2 * PEOPLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void sweepsKeepUpWithFourTimesTheirUsualPace(int partitions) {
+        TenantEntry shop = fixture.tenant("shop", partitions);
+        expireCookiesAfter(1);
+
+        for (int batch = 0; batch < 80; batch++) {
+            long next = cluster.world.millis() + 50;
+            long ts = cluster.world.machine("n0").wallMillis() - DAY + 500;
+            cluster.write("n0", shop, IntStream.range(5_000 * batch, 5_000 * (batch + 1))
+                    .mapToObj(i -> link(ts, "cookie:c" + i)).toArray(Event[]::new));
+            cluster.world.runFor(Math.max(0, next - cluster.world.millis()));
+        }
+
+        // 50,000 are not due. At the usual pace 300,000 would be left.
+        assertThat(describe("n0", shop).counts().identifiers()).isBetween(40_000L, 150_000L);
+    }
+
     @Test
     void theLeadersOwnClockSetsNoHorizon() {
         TenantEntry shop = fixture.tenant("shop", 1);

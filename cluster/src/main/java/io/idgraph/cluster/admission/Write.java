@@ -64,7 +64,7 @@ public final class Write {
         return parts.stream().map(Part::request).toList();
     }
 
-    EventBatch batch() {
+    public EventBatch batch() {
         return batch;
     }
 

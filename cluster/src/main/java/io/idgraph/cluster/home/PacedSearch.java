@@ -1,5 +1,10 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.cluster.admission.Write;
+import java.util.function.Predicate;
+import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.graph.event.EventBatch;
@@ -17,14 +22,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a search through its steps while the tenant's writes go on, and appends the entries that each step gives. */
 final class PacedSearch {
+    /** A hurried search reads on while this many steps' entries are being saved, which can take a tenth of a second. */
+    private static final int STEPS_AHEAD_MAX = 64;
+
     private final TenantReplica tenant;
     private final Sequencer sequencer;
     private final SweepPace pace;
     private final Function<ReadPlanner, ScatterGather<EventBatch>> step;
     private final BooleanSupplier isDone;
+    private final Predicate<HomeReplica> isBehind;
     private final Consumer<HomeReplica> atEnd;
-    private @Nullable EventBatch unsaved;
-    private CompletableFuture<?> queued = CompletableFuture.completedFuture(null);
+    private final Deque<Write> unsaved = new ArrayDeque<>();
+    private @Nullable EventBatch found;
     private boolean hasBegun;
     private boolean inStep;
     private boolean isClosed;
@@ -35,12 +44,14 @@ final class PacedSearch {
             SweepPace pace,
             Function<ReadPlanner, ScatterGather<EventBatch>> step,
             BooleanSupplier isDone,
+            Predicate<HomeReplica> isBehind,
             Consumer<HomeReplica> atEnd) {
         this.tenant = tenant;
         this.sequencer = sequencer;
         this.pace = pace;
         this.step = step;
         this.isDone = isDone;
+        this.isBehind = isBehind;
         this.atEnd = atEnd;
     }
 
@@ -50,13 +61,10 @@ final class PacedSearch {
             return;
         }
         inStep = true;
-        CompletableFuture<Void> turn = hasBegun ? pace.nextTurn() : CompletableFuture.completedFuture(null);
-        hasBegun = true;
         Futures.whenDone(
-                turn.thenCompose(_ -> find()).thenCompose(this::save).thenApply(_ -> requireHome()), (home, thrown) -> {
+                Futures.attempt(this::takeStep).thenApply(_ -> requireHome()), (home, thrown) -> {
                     inStep = false;
                     if (thrown == null && home != null) {
-                        unsaved = null;
                         goOn(home);
                     }
                 });
@@ -65,7 +73,7 @@ final class PacedSearch {
     /** Takes its entries out of the queue. */
     void close() {
         isClosed = true;
-        queued.completeExceptionally(outdated());
+        List.copyOf(unsaved).forEach(write -> write.result().completeExceptionally(outdated()));
     }
 
     static ServiceException outdated() {
@@ -81,25 +89,51 @@ final class PacedSearch {
         }
     }
 
-    private CompletableFuture<EventBatch> find() {
-        return unsaved != null
-                ? CompletableFuture.completedFuture(unsaved)
-                : tenant.homeAtLeast(0).thenCompose(_ -> sequencer.inquire(requireHome(), step));
+    private CompletableFuture<Void> takeStep() {
+        boolean isHurried = isBehind.test(requireHome());
+        CompletableFuture<Void> turn = !hasBegun
+                ? CompletableFuture.completedFuture(null)
+                : isHurried ? pace.nextHurriedTurn() : pace.nextTurn();
+        hasBegun = true;
+        return turn.thenCompose(_ -> find(isHurried)).thenCompose(entries -> {
+            append(entries, isHurried);
+            return awaitAllBut(isHurried && !isDone.getAsBoolean() ? STEPS_AHEAD_MAX : 0);
+        });
     }
 
-    private CompletableFuture<?> save(EventBatch entries) {
-        unsaved = entries;
-        HomeReplica home = requireHome();
-        if (entries.count() == 0) {
-            return CompletableFuture.completedFuture(null);
+    /** Entries that could not be saved come first. */
+    private CompletableFuture<EventBatch> find(boolean isHurried) {
+        if (found == null && !unsaved.isEmpty() && unsaved.getFirst().result().isCompletedExceptionally()) {
+            found = unsaved.removeFirst().batch();
         }
+        if (found != null) {
+            return CompletableFuture.completedFuture(found);
+        }
+        return tenant.homeAtLeast(0)
+                .thenCompose(_ -> isHurried ? sequencer.inquireAtOnce(requireHome(), step) : sequencer.inquire(requireHome(), step));
+    }
+
+    private void append(EventBatch entries, boolean isHurried) {
+        found = entries;
+        HomeReplica home = requireHome();
         int named = 0;
         for (EventCursor entry = entries.cursor(); entry.next(); ) {
             named += entry.identifierCount();
         }
-        pace.charge(named);
-        queued = sequencer.append(home, entries).result();
-        return queued;
+        if (entries.count() > 0) {
+            pace.charge(named, isHurried);
+            unsaved.add(sequencer.append(home, entries));
+        }
+        found = null;
+    }
+
+    private CompletableFuture<Void> awaitAllBut(int writes) {
+        return unsaved.size() <= writes
+                ? CompletableFuture.completedFuture(null)
+                : unsaved.getFirst().result().thenCompose(_ -> {
+                    unsaved.removeFirst();
+                    return awaitAllBut(writes);
+                });
     }
 
     private HomeReplica requireHome() {

@@ -1,5 +1,7 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.cluster.state.View;
+import java.util.Objects;
 import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.EpochSender;
@@ -182,7 +184,16 @@ public final class Sequencer {
     }
 
     public <R> CompletableFuture<R> inquire(HomeReplica home, Function<ReadPlanner, ScatterGather<R>> opener) {
-        var point = ReadPoint.awaiting(home.publish(home.view()));
+        return inquire(home, home.view(), opener);
+    }
+
+    /** The same without waiting for the epochs that are on their way to the slices. */
+    <R> CompletableFuture<R> inquireAtOnce(HomeReplica home, Function<ReadPlanner, ScatterGather<R>> opener) {
+        return inquire(home, Objects.requireNonNullElse(home.recent().viewAfter(deliveredEpoch()), home.view()), opener);
+    }
+
+    private <R> CompletableFuture<R> inquire(HomeReplica home, View view, Function<ReadPlanner, ScatterGather<R>> opener) {
+        var point = ReadPoint.awaiting(home.publish(view));
         var asker = home.isWhole()
                 ? SliceQuestions.inPlace(tenant, home)
                 : context.questions()

@@ -11,8 +11,12 @@ public final class SweepPace {
 
     private static final int REMOVALS_PER_MILLI = 25;
 
+    private static final long MILLIS_PER_HURRIED_STEP = 1;
+
     private final Loop loop;
     private long freeAt = Long.MIN_VALUE;
+    private long hurriedFreeAt = Long.MIN_VALUE;
+    private long hurriedSteps;
     private long finished;
     private long named;
 
@@ -27,9 +31,20 @@ public final class SweepPace {
         return Futures.sleep(loop, startsAt - now);
     }
 
-    void charge(int removals) {
+    /** For a sweep that lags behind its tenant's growth. That growth bounds its work, so the others lose no turn by it. */
+    CompletableFuture<Void> nextHurriedTurn() {
+        long now = loop.millis();
+        long startsAt = Math.max(hurriedFreeAt, now);
+        hurriedFreeAt = startsAt + MILLIS_PER_HURRIED_STEP;
+        hurriedSteps++;
+        return Futures.sleep(loop, startsAt - now);
+    }
+
+    void charge(int removals, boolean isHurried) {
         named += removals;
-        freeAt = Math.max(freeAt, loop.millis()) + removals / REMOVALS_PER_MILLI;
+        if (!isHurried) {
+            freeAt = Math.max(freeAt, loop.millis()) + removals / REMOVALS_PER_MILLI;
+        }
     }
 
     void noteFinished() {
@@ -38,6 +53,10 @@ public final class SweepPace {
 
     public long sweepsFinished() {
         return finished;
+    }
+
+    public long hurriedSteps() {
+        return hurriedSteps;
     }
 
     public long identifiersNamed() {

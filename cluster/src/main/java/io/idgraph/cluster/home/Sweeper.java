@@ -1,5 +1,6 @@
 package io.idgraph.cluster.home;
 
+import java.util.function.Predicate;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
@@ -21,7 +22,7 @@ final class Sweeper {
     /** A sweep can miss an identifier whose profile moves, so a day has several. */
     private static final long INTERVAL_MILLIS = TimeUnit.HOURS.toMillis(6);
 
-    /** Growth by this part of the tenant brings the next sweep forward, so that memory follows what is live. */
+    /** New identifiers that come to this part of the tenant bring the next sweep forward, so that memory follows what is live. */
     private static final int GROWTH_DIVISOR = 4;
 
     private static final int GROWTH_MIN = 10_000;
@@ -36,7 +37,7 @@ final class Sweeper {
     private @Nullable PacedSearch sweep;
     private CompletableFuture<?> barring = CompletableFuture.completedFuture(null);
     private long nextAtMillis;
-    private long nextAtIdentifiers;
+    private long nextAtCreated;
 
     Sweeper(LeaderContext context, TenantReplica tenant, Sequencer sequencer, SweepPace pace) {
         this.context = context;
@@ -51,7 +52,7 @@ final class Sweeper {
         concealer.look(home);
         followPolicy();
         if (sweep == null && isDue(home)) {
-            begin(home.rules().policy());
+            begin(home);
         }
         if (sweep != null) {
             sweep.resume();
@@ -106,10 +107,11 @@ final class Sweeper {
     private boolean isDue(HomeReplica home) {
         return !daysByType.isEmpty()
                 && (context.loop().millis() >= nextAtMillis
-                        || home.rules().counts().identifiers() >= nextAtIdentifiers);
+                        || everCreated(home) >= nextAtCreated);
     }
 
-    private void begin(Policy policy) {
+    private void begin(HomeReplica home) {
+        Policy policy = home.rules().policy();
         long present;
         try {
             present = context.directory().nowMillis();
@@ -118,13 +120,18 @@ final class Sweeper {
         }
         long firstKey = context.loop().random().nextLong(Keys.END);
         var search = new SweepSearch(policy, SweepSearch.horizonsAt(policy, present), firstKey);
-        sweep = new PacedSearch(tenant, sequencer, pace, search::nextStep, search::isDone, this::end);
+        // It is to be over before the tenant has taken in enough for the next.
+        long createdBefore = everCreated(home);
+        long growth = Math.max(GROWTH_MIN, home.rules().counts().identifiers() / GROWTH_DIVISOR);
+        Predicate<HomeReplica> isBehind = now -> everCreated(now) - createdBefore > search.progress() * growth;
+        sweep = new PacedSearch(tenant, sequencer, pace, search::nextStep, search::isDone, isBehind, _ -> sweep = null);
+        nextAtCreated = createdBefore + growth;
         nextAtMillis = context.loop().millis() + INTERVAL_MILLIS;
     }
 
-    private void end(HomeReplica home) {
-        long left = home.rules().counts().identifiers();
-        nextAtIdentifiers = left + Math.max(GROWTH_MIN, left / GROWTH_DIVISOR);
-        sweep = null;
+
+
+    private static long everCreated(HomeReplica home) {
+        return home.rules().counts().identifiers() + home.rules().counters().removedIdentifiers;
     }
 }

@@ -19,7 +19,8 @@ import java.util.List;
 public final class DueMembers {
     private static final int PROFILES_PER_PAGE = 2048;
     private static final int PROFILES_PER_STEP = 256;
-    private static final int NAMED_PER_PAGE = 2048;
+    private static final int NAMED_PER_PAGE = 512;
+    private static final int NAMED_PER_PROFILE = 2048;
 
     /**
      * Where a walk goes on. A profile that is too large for one page is taken youngest first, so that the hub which
@@ -132,7 +133,7 @@ public final class DueMembers {
             // A piece that splits off may land behind the walk, so a profile is not cut short for want of room alone.
             int named = 0;
             int taken = 0;
-            while (taken < due.size() && named < NAMED_PER_PAGE) {
+            while (taken < due.size() && named < NAMED_PER_PROFILE) {
                 named += 1 + profile.holds().of(due.getInt(taken++)).listed().size();
             }
             room -= named;

@@ -45,6 +45,11 @@ final class ProfileWalk {
         return hasGoneRound && place.key() >= firstKey;
     }
 
+    /** The part of the slices' keys that is done. */
+    double progress() {
+        return amongGiants ? 0 : (double) (place.key() - firstKey) / Keys.END + (hasGoneRound ? 1 : 0);
+    }
+
     /** Moves on only when the result is taken. */
     <R> ScatterGather<R> nextPage(ReadPlanner reads, Function<List<List<HeldPartners>>, R> taker) {
         Rounds rounds = reads.rounds();

@@ -67,6 +67,11 @@ public final class SweepSearch {
         return horizons.isEmpty() || (profiles.isOver() && pairKey == Keys.END);
     }
 
+    /** From 0 to 1. The pair table is taken to be a small part of the whole. */
+    public double progress() {
+        return profiles.isOver() ? 0.9 + 0.1 * pairKey / Keys.END : 0.9 * profiles.progress();
+    }
+
     /** The result is the events to append, which may be none. A step that gives no result can be taken again. */
     public ScatterGather<EventBatch> nextStep(ReadPlanner reads) {
         if (!hasRaisedHorizons) {

@@ -339,6 +339,7 @@ public final class SimulatedNode {
             observer.count("epochs drafted before a delivery", counts.early());
             observer.count("repeats settled by slices", counts.settledRepeats());
         });
+        peek(Node::sweeps).ifPresent(pace -> observer.count("hurried steps of sweeps", pace.hurriedSteps()));
     }
 
     void dropCalls() {

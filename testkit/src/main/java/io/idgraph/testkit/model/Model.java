@@ -272,7 +272,7 @@ public final class Model {
         return Outcome.of(Status.APPLIED);
     }
 
-    /** The stored identifiers that an {@code expire} entry names, and that were last seen before it. */
+    /** The stored identifiers that an expiry names, and that were last seen before it. */
     public Set<String> dueUnder(Event expiry) {
         return due(expiry).map(member -> member.name).collect(Collectors.toSet());
     }
