@@ -265,7 +265,7 @@ public final class EpochRun implements AutoCloseable {
             if (plan.settled.get(eventsBefore + event.index())) {
                 long key = home.keys().profile(repeats.next());
                 // No epoch with links changes the floor of a member.
-                repeats.writeMutation(key, event.ts(), home.leftOutOf(event, horizons), streamOf(key));
+                repeats.writeMutation(key, event.ts(), home.leftOutOfRepeat(event, horizons), streamOf(key));
             } else if (event.op() == Op.EXPIRE) {
                 horizons = horizons.raised(Objects.requireNonNull(event.id()), event.ts());
             }

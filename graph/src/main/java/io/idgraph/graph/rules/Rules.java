@@ -59,7 +59,7 @@ public final class Rules {
     private @Nullable Decision decision;
     private @Nullable Rulebook rulebook;
 
-    /** What {@link Home#leftOutOf} says of the current event. */
+    /** What is left out of the current event. Until it is applied in full, it is taken for a repeat. */
     private int leftOut;
 
     private Rules(Home home, Slice slice) {
@@ -129,7 +129,7 @@ public final class Rules {
                 next != null;
                 next = lookAhead.nextEvent(workBudget - work.units())) {
             home.counters().position++;
-            leftOut = home.leftOutOf(next.event);
+            leftOut = home.leftOutOfRepeat(next.event);
             if (next.settled && leftOut != 0) {
                 // The rest of a repeat is a repeat.
                 if (Admission.admit(home, next.event, leftOut, outcomes)) {
@@ -244,7 +244,7 @@ public final class Rules {
         if (opHash != null && !event.is(Flags.IF_ONE_PERSON)) {
             slice.addOp(opHash);
         }
-        leftOut = home.mayRemove() ? Admission.screen(home, event, leftOut) : 0;
+        leftOut = home.mayRemove() ? Admission.screen(home, event, home.leftOutOf(event)) : 0;
         if (leftOut != 0 && !Admission.admit(home, event, leftOut, outcomes)) {
             return;
         }

@@ -30,6 +30,7 @@ public final class Erasures {
     private final Counters counters;
     private final Blocklist blocklist;
     private long highestFloor = Marks.NONE;
+    private long highestReturnedFloor = Marks.NONE;
     private long suppressed;
     private long first;
     private long latest;
@@ -174,6 +175,7 @@ public final class Erasures {
         Floor floor = floorOf(packed, offset);
         if (floor != null) {
             put(floor.after(counters.position, Marks.NONE, Floor.State.RETURNED));
+            highestReturnedFloor = Math.max(highestReturnedFloor, floor.ts());
             listBlock(Identifier.at(packed, offset));
         }
     }
@@ -211,13 +213,18 @@ public final class Erasures {
         return leftOut;
     }
 
+    /** The same if all its identifiers are members. Only one that has returned can then have a floor. */
+    int leftOutOfRepeat(EventCursor event) {
+        return event.ts() > highestReturnedFloor ? 0 : leftOutOf(event);
+    }
+
     long bytes() {
         return 2L * Long.BYTES * recentKeys.elements().length;
     }
 
     void writeTo(ByteWriter out) {
         out.zigzag(highestFloor).varint(suppressed).varint(first).varint(latest);
-        out.varint(lastMention).varint(concealedThrough);
+        out.varint(lastMention).varint(concealedThrough).zigzag(highestReturnedFloor);
     }
 
     void restore(ByteReader in) {
@@ -227,6 +234,7 @@ public final class Erasures {
         latest = in.varint();
         lastMention = in.varint();
         concealedThrough = in.varint();
+        highestReturnedFloor = in.zigzag();
         recentAfter = counters.barsChangedAt;
     }
 

@@ -169,12 +169,21 @@ public final class Home implements AutoCloseable {
 
     /** A bit for each identifier that a horizon or a floor leaves out of the event, by its place in the event. */
     public int leftOutOf(EventCursor event) {
-        return event.ts() > counters.highestBar || !event.op().sees() ? 0 : leftOutOf(event, horizons);
+        return mayBar(event) ? horizons.leftOutOf(event) | erasures.leftOutOf(event) : 0;
+    }
+
+    /** The same if all its identifiers are members, which seldom takes a look at the floors. */
+    public int leftOutOfRepeat(EventCursor event) {
+        return mayBar(event) ? leftOutOfRepeat(event, horizons) : 0;
     }
 
     /** The same for a link or release, under the horizons of an earlier moment. */
-    public int leftOutOf(EventCursor event, Horizons then) {
-        return then.leftOutOf(event) | erasures.leftOutOf(event);
+    public int leftOutOfRepeat(EventCursor event, Horizons then) {
+        return then.leftOutOf(event) | erasures.leftOutOfRepeat(event);
+    }
+
+    private boolean mayBar(EventCursor event) {
+        return event.ts() <= counters.highestBar && event.op().sees();
     }
 
     /** Whether identifiers may have been removed. */
