@@ -43,7 +43,24 @@ Each row is one run. The first is of an earlier build, with Serial where the oth
 In the last two the driver fell behind. No request failed, and the replicas compared equal, but the aims of 250 and 10 ms were missed. Of 910,000 cookies at most 204,000 identifiers were held, and that was still rising slowly.
 
 Without erasures, a quarter of a percent of the profile's samples were in code for floors, horizons and sweeps. That leaves out the raising of seen times.
-With floors, a link whose time is not above the tenant's highest floor looks up each identifier in their table, and misses the cache. That took 2.6 µs an event, and goes on after the erasures. Prefetching those slots is the next step.
+With floors, a link whose time is not above the tenant's highest floor looks up each identifier in their table, and misses the cache. That took 2.6 µs an event, and goes on after the erasures. Prefetching those slots seemed the next step.
+
+### Repeats skip the floors
+
+A repeat names only members, and a member has a floor only if it has returned. So the home keeps the highest floor of a returned identifier, and a repeat above that looks nothing up. That beats prefetching, which would still hash
+each identifier. An old repeat in a tenant where people have lately returned pays as before. The planted bug `repeat-ignores-floors` shows that the seeds reach this.
+
+The lookups fell from 2.6 to 0.12 µs an event, by one profile of each build. These rows are rounds of one run of `bench --traffic erasures` beside field traffic, on three nodes of two cores, under the profiler.
+
+| Field events a second | Erasures a second | Protocol thread, µs an event | p99 to acknowledge and to look up, ms |
+|---|---|---|---|
+| 200,000 | 0 | 8.4 | 233, 18 |
+| 100,000 | 1,000 | 13.7 | 111, 8 |
+| 200,000 | 1,000 | 11.9 | 2,930, 3,425 |
+
+In the last the two drivers, which shared two cores, fell 3.4 seconds behind and sent 170,000. The busiest loop was at 69%, so that row does not show what the nodes can do. In the others the driver's p99 was 2 and 4 ms late.
+All 72,000 erasures removed their five identifiers, with a p99 of 559 ms over the later rounds. An erasure takes about 70 µs of all nodes' CPU in the rules and the planner. Messages nearly doubled, probably since erasures get epochs of their own.
+In the first row 0.05 of 17.4 µs were in code for floors, horizons, sweeps, purges and seen times.
 
 ## Tests that changed
 

@@ -37,3 +37,4 @@ The check belongs in the rules, since the profile can change between the command
 It also ignores unknown fields, so `"scopes": "identifier"` erases the whole profile, and `"supress": true` suppresses nothing.
 
 Both are settled [in the erasure's decisions](erasure.md#decisions): the rules have the check, for erasures that ask for it, and unknown fields are refused.
+The number of identifiers kept rising because of the sweeps' [fixed pace](sweeps.md#keeping-up).

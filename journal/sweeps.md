@@ -66,3 +66,23 @@ So it is bounded by the log's own limit, which this run was too short to show as
 In a second run of 80 seconds, one node was killed and started again. The counts stayed in the same range, the replicas compared equal, and a copy was restored from the archive.
 
 The naive model agreed with the rules' executable statement on 150,000 entries of random logs, 13,000 of them expiries. The simulator's first run with expiry found a removal that split a profile into the wrong pieces.
+
+## Keeping up
+
+The fixed pace was far below what a node takes in. Raising it would have let every first sweep of a large tenant crowd its neighbours. And one page at a time, each waiting for its commit, bounds a spread tenant whatever the pace.
+
+So a sweep is paced as a concurrent garbage collector is. It is to end by the time that the tenant has taken in another quarter of its size. While it is behind that, its steps come a millisecond apart, read from the epoch that
+the slices already have, and do not wait for the last 64 steps' entries. Entries without links go first in the queue, so a sender cannot outrun them. The next sweep now counts new identifiers from the last one's start,
+and not net growth from its end. A page names 512 identifiers in place of 2,048, to hold the loop less. These parts were not measured one by one.
+
+`bench --traffic churn` ran three nodes and the driver on eight cores of a busy machine, once for each row.
+
+| Pace | Cookies a second | A node's limit, MiB | Its tables by fifths of the run, MiB | p99 to acknowledge and to look up, ms |
+|---|---|---|---|---|
+| Fixed | 100,000 for 50 s | 512 | 48, 134, 216, 307, 384 | 267, 26 |
+| By growth | 100,000 for 125 s | 102 | 53, 72, 83, 85, 87 | 13,715, 99 |
+
+In the second the sweeps kept up with 11.3 million cookies, but the level of twice the live cookies lay near the nodes' limit. 756 attempts failed, most likely for want of room, and the driver fell 14 seconds behind.
+Both rows had a profiler attached for 10 seconds.
+
+A tenant that is refused for want of room takes in nothing, so nothing brings its next sweep forward. It can then wait six hours for room that is due. That is by reading, and is not mended.
