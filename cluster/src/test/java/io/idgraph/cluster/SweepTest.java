@@ -118,8 +118,12 @@ class SweepTest {
         for (int batch = 0; batch < 80; batch++) {
             long next = cluster.world.millis() + 50;
             long ts = cluster.world.machine("n0").wallMillis() - DAY + 500;
-            cluster.write("n0", shop, IntStream.range(5_000 * batch, 5_000 * (batch + 1))
-                    .mapToObj(i -> link(ts, "cookie:c" + i)).toArray(Event[]::new));
+            cluster.write(
+                    "n0",
+                    shop,
+                    IntStream.range(5_000 * batch, 5_000 * (batch + 1))
+                            .mapToObj(i -> link(ts, "cookie:c" + i))
+                            .toArray(Event[]::new));
             cluster.world.runFor(Math.max(0, next - cluster.world.millis()));
         }
 

@@ -76,7 +76,10 @@ final class NodeGauges {
                 "idgraph.sweeps.identifiers",
                 "Identifiers that those sweeps' entries have named",
                 node.sweeps()::identifiersNamed);
-        metrics.counter("idgraph.sweeps.hurried.steps", "Their steps that came early, to keep up with new identifiers", node.sweeps()::hurriedSteps);
+        metrics.counter(
+                "idgraph.sweeps.hurried.steps",
+                "Their steps that came early, to keep up with new identifiers",
+                node.sweeps()::hurriedSteps);
 
         metrics.counter(
                 "idgraph.repeats.hinted", "Repeated links that found their profile by a hint", node::hintedRepeats);

@@ -88,12 +88,14 @@ final class Purging {
         });
         if (hasArchive) {
             operator.insist(
-                    "backup set",
-                    node -> node.backups().set(Cluster.ARCHIVE, OptionalLong.of(KEEP_MILLIS), TimeLimit.NONE))
+                            "backup set",
+                            node -> node.backups().set(Cluster.ARCHIVE, OptionalLong.of(KEEP_MILLIS), TimeLimit.NONE))
                     .ifPresent(setting -> deleteFoldersBut(setting.cluster()));
             if (hasUnfinishedSnapshot()) {
                 observer.count("a purge that waited a day for an unfinished snapshot", 1);
-                machines().forEach(machine -> machine.jumpWallClock(Duration.ofHours(25).toMillis()));
+                machines()
+                        .forEach(machine ->
+                                machine.jumpWallClock(Duration.ofHours(25).toMillis()));
                 // The folders are listed again only once an hour, or by a new leader.
                 cluster.members().forEach(SimulatedNode::losePower);
                 cluster.members().forEach(cluster::restart);
@@ -146,7 +148,8 @@ final class Purging {
     }
 
     private static FileSearch searchFor(List<String> identifiers) {
-        return new FileSearch(identifiers, identifier -> Identifier.of(identifier).packed());
+        return new FileSearch(
+                identifiers, identifier -> Identifier.of(identifier).packed());
     }
 
     private TenantInfo describe() {
@@ -208,7 +211,9 @@ final class Purging {
     }
 
     private void watchClocks() {
-        cluster.nodes().forEach(node -> latestWallMillis = Math.max(latestWallMillis, node.machine().wallMillis()));
+        cluster.nodes()
+                .forEach(node -> latestWallMillis =
+                        Math.max(latestWallMillis, node.machine().wallMillis()));
         world.schedule(POLL_MILLIS, this::watchClocks);
     }
 

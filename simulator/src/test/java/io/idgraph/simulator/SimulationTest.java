@@ -46,10 +46,10 @@ class SimulationTest {
                         "in a log: CONCEAL",
                         "windows borrowed from another loop",
                         "looks at a move between two loops of a node",
-"hurried steps of sweeps",
-"values found before their purge",
-"searches of the disks after a purge",
-"searches of the archive after a purge",
+                        "hurried steps of sweeps",
+                        "values found before their purge",
+                        "searches of the disks after a purge",
+                        "searches of the archive after a purge",
                         "copies restored")
                 .containsAll(Stream.of("BLOCK", "PART", "RETRY")
                         .map(op -> "in a log: automatic " + op)

@@ -3,9 +3,11 @@ package io.idgraph.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
+@Tag("long")
 @ExtendWith(SharedCluster.class)
 class ForgettingBenchTest {
     @Test
@@ -23,6 +25,8 @@ class ForgettingBenchTest {
     }
 
     private static String bench(String traffic) {
-        return Run.onSharedCluster(("bench --seconds 2 --traffic " + traffic).split(" ", -1)).succeeded().out();
+        return Run.onSharedCluster(("bench --seconds 2 --traffic " + traffic).split(" ", -1))
+                .succeeded()
+                .out();
     }
 }

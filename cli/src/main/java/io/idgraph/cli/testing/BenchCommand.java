@@ -1,18 +1,18 @@
 package io.idgraph.cli.testing;
 
-import io.idgraph.testkit.field.ErasureBench;
-import io.idgraph.testkit.field.ChurnBench;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.testkit.bench.Bench;
 import io.idgraph.testkit.bench.Plan;
+import io.idgraph.testkit.field.ChurnBench;
+import io.idgraph.testkit.field.ErasureBench;
 import io.idgraph.testkit.http.Json;
 import io.idgraph.testkit.load.Driver;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -123,7 +123,11 @@ public final class BenchCommand implements Callable<Integer> {
         TrafficOptions.require(rate > 0 && seconds > 0, "--rate and --seconds must be above 0");
         return target.run(terminal, (api, ownPids, directory) -> {
             Map<String, Object> figures = churns
-                    ? new ChurnBench(api, ownPids.isEmpty() ? null : directory, traffic.population().seed()).run(rate, seconds)
+                    ? new ChurnBench(
+                                    api,
+                                    ownPids.isEmpty() ? null : directory,
+                                    traffic.population().seed())
+                            .run(rate, seconds)
                     : new ErasureBench(api, traffic.population(), rate).run(seconds);
             terminal.say(new String(Json.bytes(figures), UTF_8));
             return Boolean.TRUE.equals(figures.get("correct"));

@@ -45,7 +45,7 @@ final class Concealer {
                     reads -> search.nextStep(
                             reads, tenant.ownership().require().rules().erasures()),
                     search::isDone,
-_ -> false,
+                    _ -> false,
                     at -> end(at, search));
         }
         if (pass != null) {

@@ -1,10 +1,6 @@
 package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.admission.Write;
-import java.util.function.Predicate;
-import java.util.List;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.graph.event.EventBatch;
@@ -14,10 +10,14 @@ import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a search through its steps while the tenant's writes go on, and appends the entries that each step gives. */
@@ -61,13 +61,12 @@ final class PacedSearch {
             return;
         }
         inStep = true;
-        Futures.whenDone(
-                Futures.attempt(this::takeStep).thenApply(_ -> requireHome()), (home, thrown) -> {
-                    inStep = false;
-                    if (thrown == null && home != null) {
-                        goOn(home);
-                    }
-                });
+        Futures.whenDone(Futures.attempt(this::takeStep).thenApply(_ -> requireHome()), (home, thrown) -> {
+            inStep = false;
+            if (thrown == null && home != null) {
+                goOn(home);
+            }
+        });
     }
 
     /** Takes its entries out of the queue. */
@@ -110,7 +109,9 @@ final class PacedSearch {
             return CompletableFuture.completedFuture(found);
         }
         return tenant.homeAtLeast(0)
-                .thenCompose(_ -> isHurried ? sequencer.inquireAtOnce(requireHome(), step) : sequencer.inquire(requireHome(), step));
+                .thenCompose(_ -> isHurried
+                        ? sequencer.inquireAtOnce(requireHome(), step)
+                        : sequencer.inquire(requireHome(), step));
     }
 
     private void append(EventBatch entries, boolean isHurried) {

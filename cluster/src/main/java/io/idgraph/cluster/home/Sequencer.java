@@ -1,7 +1,5 @@
 package io.idgraph.cluster.home;
 
-import io.idgraph.cluster.state.View;
-import java.util.Objects;
 import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.EpochSender;
@@ -17,6 +15,7 @@ import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.View;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.policy.Edition;
@@ -29,6 +28,7 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -189,10 +189,12 @@ public final class Sequencer {
 
     /** The same without waiting for the epochs that are on their way to the slices. */
     <R> CompletableFuture<R> inquireAtOnce(HomeReplica home, Function<ReadPlanner, ScatterGather<R>> opener) {
-        return inquire(home, Objects.requireNonNullElse(home.recent().viewAfter(deliveredEpoch()), home.view()), opener);
+        return inquire(
+                home, Objects.requireNonNullElse(home.recent().viewAfter(deliveredEpoch()), home.view()), opener);
     }
 
-    private <R> CompletableFuture<R> inquire(HomeReplica home, View view, Function<ReadPlanner, ScatterGather<R>> opener) {
+    private <R> CompletableFuture<R> inquire(
+            HomeReplica home, View view, Function<ReadPlanner, ScatterGather<R>> opener) {
         var point = ReadPoint.awaiting(home.publish(view));
         var asker = home.isWhole()
                 ? SliceQuestions.inPlace(tenant, home)

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.home;
 
-import java.util.function.Predicate;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,9 +105,7 @@ final class Sweeper {
     }
 
     private boolean isDue(HomeReplica home) {
-        return !daysByType.isEmpty()
-                && (context.loop().millis() >= nextAtMillis
-                        || everCreated(home) >= nextAtCreated);
+        return !daysByType.isEmpty() && (context.loop().millis() >= nextAtMillis || everCreated(home) >= nextAtCreated);
     }
 
     private void begin(HomeReplica home) {
@@ -128,8 +126,6 @@ final class Sweeper {
         nextAtCreated = createdBefore + growth;
         nextAtMillis = context.loop().millis() + INTERVAL_MILLIS;
     }
-
-
 
     private static long everCreated(HomeReplica home) {
         return home.rules().counts().identifiers() + home.rules().counters().removedIdentifiers;

@@ -1,11 +1,8 @@
 package io.idgraph.cluster.logarchive;
 
 import io.idgraph.cluster.epoch.LeaderContext;
-import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.rpc.Futures;
-import io.idgraph.rpc.Method;
-import io.idgraph.wire.ByteWriter;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -39,8 +36,7 @@ final class Arrivals {
             return arrival.isArchived ? Verdict.UNBROKEN : Verdict.BROKEN;
         }
         hasMadeWait = true;
-        Futures.onSuccess(
-                LogArchiver.hasShipped(context, tenant, former, cluster), has -> arrival.isArchived |= has);
+        Futures.onSuccess(LogArchiver.hasShipped(context, tenant, former, cluster), has -> arrival.isArchived |= has);
         return Verdict.WAIT;
     }
 

@@ -1,12 +1,12 @@
 package io.idgraph.cluster.logarchive;
 
-import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
@@ -59,7 +59,8 @@ public final class LogArchiver {
     }
 
     /** Asks a former home whether this folder of the archive has its part of the tenant's log, and hurries it. */
-    public static CompletableFuture<Boolean> hasShipped(LeaderContext context, int tenant, FormerHome former, long cluster) {
+    public static CompletableFuture<Boolean> hasShipped(
+            LeaderContext context, int tenant, FormerHome former, long cluster) {
         ByteWriter request = new Address(former.shard(), tenant).request().i64(cluster);
         return context.groups()
                 .toLeader(former.shard(), Method.HURRY_ARCHIVE, request, context.deadline())

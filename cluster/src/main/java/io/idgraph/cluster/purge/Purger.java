@@ -1,14 +1,14 @@
 package io.idgraph.cluster.purge;
 
-import io.idgraph.cluster.logarchive.LogArchiver;
-import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.home.Sequencers;
+import io.idgraph.cluster.logarchive.LogArchiver;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Purges;
 import io.idgraph.control.api.TenantEntry;
@@ -207,7 +207,10 @@ public final class Purger {
         ArchiveMarks marks = shard.histories().archived();
         long folder = marks.cluster();
         Purges.Reach reach = purges.halfway(
-                        now, home.rules().policy().purgeAfterHours(), home.rules().erasures().concealedThrough(), folder)
+                        now,
+                        home.rules().policy().purgeAfterHours(),
+                        home.rules().erasures().concealedThrough(),
+                        folder)
                 .filter(_ -> folder != ArchiveMarks.NO_ARCHIVE && keptCopyOf(id).isEmpty())
                 .orElse(null);
         if (reach == null) {
@@ -221,10 +224,14 @@ public final class Purger {
                 answers.add(LogArchiver.hasShipped(context, id, former, folder));
             }
         }
-        answers.add(CompletableFuture.completedFuture(Math.max(asked, marks.spanOf(id).through()) >= reach.last()));
+        answers.add(CompletableFuture.completedFuture(
+                Math.max(asked, marks.spanOf(id).through()) >= reach.last()));
         return Futures.all(answers)
                 .thenCompose(_ -> answers.stream().allMatch(CompletableFuture::join)
-                        ? note(shard, tenant, purges.shipped(reach, context.directory().nowMillis(), folder))
+                        ? note(
+                                shard,
+                                tenant,
+                                purges.shipped(reach, context.directory().nowMillis(), folder))
                         : CompletableFuture.completedFuture(null));
     }
 
@@ -283,7 +290,13 @@ public final class Purger {
                             shard,
                             tenant,
                             home.purges()
-                                    .purged(order.reach(), context.directory().nowMillis(), context.directory().backups().setting().cluster()))
+                                    .purged(
+                                            order.reach(),
+                                            context.directory().nowMillis(),
+                                            context.directory()
+                                                    .backups()
+                                                    .setting()
+                                                    .cluster()))
                     .thenCompose(_ -> notePurged(shard, order));
         });
     }

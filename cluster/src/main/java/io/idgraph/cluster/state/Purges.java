@@ -16,7 +16,13 @@ import java.util.stream.Stream;
  * @param done what has left every replica's files
  * @param inArchive earlier values of {@code done} that the archive may still have, each dated after the last object that can have its values
  */
-public record Purges(long version, List<Dated> waiting, List<Shipped> shipped, Reach done, List<Dated> inArchive, long archivePurgedTo) {
+public record Purges(
+        long version,
+        List<Dated> waiting,
+        List<Shipped> shipped,
+        Reach done,
+        List<Dated> inArchive,
+        long archivePurgedTo) {
     public static final Purges NONE = new Purges(0, List.of(), List.of(), new Reach(0, 0), List.of(), 0);
 
     /** Even a purge at once leaves mirrors, retries and the archive this long to get the erasure. */
@@ -65,7 +71,13 @@ public record Purges(long version, List<Dated> waiting, List<Shipped> shipped, R
     }
 
     public static Purges read(ByteReader in) {
-        return new Purges(in.varint(), in.list(Dated::read), in.list(Shipped::read), Reach.read(in), in.list(Dated::read), in.varint());
+        return new Purges(
+                in.varint(),
+                in.list(Dated::read),
+                in.list(Shipped::read),
+                Reach.read(in),
+                in.list(Dated::read),
+                in.varint());
     }
 
     public ByteWriter writeTo(ByteWriter out) {
@@ -79,7 +91,13 @@ public record Purges(long version, List<Dated> waiting, List<Shipped> shipped, R
         long step = stepMillis(afterHours);
         return reach.last() <= last.reach().last() || nowMillis / step == last.millis() / step
                 ? this
-                : new Purges(version + 1, with(waiting, new Dated(reach, nowMillis)), shipped, done, inArchive, archivePurgedTo);
+                : new Purges(
+                        version + 1,
+                        with(waiting, new Dated(reach, nowMillis)),
+                        shipped,
+                        done,
+                        inArchive,
+                        archivePurgedTo);
     }
 
     /**
@@ -127,8 +145,7 @@ public record Purges(long version, List<Dated> waiting, List<Shipped> shipped, R
                 .filter(one -> one.dated().reach().last() > reach.last())
                 .toList();
         var dated = new Dated(reach, shippedAt(reach, folder).orElse(nowMillis));
-        return new Purges(
-                version + 1, left, shippedLeft, reach, with(thinned(inArchive), dated), archivePurgedTo);
+        return new Purges(version + 1, left, shippedLeft, reach, with(thinned(inArchive), dated), archivePurgedTo);
     }
 
     /** For an archive that has nothing with values from before this time. */

@@ -60,9 +60,14 @@ public final class ChurnBench {
     /** The rate climbs through the first fifth of the run. */
     public Map<String, Object> run(double perSecond, int seconds) throws IOException {
         for (String tenant : TENANTS) {
-            int partitions = tenant.equals(TENANTS.getFirst()) ? 1 : Math.max(2, router.nodes().size());
+            int partitions = tenant.equals(TENANTS.getFirst())
+                    ? 1
+                    : Math.max(2, router.nodes().size());
             byte[] policy = Json.bytes(Map.of("expire_after_days", Map.of("cookie", 1), "partitions", partitions));
-            router.learn(tenant, api.require(new Request("PUT", Request.tenant(tenant).target(), policy)).json());
+            router.learn(
+                    tenant,
+                    api.require(new Request("PUT", Request.tenant(tenant).target(), policy))
+                            .json());
         }
         long start = System.nanoTime();
         var workers = new Workers();
@@ -123,7 +128,9 @@ public final class ChurnBench {
         seen.merge(tenant, asOf, Math::max);
         if (!answer.isAnswer()) {
             failed.increment();
-        } else if (!answer.isOk() && asOf >= saved.position && System.currentTimeMillis() < saved.dueAtMillis - LIFE_MILLIS / 2) {
+        } else if (!answer.isOk()
+                && asOf >= saved.position
+                && System.currentTimeMillis() < saved.dueAtMillis - LIFE_MILLIS / 2) {
             wrong.increment();
         }
     }
@@ -132,12 +139,18 @@ public final class ChurnBench {
         router.renew();
         long identifiers = 0;
         for (String tenant : TENANTS) {
-            identifiers += api.require(Request.tenant(tenant)).json().path("identifiers").asLong();
+            identifiers += api.require(Request.tenant(tenant))
+                    .json()
+                    .path("identifiers")
+                    .asLong();
         }
         notePeak("identifiers", part, identifiers);
         notePeak("node_graph_mib", part, meters().highest("idgraph_graph_bytes") >> 20);
         if (directory != null) {
-            notePeak("node_disk_mib", part, (bytesIn(directory.toFile()) >> 20) / router.nodes().size());
+            notePeak(
+                    "node_disk_mib",
+                    part,
+                    (bytesIn(directory.toFile()) >> 20) / router.nodes().size());
         }
     }
 
@@ -153,7 +166,9 @@ public final class ChurnBench {
     /** Unlike a walk of paths, this does not fail on a file that has just been deleted. */
     private static long bytesIn(File file) {
         File[] children = file.listFiles();
-        return children == null ? file.length() : Stream.of(children).mapToLong(ChurnBench::bytesIn).sum();
+        return children == null
+                ? file.length()
+                : Stream.of(children).mapToLong(ChurnBench::bytesIn).sum();
     }
 
     private static String tenantOf(long turn) {

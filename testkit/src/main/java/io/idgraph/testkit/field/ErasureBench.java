@@ -37,7 +37,8 @@ public final class ErasureBench {
         }
 
         private String event(String fields, String others) {
-            return "{\"tenant\":\"" + tenant + "\"," + fields + ",\"identifiers\":[\"login:" + id + "\"" + others + "]}\n";
+            return "{\"tenant\":\"" + tenant + "\"," + fields + ",\"identifiers\":[\"login:" + id + "\"" + others
+                    + "]}\n";
         }
     }
 
@@ -74,7 +75,8 @@ public final class ErasureBench {
     private List<Person> arrive() throws IOException {
         List<Person> people = Stream.generate(UUID::randomUUID)
                 .limit(peoplePerTurn)
-                .map(id -> new Person(population.pick(id.getLeastSignificantBits()).name(), id, System.currentTimeMillis()))
+                .map(id -> new Person(
+                        population.pick(id.getLeastSignificantBits()).name(), id, System.currentTimeMillis()))
                 .toList();
         send(people, Person::links);
         return people;
@@ -89,7 +91,8 @@ public final class ErasureBench {
     }
 
     private Response send(List<Person> people, Function<Person, String> events) throws IOException {
-        var request = Request.eventsOfManyTenants(people.stream().map(events).collect(Collectors.joining()).getBytes(UTF_8));
+        var request = Request.eventsOfManyTenants(
+                people.stream().map(events).collect(Collectors.joining()).getBytes(UTF_8));
         Response answer;
         do {
             answer = api.require(request);

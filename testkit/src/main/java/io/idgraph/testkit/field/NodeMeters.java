@@ -50,7 +50,10 @@ record NodeMeters(Map<URI, String> pages) {
     }
 
     long highest(String metric) {
-        return pages.keySet().stream().mapToLong(node -> value(node, metric)).max().orElse(0);
+        return pages.keySet().stream()
+                .mapToLong(node -> value(node, metric))
+                .max()
+                .orElse(0);
     }
 
     private long value(URI node, String metric) {

@@ -24,7 +24,9 @@ final class Turns {
         var next = new AtomicLong();
         for (int i = 0; i < THREADS; i++) {
             workers.start(() -> {
-                for (long turn = next.getAndIncrement(); turn < turns && !workers.hasFailed(); turn = next.getAndIncrement()) {
+                for (long turn = next.getAndIncrement();
+                        turn < turns && !workers.hasFailed();
+                        turn = next.getAndIncrement()) {
                     long due = start + TimeUnit.SECONDS.toNanos(turn) / perSecond;
                     while (System.nanoTime() < due) {
                         LockSupport.parkNanos(due - System.nanoTime());
