@@ -91,6 +91,18 @@ class DelayedAppendsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"b", "c"})
+    void largeEntriesDoNotWaitForAFollowerThatStopsInGoodOrder(String stopping) {
+        cluster.drive(stopping.equals("b") ? "c" : "b").setSyncMicros(5_000, 5_000);
+        cluster.host(stopping).retire();
+        cluster.world.runFor(500);
+        cluster.write(0, 5, LARGE);
+        cluster.machine(stopping).kill();
+
+        cluster.world.await(cluster.propose("a", 0, LARGE), 75);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "c"})
     void largeEntriesDoNotWaitLongForAPausedFollower(String paused) {
         cluster.write(0, 5, LARGE);
         cluster.machine(paused).pause();

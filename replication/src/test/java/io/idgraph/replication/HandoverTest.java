@@ -2,6 +2,7 @@ package io.idgraph.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +28,21 @@ class HandoverTest {
         cluster.machine(successor).kill();
         cluster.write(1);
         assertThat(cluster.leaders(0)).doesNotContain("a");
+    }
+
+    @Test
+    void aRetiringNodeSharesItsGroupsAmongItsPeers() {
+        List<Integer> groups = List.of(0, cluster.addGroup(), cluster.addGroup(), cluster.addGroup());
+        groups.forEach(id -> cluster.write(id, 1, 0));
+        cluster.world.runFor(2000);
+        groups.forEach(id -> cluster.group(cluster.awaitLeader(id), id).transferLeadership("a"));
+        cluster.world.runFor(2000);
+        assertThat(groups).map(cluster::awaitLeader).containsOnly("a");
+
+        cluster.host("a").retire();
+        cluster.world.runFor(30);
+
+        assertThat(groups).flatMap(cluster::leaders).containsExactlyInAnyOrder("b", "b", "c", "c");
     }
 
     @Test

@@ -6,17 +6,17 @@ import io.idgraph.wire.ByteWriter;
 /**
  * How well a node could do a leader's work just now.
  *
- * @param isAvailable it is neither loading its state nor about to stop
+ * @param isRetiring it is about to stop
  * @param syncMillis how long its log has lately taken to sync
  */
-public record Fitness(boolean canWrite, boolean isAvailable, long syncMillis) {
-    public static final Fitness UNKNOWN = new Fitness(true, false, 0);
+public record Fitness(boolean canWrite, boolean isLoading, boolean isRetiring, long syncMillis) {
+    public static final Fitness UNKNOWN = new Fitness(true, true, false, 0);
 
     private static final int SLOW_FACTOR = 3;
     private static final int NOISE_MILLIS = 5;
 
     public boolean mayLead() {
-        return canWrite && isAvailable;
+        return canWrite && !isLoading && !isRetiring;
     }
 
     public boolean isMuchSlowerThan(Fitness other) {
@@ -24,10 +24,10 @@ public record Fitness(boolean canWrite, boolean isAvailable, long syncMillis) {
     }
 
     public ByteWriter write(ByteWriter out) {
-        return out.bool(canWrite).bool(isAvailable).varint(syncMillis);
+        return out.bool(canWrite).bool(isLoading).bool(isRetiring).varint(syncMillis);
     }
 
     public static Fitness read(ByteReader in) {
-        return new Fitness(in.bool(), in.bool(), in.smallVarint());
+        return new Fitness(in.bool(), in.bool(), in.bool(), in.smallVarint());
     }
 }

@@ -1,7 +1,11 @@
 package io.idgraph.replication.node;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /** Whether this node should be given groups to lead. */
 public final class Availability {
+    private final Map<String, Integer> bequests = new HashMap<>();
     private boolean isLoading = true;
     private boolean isRetiring;
 
@@ -19,5 +23,16 @@ public final class Availability {
 
     public void retire() {
         isRetiring = true;
+    }
+
+    /** How many groups it has offered to this peer since it began to retire. */
+    public int bequestsTo(String peer) {
+        return bequests.getOrDefault(peer, 0);
+    }
+
+    public void handsOverTo(String peer) {
+        if (isRetiring) {
+            bequests.merge(peer, 1, Integer::sum);
+        }
     }
 }

@@ -24,6 +24,9 @@ public interface RaftOwner {
     /** Whether a follower has answered this leader lately. */
     boolean isAnswering(String follower);
 
+    /** Whether a follower has told this leader that it is about to stop. */
+    boolean isRetiring(String follower);
+
     /** The role, the log or the commit index may have changed. Never called from inside MicroRaft. */
     void raftChanged();
 

@@ -116,22 +116,25 @@ final class Leadership {
     void handOver(String voter) {
         boolean isStepBack = isOtherVoter(voter)
                 && context.fitness().mayLead()
-                && rounds.follower(voter).fitness.isMuchSlowerThan(context.fitness());
+                && isMuchSlower(voter);
         if (!isStepBack) {
             beginHandover(voter);
         }
     }
 
     /**
-     * To the voter that has most of the log, so that proposals wait least. Before this term is open, only one that has
-     * applied the whole log counts as caught up, so it can serve sooner.
+     * To the voter that has most of the log, so that proposals wait least, except that a stopping node shares its groups
+     * among peers with sound disks. Before this term is open, only one that has applied the whole log counts as caught
+     * up, so it can serve sooner.
      */
     void handOverIfUnfit() {
         boolean mayLead = open && context.fitness().mayLead();
         if (!mayLead || slowHeartbeats >= SLOW_HEARTBEATS_MAX) {
             successors()
                     .filter(voter -> !mayLead || isMuchFaster(voter))
-                    .max(Comparator.comparingLong(raft::matchIndex))
+                    .min(Comparator.comparing((String voter) -> context.availability().isRetiring() && isMuchSlower(voter))
+                            .thenComparingInt(context.availability()::bequestsTo)
+                            .thenComparingLong(voter -> -raft.matchIndex(voter)))
                     .ifPresent(this::beginHandover);
         }
     }
@@ -218,6 +221,7 @@ final class Leadership {
     private void beginHandover(String voter) {
         if (successor == null && !isChanging() && canSucceed(voter)) {
             successor = voter;
+            context.availability().handsOverTo(voter);
             successorDeadline = context.now() + context.settings().silenceMillis();
             raft.hurry(voter);
             wake();
@@ -232,6 +236,10 @@ final class Leadership {
         return isOtherVoter(voter)
                 && isCaughtUp(voter)
                 && rounds.follower(voter).fitness.mayLead();
+    }
+
+    private boolean isMuchSlower(String voter) {
+        return rounds.follower(voter).fitness.isMuchSlowerThan(context.fitness());
     }
 
     private boolean isMuchFaster(String voter) {

@@ -264,6 +264,11 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     }
 
     @Override
+    public boolean isRetiring(String follower) {
+        return leadership != null && leadership.rounds().follower(follower).fitness.isRetiring();
+    }
+
+    @Override
     public void raftChanged() {
         if (leadership != null && (!isRaftLeader() || leadership.term() != store.term())) {
             endLeadership();
