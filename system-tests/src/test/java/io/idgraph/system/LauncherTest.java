@@ -49,6 +49,8 @@ class LauncherTest {
         "8g, -XX:+UseZGC, UseZGC, 1286",
         "12g, '', UseZGC, 2048",
         "64g, '', UseZGC, 2048",
+        "32g --loops 4, '', UseZGC, 4096",
+        "16g --loops=6, '', UseZGC, 2924",
         "8g, -Xmx3g, UseSerialGC, 3072",
         "8g, -Xmx3g -XX:+UseZGC, UseZGC, 3072"
     })

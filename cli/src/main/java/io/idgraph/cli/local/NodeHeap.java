@@ -13,6 +13,9 @@ final class NodeHeap {
     /** ZGC costs CPU, and more with a tight heap, so it is for nodes that have this much to spare. */
     private static final long ZGC_HEAP_MEBIBYTES = 2048;
 
+    /** About five seconds of a busy core's garbage. */
+    private static final long ZGC_MEBIBYTES_PER_CORE = 512;
+
     /** Enough that a full collection is rare. */
     private static final long ROOMY_OLD_MEBIBYTES = 512;
 
@@ -24,13 +27,14 @@ final class NodeHeap {
     private NodeHeap() {}
 
     /** The overrides follow these, and the JVM refuses to start with two collectors. */
-    static List<String> options(long memoryMebibytes, List<String> overrides) {
+    static List<String> options(long memoryMebibytes, int cores, List<String> overrides) {
         boolean isChosen = overrides.stream().anyMatch(COLLECTOR.asMatchPredicate());
         // ZGC fills whatever heap it is given, so one that was raised for large profiles would cost the tables room.
         boolean isSized = overrides.stream().anyMatch(SIZE.asMatchPredicate());
         long spare = JvmMemory.heapBesideFullTables(memoryMebibytes << 20) >> 20;
         if (overrides.contains(ZGC) || (!isChosen && !isSized && spare >= ZGC_HEAP_MEBIBYTES)) {
-            return List.of(ZGC, "-Xms128m", "-Xmx" + Math.clamp(spare, 1024, ZGC_HEAP_MEBIBYTES) + "m");
+            long wanted = Math.max(ZGC_HEAP_MEBIBYTES, cores * ZGC_MEBIBYTES_PER_CORE);
+            return List.of(ZGC, "-Xms128m", "-Xmx" + Math.clamp(spare, 1024, wanted) + "m");
         }
         boolean isRoomy = !isSized && spare >= 2 * ROOMY_OLD_MEBIBYTES;
         List<String> options = new ArrayList<>(isRoomy ? roomy(spare) : tight(memoryMebibytes));
@@ -52,7 +56,10 @@ final class NodeHeap {
                 "-Xmx" + (2 * young + ROOMY_OLD_MEBIBYTES) + "m",
                 "-XX:SurvivorRatio=16",
                 "-XX:TargetSurvivorRatio=90",
-                "-XX:MaxTenuringThreshold=4",
+                // What outlives one collection is mostly cached log, which outlives the next four too.
+                "-XX:MaxTenuringThreshold=1",
+                // Otherwise pauses include the page faults of each part of the heap that is first copied into.
+                "-XX:+AlwaysPreTouch",
                 "-XX:MinHeapFreeRatio=25",
                 "-XX:MaxHeapFreeRatio=30");
     }

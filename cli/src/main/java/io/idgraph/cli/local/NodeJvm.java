@@ -12,7 +12,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
+import java.util.Optional;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Chooses the options of every node's JVM, whether the launcher starts it or a local cluster does. */
@@ -20,6 +21,13 @@ public final class NodeJvm {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
     private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
     private static final Pattern MEMORY = Pattern.compile(" --memory[ =](\\d{1,9})([mMgG])(?= )");
+    private static final Pattern LOOPS = Pattern.compile(" --loops[ =](\\d{1,3})(?= )");
+    private static final Pattern HOST_BEYOND_LOOPBACK = Pattern.compile(" --host[ =](?!127\\.|localhost |::1 )");
+
+    /** One for each of the two compilers. */
+    private static final int COMPILER_THREADS_MIN = 2;
+
+    private static final int BUSY_CORES_MAX = 16;
 
     private NodeJvm() {}
 
@@ -56,7 +64,9 @@ public final class NodeJvm {
 
     private static List<String> options(List<String> nodeArguments, List<String> overrides) throws IOException {
         List<String> options = new ArrayList<>(standardOptions());
-        options.addAll(NodeHeap.options(memoryMebibytes(nodeArguments), overrides));
+        int busyCores = busyCores(nodeArguments);
+        options.add("-XX:CICompilerCount=" + Math.max(busyCores / 2, COMPILER_THREADS_MIN));
+        options.addAll(NodeHeap.options(memoryMebibytes(nodeArguments), busyCores, overrides));
         if (Files.isReadable(HUGE_PAGES) && !Files.readString(HUGE_PAGES).contains("[never]")) {
             options.add("-XX:+UseTransparentHugePages");
         }
@@ -65,13 +75,26 @@ public final class NodeJvm {
         return options;
     }
 
-    /** The last one counts. The node itself reports one that is malformed. */
     private static long memoryMebibytes(List<String> nodeArguments) {
-        long mebibytes = 0;
-        for (Matcher size = MEMORY.matcher(" " + String.join(" ", nodeArguments) + " "); size.find(); ) {
-            mebibytes = Long.parseLong(size.group(1)) << (size.group(2).equalsIgnoreCase("g") ? 10 : 0);
-        }
-        return mebibytes > 0 ? mebibytes : machineMemoryMebibytes();
+        return find(MEMORY, nodeArguments)
+                .map(size -> Long.parseLong(size.group(1)) << (size.group(2).equalsIgnoreCase("g") ? 10 : 0))
+                .filter(mebibytes -> mebibytes > 0)
+                .orElseGet(NodeJvm::machineMemoryMebibytes);
+    }
+
+    /** A loop keeps about two cores busy. A node on loopback has one loop, since it shares its machine with its peers. */
+    private static int busyCores(List<String> nodeArguments) {
+        boolean hasOwnMachine = find(HOST_BEYOND_LOOPBACK, nodeArguments).isPresent();
+        return find(LOOPS, nodeArguments)
+                .map(loops -> 2 * Integer.parseInt(loops.group(1)))
+                .orElse(hasOwnMachine ? Math.min(Runtime.getRuntime().availableProcessors(), BUSY_CORES_MAX) : 2);
+    }
+
+    /** The last one counts. The node itself reports one that is malformed. */
+    private static Optional<MatchResult> find(Pattern option, List<String> nodeArguments) {
+        return option.matcher(" " + String.join(" ", nodeArguments) + " ")
+                .results()
+                .reduce((_, later) -> later);
     }
 
     private static List<String> standardOptions() throws IOException {

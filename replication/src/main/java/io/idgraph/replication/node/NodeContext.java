@@ -44,7 +44,8 @@ public record NodeContext(
     public Fitness fitness() {
         return new Fitness(
                 store.canWrite(),
-                availability.isLoading(), availability.isRetiring(),
+                availability.isLoading(),
+                availability.isRetiring(),
                 store.log().syncMillis());
     }
 

@@ -271,7 +271,8 @@ final class AppendSender {
     private @Nullable Follower forwarderTo(Follower follower) {
         return partner == null
                         || partner.equals(follower.node)
-                        || !owner.isAnswering(partner) || owner.isRetiring(partner)
+                        || !owner.isAnswering(partner)
+                        || owner.isRetiring(partner)
                         || loop.millis() < follower.directUntilMillis
                 ? null
                 : follower(partner);

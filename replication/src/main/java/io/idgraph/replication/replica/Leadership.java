@@ -114,9 +114,7 @@ final class Leadership {
     }
 
     void handOver(String voter) {
-        boolean isStepBack = isOtherVoter(voter)
-                && context.fitness().mayLead()
-                && isMuchSlower(voter);
+        boolean isStepBack = isOtherVoter(voter) && context.fitness().mayLead() && isMuchSlower(voter);
         if (!isStepBack) {
             beginHandover(voter);
         }
@@ -132,7 +130,8 @@ final class Leadership {
         if (!mayLead || slowHeartbeats >= SLOW_HEARTBEATS_MAX) {
             successors()
                     .filter(voter -> !mayLead || isMuchFaster(voter))
-                    .min(Comparator.comparing((String voter) -> context.availability().isRetiring() && isMuchSlower(voter))
+                    .min(Comparator.comparing(
+                                    (String voter) -> context.availability().isRetiring() && isMuchSlower(voter))
                             .thenComparingInt(context.availability()::bequestsTo)
                             .thenComparingLong(voter -> -raft.matchIndex(voter)))
                     .ifPresent(this::beginHandover);

@@ -265,7 +265,8 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
 
     @Override
     public boolean isRetiring(String follower) {
-        return leadership != null && leadership.rounds().follower(follower).fitness.isRetiring();
+        return leadership != null
+                && leadership.rounds().follower(follower).fitness.isRetiring();
     }
 
     @Override
