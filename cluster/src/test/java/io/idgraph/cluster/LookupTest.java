@@ -9,8 +9,10 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.Event;
 import io.idgraph.platform.Network;
+import io.idgraph.replication.model.Envelope;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -108,6 +110,54 @@ class LookupTest {
     }
 
     @Test
+    void thoseThatFindTheirSliceBehindShareOneQuestion() {
+        Undelivered epoch = writeWithoutDelivery();
+        List<Method> asked = questionsFrom(epoch.follower, epoch.home, true);
+
+        var beyondTheLog = lookUp(epoch.follower, epoch.tenant, "login:0", epoch.position + 1);
+        var lookups = IntStream.range(0, PEOPLE)
+                .mapToObj(
+                        person -> lookUp(epoch.follower, epoch.tenant, "login:" + person, epoch.position - person % 2))
+                .toList();
+
+        for (int person = 0; person < PEOPLE; person++) {
+            Resolution found = cluster.world.await(lookups.get(person), 200);
+            assertThat(found.asOf()).isEqualTo(epoch.position - person % 2);
+            assertThat(found.profiles().getFirst().size()).isEqualTo(2);
+        }
+        assertThat(cluster.failureOf(epoch.follower, _ -> beyondTheLog)).isEqualTo(Failure.POSITION_AHEAD);
+        assertThat(asked).containsOnlyOnce(Method.VIEW).hasSizeLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void aViewOfAnUndeliveredEpochDelaysNoLookupThatCanDoWithoutIt() {
+        Undelivered epoch = writeWithoutDelivery();
+        for (int person = 0; person < 20; person++) {
+            cluster.world.await(lookUp(epoch.follower, epoch.tenant, "login:" + person, epoch.position), 200);
+        }
+
+        for (int person = 0; person < PEOPLE; person++) {
+            assertThat(lookUp(epoch.follower, epoch.tenant, "login:" + person, PEOPLE + 1))
+                    .isCompletedWithValueMatching(found -> found.asOf() == PEOPLE + 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSilentHomeIsAskedTwiceHoweverManyLookupsCome(boolean byDefault) {
+        Undelivered epoch = writeWithoutDelivery();
+        List<Method> asked = questionsFrom(epoch.follower, epoch.home, false);
+
+        for (int person = 0; person < 100; person++) {
+            var _ = lookUp(epoch.follower, epoch.tenant, "login:" + person, byDefault ? LATEST : epoch.position + 1);
+            cluster.world.runFor(1);
+        }
+
+        // A question for a position goes to the other follower too.
+        assertThat(asked).containsOnly(Method.VIEW).hasSize(byDefault ? 2 : 4);
+    }
+
+    @Test
     void noAnswerNamesAPositionThatOtherSlicesAreStillGetting() {
         TenantEntry tenant = cluster.put("shop", 4);
         long before = linkPeople(tenant);
@@ -160,6 +210,43 @@ class LookupTest {
                                 found.asOf() >= position && found.profiles().equals(expected.profiles()));
             }
         }
+    }
+
+    private record Undelivered(TenantEntry tenant, int home, String follower, long position) {}
+
+    /** Writes two epochs that no proof has yet. The second reaches only the home's own slice. */
+    private Undelivered writeWithoutDelivery() {
+        TenantEntry tenant = cluster.put("shop", 4);
+        linkPeople(tenant);
+        String leader = cluster.lastingLeaderOfHome(tenant);
+        warmUp(tenant);
+        int home = cluster.call("n0", service -> service.describe(tenant)).home();
+        cluster.write("n0", tenant, newcomers("early"));
+        cluster.world.runFor(100);
+        cluster.starve(_ -> true, group -> group != home);
+        long position = cluster.write("n0", tenant, newcomers("late")).position(PEOPLE - 1);
+        return new Undelivered(tenant, home, leader.equals("n0") ? "n1" : "n0", position);
+    }
+
+    private static Event[] newcomers(String kind) {
+        return IntStream.range(0, PEOPLE)
+                .mapToObj(person -> link(2, "login:" + kind + person))
+                .toArray(Event[]::new);
+    }
+
+    private List<Method> questionsFrom(String node, int home, boolean arrive) {
+        List<Method> asked = new ArrayList<>();
+        cluster.world.network().setFilter(sent -> {
+            for (Method method : List.of(Method.VIEW, Method.READ, Method.ASK_SLICE)) {
+                if (sent.from().equals(node) && new SentCall(sent).isRequestFor(method)) {
+                    asked.add(method);
+                    return arrive;
+                }
+            }
+            return sent.lane() != Network.Lane.REPLICATION
+                    || Envelope.decode(sent.bytes()).group() == home;
+        });
+        return asked;
     }
 
     private long linkPeople(TenantEntry tenant) {

@@ -12,6 +12,11 @@ public interface Loop extends Executor {
     @Override
     void execute(Runnable task);
 
+    /** The same, but ahead of ordinary tasks if it can be. For the short steps that a lookup waits for. */
+    default void executeFirst(Runnable task) {
+        execute(task);
+    }
+
     Timer schedule(long delayMillis, Runnable task);
 
     /** Never goes back, and keeps counting while the process is paused or the machine suspended. Means nothing on another node. */

@@ -13,6 +13,11 @@ public interface StateMachine {
         return false;
     }
 
+    /** Whether that work comes faster than it is done, so that the leader should take less. */
+    default boolean isBehind() {
+        return false;
+    }
+
     /** Whether more chunks or entries would only pile up in memory behind its disk. It is given none meanwhile. */
     default boolean awaitsDisk() {
         return false;

@@ -85,6 +85,11 @@ final class Ledger implements StateMachine {
         return awaitsDisk;
     }
 
+    @Override
+    public boolean isBehind() {
+        return hasBacklog;
+    }
+
     void setBacklog(boolean has) {
         hasBacklog = has;
     }

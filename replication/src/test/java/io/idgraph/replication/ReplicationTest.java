@@ -30,6 +30,19 @@ class ReplicationTest {
     }
 
     @Test
+    void aLeaderKnowsOfAFollowerThatIsBehindForAsLongAsItAnswers() {
+        Group leader = cluster.group("a", 0);
+        assertThat(leader.hasFollowerBehind()).isFalse();
+
+        cluster.ledger("c", 0).setBacklog(true);
+        cluster.await("the follower's word", leader::hasFollowerBehind);
+
+        cluster.drop((to, _) -> to.equals("c"));
+        cluster.await("the follower's silence", () -> !leader.hasFollowerBehind());
+        assertThat(leader.isLeader()).isTrue();
+    }
+
+    @Test
     void theLargestEntryCommits() {
         cluster.write(0, 1, Group.ENTRY_BYTES_MAX - Long.BYTES);
         cluster.awaitAgreement();

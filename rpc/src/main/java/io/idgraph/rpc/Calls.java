@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +75,8 @@ public final class Calls {
         pending.put(callId, call);
         if (node.equals(localNode())) {
             TimeLimit limit = method.expires() ? () -> deadline - loop.millis() : TimeLimit.NONE;
-            loop.execute(() -> Futures.whenDone(run(method, node, request.reader(), limit), (body, thrown) -> {
+            Executor when = method.isExpress() ? loop::executeFirst : loop;
+            when.execute(() -> Futures.whenDone(run(method, node, request.reader(), limit), (body, thrown) -> {
                 if (thrown == null) {
                     take(callId).complete(body.reader());
                 } else {

@@ -127,6 +127,18 @@ public final class GroupCalls {
         return quickReplicas.get(group);
     }
 
+    /** A short read that any replica may answer, but that the leader is likeliest to. */
+    public CompletableFuture<ByteReader> toLeaderFirst(int group, Method method, ByteWriter request, long deadline) {
+        var call = new ReplicaCall(group, method, request, true, deadline);
+        call.attempt(likelyLeader(group));
+        return call.result;
+    }
+
+    private @Nullable String likelyLeader(int group) {
+        String believed = localBelief(group);
+        return believed != null ? believed : leaders.get(group);
+    }
+
     private void lookForDetour(int group, String target) {
         nodesOfGroup.apply(group).stream()
                 .filter(node -> !node.equals(target) && !node.equals(calls.localNode()))
@@ -249,8 +261,7 @@ public final class GroupCalls {
                 giveUp();
                 return;
             }
-            String believed = localBelief(group);
-            String node = believed != null ? believed : leaders.get(group);
+            String node = likelyLeader(group);
             String target = node != null ? node : nextNode(null);
             attempts++;
             CompletableFuture<ByteReader> reply = detours.call(target, method, request, millisLeft());

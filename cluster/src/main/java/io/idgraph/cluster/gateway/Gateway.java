@@ -105,7 +105,7 @@ public final class Gateway {
         events = new EventSender(router, descriptions, groups, requestIds);
         smallWrites = new SmallWrites(loop, beat, router, events);
         policies = new PolicyWriter(loop, directory, router, requestIds, descriptions);
-        readers = new Readers(loop, calls, directory, router, questions, shards);
+        readers = new Readers(loop, beat, calls, directory, router, questions, shards);
         history = new HistoryReader(router, groups);
         changeWatch = new ChangeWatch(loop, router);
         refusals = new Refusals(loop, calls, directory);

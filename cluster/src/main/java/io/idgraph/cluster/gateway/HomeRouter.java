@@ -54,7 +54,7 @@ final class HomeRouter {
     /** For a request that is made for each shard, and of which a copy may have been sent before. */
     CompletableFuture<ByteReader> toLeader(
             TenantEntry tenant, Method method, IntFunction<ByteWriter> requestTo, Doubt doubt, long deadline) {
-        return new Call(method, (to, _) -> requestTo.apply(to.shard()), doubt, false, false, deadline)
+        return new Call(method, (to, _) -> requestTo.apply(to.shard()), doubt, Target.LEADER, deadline)
                 .attempt(lastKnown(tenant), 0);
     }
 
@@ -66,9 +66,27 @@ final class HomeRouter {
     /** A short read goes to a second replica as soon as the first is late. */
     CompletableFuture<ByteReader> call(
             TenantEntry tenant, Method method, Body body, long atLeast, boolean isShort, long deadline) {
+        return call(tenant, method, body, atLeast, isShort ? Target.QUICK_REPLICA : Target.ANY_REPLICA, deadline);
+    }
+
+    /** The same for a short read of a position that the followers may well lack. */
+    CompletableFuture<ByteReader> toLeaderFirst(
+            TenantEntry tenant, Method method, Body body, long atLeast, long deadline) {
+        return call(tenant, method, body, atLeast, Target.LEADER_FIRST, deadline);
+    }
+
+    private CompletableFuture<ByteReader> call(
+            TenantEntry tenant, Method method, Body body, long atLeast, Target ifAnyWillDo, long deadline) {
         Request request = (to, forwarded) -> to.request().add(out -> body.writeTo(out, forwarded));
-        return new Call(method, request, new Doubt(), atLeast != IdentityService.LATEST, isShort, deadline)
-                .attempt(lastKnown(tenant), 0);
+        Target target = atLeast == IdentityService.LATEST ? Target.LEADER : ifAnyWillDo;
+        return new Call(method, request, new Doubt(), target, deadline).attempt(lastKnown(tenant), 0);
+    }
+
+    private enum Target {
+        LEADER,
+        LEADER_FIRST,
+        QUICK_REPLICA,
+        ANY_REPLICA
     }
 
     /** Writes what follows the address. {@code forwarded} says that a former home named this shard. */
@@ -87,24 +105,25 @@ final class HomeRouter {
         private final Method method;
         private final Request requests;
         private final Doubt doubt;
-        private final boolean anyReplica;
-        private final boolean isShort;
+        private final Target target;
         private final long deadline;
 
-        Call(Method method, Request requests, Doubt doubt, boolean anyReplica, boolean isShort, long deadline) {
-            this.isShort = isShort;
+        Call(Method method, Request requests, Doubt doubt, Target target, long deadline) {
             this.method = method;
             this.requests = requests;
             this.doubt = doubt;
-            this.anyReplica = anyReplica;
+            this.target = target;
             this.deadline = deadline;
         }
 
         CompletableFuture<ByteReader> attempt(Address to, int hops) {
             ByteWriter request = requests.to(to, hops > 0);
-            var reply = anyReplica
-                    ? groups.toAnyReplica(to.shard(), method, request, isShort, deadline)
-                    : groups.toLeader(to.shard(), method, request, doubt, deadline);
+            var reply = switch (target) {
+                case LEADER -> groups.toLeader(to.shard(), method, request, doubt, deadline);
+                case LEADER_FIRST -> groups.toLeaderFirst(to.shard(), method, request, deadline);
+                case QUICK_REPLICA -> groups.toAnyReplica(to.shard(), method, request, true, deadline);
+                case ANY_REPLICA -> groups.toAnyReplica(to.shard(), method, request, deadline);
+            };
             return (hops == 0 ? reply : reply.whenComplete((_, thrown) -> remember(to, thrown == null)))
                     .exceptionallyCompose(thrown -> follow(to, hops, ServiceException.of(thrown)));
         }

@@ -58,13 +58,23 @@ final class KnownViews {
     /** Null without a recent proof. */
     @Nullable
     ReadPoint pointFor(long atLeast, long nowMillis) {
+        ReadPoint proven = provenPointFor(atLeast, nowMillis);
+        return proven == null
+                ? null
+                : new ReadPoint(oldestReaching(proven.position(), proven.publication()), proven.position(), false);
+    }
+
+    /** The same, with no view but the proof's. */
+    @Nullable
+    ReadPoint provenPointFor(long atLeast, long nowMillis) {
         Proof older = settled;
         Proof proof = isRecent(older, nowMillis) && hasCurrentPlacement(older) ? older : newest;
-        if (proof == null || !isRecent(proof, nowMillis)) {
-            return null;
-        }
-        long position = Math.max(atLeast, proof.publication().position());
-        return new ReadPoint(oldestReaching(position, proof.publication()), position, false);
+        return proof == null || !isRecent(proof, nowMillis)
+                ? null
+                : new ReadPoint(
+                        proof.publication(),
+                        Math.max(atLeast, proof.publication().position()),
+                        false);
     }
 
     /** If none is that far, the slices' own write sets may be. */

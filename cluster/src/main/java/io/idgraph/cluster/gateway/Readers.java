@@ -5,6 +5,7 @@ import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.query.LookupBatch;
+import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import java.util.Map;
@@ -28,14 +29,21 @@ final class Readers {
     private final Context context;
     private final Map<Integer, TenantReader> byTenant = new ConcurrentHashMap<>();
 
-    Readers(Loop loop, Calls calls, Directory directory, HomeRouter router, SliceQuestions questions, Shards shards) {
+    Readers(
+            Loop loop,
+            Beat beat,
+            Calls calls,
+            Directory directory,
+            HomeRouter router,
+            SliceQuestions questions,
+            Shards shards) {
         context = new Context(
                 loop,
                 router,
                 questions,
                 shards,
                 new ViewRenewals(loop, calls, directory, router),
-                new RoundPace(loop),
+                new RoundPace(loop, beat),
                 new WindowKeeper(loop),
                 directory,
                 new LookupBatch());

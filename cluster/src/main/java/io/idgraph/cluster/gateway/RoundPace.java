@@ -1,29 +1,44 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Lets the rounds of this node's default reads leave together, whatever their tenants. They then share a packet to each
- * home's node, its proof that it leads, and the packet back. A round costs more than a lookup, so while readers come in
- * crowds there is at most one departure a millisecond.
+ * Lets the rounds of this node's reads leave together, whatever their tenants. They then share a packet to each home's
+ * node, its proof that it leads, and the packet back. A round costs more than a lookup, so while readers come in crowds the
+ * departures are spaced.
  */
 final class RoundPace {
     private static final int CROWD = 8;
+    /** While writes need the loop too. */
+    private static final long BUSY_SPACING_MILLIS = 2;
 
     private final Loop loop;
+    private final Beat beat;
+
     private List<Runnable> waiting = new ArrayList<>();
     private int readers;
     private int lastReaders;
     private long lastDepartureMillis = Long.MIN_VALUE;
 
-    RoundPace(Loop loop) {
+    RoundPace(Loop loop, Beat beat) {
         this.loop = loop;
+        this.beat = beat;
     }
 
     void countReader() {
         readers++;
+    }
+
+    /** For a reader who needs only this node's proof that it leads. */
+    CompletableFuture<Void> nextDeparture() {
+        var departure = new CompletableFuture<Void>();
+        countReader();
+        soon(() -> departure.complete(null));
+        return departure;
     }
 
     void soon(Runnable round) {
@@ -31,19 +46,22 @@ final class RoundPace {
         if (waiting.size() > 1) {
             return;
         }
-        if (lastReaders + readers >= CROWD && loop.millis() <= lastDepartureMillis + 1) {
-            loop.schedule(1, this::depart);
+        long dueMillis = lastDepartureMillis + (beat.periodMillis() > 0 ? BUSY_SPACING_MILLIS : 1);
+        long now = loop.millis();
+        if (lastReaders + readers >= CROWD && now < dueMillis) {
+            loop.schedule(dueMillis - now, this::depart);
         } else {
-            loop.execute(this::depart);
+            loop.executeFirst(this::depart);
         }
     }
 
     private void depart() {
-        List<Runnable> rounds = waiting;
+        List<Runnable> leaving = waiting;
         waiting = new ArrayList<>();
         lastReaders = readers;
         readers = 0;
         lastDepartureMillis = loop.millis();
-        rounds.forEach(Runnable::run);
+
+        leaving.forEach(Runnable::run);
     }
 }

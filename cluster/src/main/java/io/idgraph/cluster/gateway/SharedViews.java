@@ -1,85 +1,65 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.state.Publication;
 import io.idgraph.control.api.TenantEntry;
-import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches a spread tenant's newest view for this node's reads. One asked for before a read began is too old for it, so
- * reads share the next.
+ * Asks a spread tenant's home for views, on behalf of all this node's reads that need one. They share the next question,
+ * and few are open at once, so a slow home or a flood of reads makes the questions longer and not more.
  */
 final class SharedViews {
     /** More would cost the home's leader more than an early view is worth. */
     private static final int KEYS_MAX = 4_096;
 
-    private final Loop loop;
-    private final HomeRouter router;
-    private final RoundPace pace;
-    private final TenantEntry tenant;
-    private @Nullable Publication known;
-    private @Nullable Fetch next;
-    private boolean fetching;
+    /** With one, a read would wait for the slow answer before its own as well. */
+    private static final int OPEN_MAX = 2;
 
-    SharedViews(Loop loop, HomeRouter router, RoundPace pace, TenantEntry tenant) {
-        this.pace = pace;
-        this.loop = loop;
-        this.router = router;
+    /** Half the time of a call, since a read may wait for a question before its own. */
+    private static final long NEWEST_MILLIS_MAX = Gateway.CALL_MILLIS_MAX / 2;
+
+    /** A home without a leader may lack one read's position, and have the others'. They then ask by themselves. */
+    private static final long POSITION_MILLIS_MAX = 250;
+
+    private final Readers.Context context;
+    private final TenantEntry tenant;
+    private final KnownViews views;
+    private final Line forNewest = new Line();
+    private final Line forPositions = new Line();
+
+    SharedViews(Readers.Context context, TenantEntry tenant, KnownViews views) {
+        this.context = context;
         this.tenant = tenant;
+        this.views = views;
     }
 
     /**
      * Gives null if the reader must ask the home itself.
      *
+     * @param position {@code LATEST}, or one that is not below a recent proof's
      * @param identifierKeys given if the read is only of these identifiers' profiles, and may do with an early view
      */
-    CompletableFuture<@Nullable Publication> fetch(long @Nullable [] identifierKeys) {
-        Fetch fetch = next != null ? next : new Fetch();
-        next = fetch;
-        int first = fetch.keys.size();
+    CompletableFuture<@Nullable ReadPoint> fetch(long position, long @Nullable [] identifierKeys) {
+        Line line = position == IdentityService.LATEST ? forNewest : forPositions;
+        Question question = line.join();
+        question.position = Math.max(question.position, position);
+        int first = question.keys.size();
         if (identifierKeys == null || first + identifierKeys.length > KEYS_MAX) {
-            fetch.mayBeEarly = false;
+            question.mayBeEarly = false;
         } else {
-            fetch.keys.addElements(first, identifierKeys);
+            question.keys.addElements(first, identifierKeys);
         }
-        int end = fetch.keys.size();
-        pace.countReader();
-        sendSoon();
-        return fetch.reply.thenApply(reply -> reply.affectsAny(first, end) ? null : reply.view);
-    }
-
-    private void sendSoon() {
-        if (!fetching && next != null) {
-            fetching = true;
-            pace.soon(this::send);
-        }
-    }
-
-    private void send() {
-        Fetch fetch = Objects.requireNonNull(next);
-        next = null;
-        // Half the time of a call, since a read may wait for the fetch before its own.
-        long deadline = loop.millis() + Gateway.CALL_MILLIS_MAX / 2;
-        CompletableFuture<Reply> reply = router.toLeader(tenant, Method.VIEW, (out, _) -> write(fetch, out), deadline)
-                .thenApply(this::read);
-        Futures.whenDone(reply, (_, _) -> {
-            fetching = false;
-            sendSoon();
-        });
-        Futures.forward(reply, fetch.reply);
-    }
-
-    private void write(Fetch fetch, ByteWriter out) {
-        out.zigzag(Publication.placedEpochOf(known));
-        out.optional(fetch.mayBeEarly ? fetch.keys.toLongArray() : null, SharedViews::writeKeys);
+        int end = question.keys.size();
+        return question.reply.thenApply(reply -> reply.pointFor(position, first, end));
     }
 
     static void writeKeys(long[] keys, ByteWriter out) {
@@ -89,21 +69,81 @@ final class SharedViews {
         }
     }
 
-    private Reply read(ByteReader in) {
-        known = in.optional(view -> Publication.read(view, known));
-        return new Reply(known, BitSet.valueOf(in.blob()));
+    private CompletableFuture<Reply> ask(Question question) {
+        Publication known = views.furthest();
+        HomeRouter.Body body = (out, _) -> out.zigzag(question.position)
+                .zigzag(Publication.placedEpochOf(known))
+                .optional(question.mayBeEarly ? question.keys.toLongArray() : null, SharedViews::writeKeys);
+        boolean isForNewest = question.position == IdentityService.LATEST;
+        long deadline = context.loop().millis() + (isForNewest ? NEWEST_MILLIS_MAX : POSITION_MILLIS_MAX);
+        CompletableFuture<Reply> reply = context.router()
+                .toLeaderFirst(tenant, Method.VIEW, body, question.position, deadline)
+                .thenApply(in -> read(in, known));
+        return isForNewest ? reply : reply.exceptionally(_ -> new Reply(null, new BitSet()));
     }
 
-    private static final class Fetch {
+    private Reply read(ByteReader in, @Nullable Publication known) {
+        Publication forAll = in.optional(view -> Publication.read(view, known));
+        Publication early = in.optional(view -> Publication.read(view, known));
+        if (forAll != null) {
+            views.add(forAll);
+        }
+        return new Reply(early != null ? early : forAll, BitSet.valueOf(in.blob()));
+    }
+
+    /** A question that has left is too old for a default read, and lacks any new read's keys. */
+    private final class Line {
+        private @Nullable Question next;
+        private int open;
+
+        Question join() {
+            context.pace().countReader();
+            Question question = next;
+            if (question == null) {
+                question = new Question();
+                next = question;
+                sendSoon();
+            }
+            return question;
+        }
+
+        private void sendSoon() {
+            Question question = next;
+            if (question != null && !question.isDue && open < OPEN_MAX) {
+                question.isDue = true;
+                open++;
+                context.pace().soon(() -> send(question));
+            }
+        }
+
+        private void send(Question question) {
+            next = null;
+            CompletableFuture<Reply> reply = ask(question);
+            Futures.forward(reply, question.reply);
+            Futures.whenDone(reply, (_, _) -> {
+                open--;
+                sendSoon();
+            });
+        }
+    }
+
+    private static final class Question {
         final LongArrayList keys = new LongArrayList();
         final CompletableFuture<Reply> reply = new CompletableFuture<>();
+        long position = IdentityService.LATEST;
         boolean mayBeEarly = true;
+        boolean isDue;
     }
 
     private record Reply(@Nullable Publication view, BitSet affected) {
-        boolean affectsAny(int firstKey, int endKey) {
-            int next = affected.nextSetBit(firstKey);
-            return next >= 0 && next < endKey;
+        @Nullable
+        ReadPoint pointFor(long position, int firstKey, int endKey) {
+            int nextAffected = affected.nextSetBit(firstKey);
+            if (view == null || view.position() < position || (nextAffected >= 0 && nextAffected < endKey)) {
+                return null;
+            }
+            // A client would pass a higher position on, to slices that lack it too.
+            return position == IdentityService.LATEST ? ReadPoint.awaiting(view) : new ReadPoint(view, position, true);
         }
     }
 }

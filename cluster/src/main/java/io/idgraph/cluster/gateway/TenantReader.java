@@ -56,7 +56,7 @@ final class TenantReader {
         questions = context.questions();
         keys = new Keys(tenant.seed());
         renewals = context.renewals().new Subscription(tenant, views);
-        sharedViews = new SharedViews(loop, router, context.pace(), tenant);
+        sharedViews = new SharedViews(context, tenant, views);
         local = new LocalLookups(context.shards(), tenant.id(), keys);
     }
 
@@ -85,7 +85,9 @@ final class TenantReader {
     /** A lookup without members. It is done on return if it has a least position and this node has the answer. */
     CompletableFuture<Resolution> lookUp(List<Identifier> identifiers, long atLeast, long deadline) {
         if (atLeast == IdentityService.LATEST) {
-            return views.furthest() == null ? lookUpWhole(identifiers, deadline) : lookUpSpread(identifiers, deadline);
+            return views.furthest() == null
+                    ? lookUpWhole(identifiers, deadline)
+                    : lookUpAfterRound(identifiers, atLeast, deadline);
         }
         return lookUpOnLoop(identifiers, atLeast, deadline);
     }
@@ -95,19 +97,18 @@ final class TenantReader {
     }
 
     private CompletableFuture<Resolution> lookUpWhole(List<Identifier> identifiers, long deadline) {
-        return local.inLeader(router.lastKnown(tenant).shard(), identifiers)
+        return local.inLeader(router.lastKnown(tenant).shard(), context.pace(), identifiers)
                 .thenCompose(
                         here -> hereOrElse(here, identifiers, query -> read(query, IdentityService.LATEST, deadline)));
     }
 
-    private CompletableFuture<Resolution> lookUpSpread(List<Identifier> identifiers, long deadline) {
-        return sharedViews.fetch(Query.keysOf(identifiers, keys)).thenCompose(shared -> {
+    private CompletableFuture<Resolution> lookUpAfterRound(List<Identifier> identifiers, long atLeast, long deadline) {
+        return sharedViews.fetch(atLeast, Query.keysOf(identifiers, keys)).thenCompose(shared -> {
             Resolution here = shared == null ? null : lookUpAt(shared, identifiers);
             return hereOrElse(
                     here,
                     identifiers,
-                    query -> orAgain(
-                            askAfterRound(query, shared, deadline), query, IdentityService.LATEST, deadline, 1));
+                    query -> orAgain(askAfterRound(query, shared, atLeast, deadline), query, atLeast, deadline, 1));
         });
     }
 
@@ -133,21 +134,23 @@ final class TenantReader {
         if (outcome == LocalOutcome.ANSWERED) {
             return CompletableFuture.completedFuture(batch.toResolution());
         }
+        ReadPoint behind = outcome == LocalOutcome.BEHIND ? views.pointFor(atLeast, loop.millis()) : null;
+        if (behind != null) {
+            return lookUpAfterRound(identifiers, behind.position(), deadline);
+        }
         Resolution onHeap = outcome == LocalOutcome.LARGE_PROFILE && views.furthest() == null
                 ? local.withHeap(router.lastKnown(tenant).shard(), identifiers)
                 : null;
-        // The first try would only ask the slice that has just proved to be behind.
-        int tries = outcome == LocalOutcome.BEHIND ? 2 : 1;
-        return hereOrElse(onHeap, identifiers, query -> attempt(query, atLeast, deadline, tries));
+        return hereOrElse(onHeap, identifiers, query -> attempt(query, atLeast, deadline, 1));
     }
 
-    private @Nullable Resolution lookUpAt(Publication publication, List<Identifier> identifiers) {
+    private @Nullable Resolution lookUpAt(ReadPoint point, List<Identifier> identifiers) {
         keepWindowsOpen();
         LookupBatch batch = context.loopsBatch().fill(identifiers);
-        LocalOutcome outcome = local.inSlices(batch, ReadPoint.awaiting(publication));
+        LocalOutcome outcome = local.inSlices(batch, point);
         if (outcome == LocalOutcome.ELSEWHERE) {
-            local.openSlices(publication.view().placement());
-            outcome = local.inSlices(batch, ReadPoint.awaiting(publication));
+            local.openSlices(point.view().placement());
+            outcome = local.inSlices(batch, point);
         }
         return outcome == LocalOutcome.ANSWERED ? batch.toResolution() : null;
     }
@@ -158,7 +161,13 @@ final class TenantReader {
             return local.inHome(batch, atLeast, now);
         }
         ReadPoint point = views.pointFor(atLeast, now);
-        return point == null ? LocalOutcome.ELSEWHERE : local.inPriorSlices(batch, point, now);
+        LocalOutcome outcome = point == null ? LocalOutcome.ELSEWHERE : local.inPriorSlices(batch, point, now);
+        // A view that is newer than the proof may name an epoch that is still on its way, and that this lookup does not
+        // need.
+        ReadPoint proven = outcome == LocalOutcome.BEHIND ? views.provenPointFor(atLeast, now) : null;
+        return proven != null && local.inPriorSlices(batch, proven, now) == LocalOutcome.ANSWERED
+                ? LocalOutcome.ANSWERED
+                : outcome;
     }
 
     private void openWindows() {
@@ -211,8 +220,8 @@ final class TenantReader {
         } else if (atLeast == IdentityService.LATEST) {
             // Only at first: a shared view may take a whole call's time, which a later try no longer has.
             result = sharedViews
-                    .fetch(query.identifierKeys(keys))
-                    .thenCompose(shared -> askAfterRound(query, shared, deadline));
+                    .fetch(atLeast, query.identifierKeys(keys))
+                    .thenCompose(shared -> askAfterRound(query, shared, atLeast, deadline));
         } else {
             ReadPoint point = knownPoint(atLeast);
             // A read that asks no slice has only the publication to show that its position exists.
@@ -223,10 +232,9 @@ final class TenantReader {
         return orAgain(result, query, atLeast, deadline, tries);
     }
 
-    private <R> CompletableFuture<R> askAfterRound(Query<R> query, @Nullable Publication shared, long deadline) {
-        return shared == null
-                ? askHome(query, IdentityService.LATEST, deadline)
-                : askSlices(query, ReadPoint.awaiting(shared), deadline);
+    private <R> CompletableFuture<R> askAfterRound(
+            Query<R> query, @Nullable ReadPoint shared, long atLeast, long deadline) {
+        return shared == null ? askHome(query, atLeast, deadline) : askSlices(query, shared, deadline);
     }
 
     private <R> CompletableFuture<R> orAgain(

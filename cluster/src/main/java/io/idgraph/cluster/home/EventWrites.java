@@ -167,7 +167,9 @@ public final class EventWrites {
                 declined.forEach(part -> WriteReply.writeEnd(part, Outcomes::writeTo, out));
             }
             queued.forEach(part -> WriteReply.writeEnd(part, Outcomes::writeTo, out));
-            reply.complete(shards.isBehind() ? out.u8(WriteReply.NODE_IS_BEHIND) : out);
+            boolean isBehind =
+                    shard.isBehind() || (shard.isRunning() && shard.group().hasFollowerBehind());
+            reply.complete(isBehind ? out.u8(WriteReply.NODE_IS_BEHIND) : out);
         }
 
         private @Nullable CompletableFuture<?> soleWork() {

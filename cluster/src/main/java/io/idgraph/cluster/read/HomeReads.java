@@ -13,7 +13,6 @@ import io.idgraph.cluster.slice.InquiryRunner;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
-import io.idgraph.cluster.state.Publication;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileIds;
@@ -27,8 +26,8 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -98,36 +97,74 @@ public final class HomeReads {
         });
     }
 
-    /** The reply has no view for a whole tenant. An early one is followed by the keys for which it is not good. */
     private CompletableFuture<ByteWriter> view(ByteReader in) {
         var address = Address.read(in);
-        long placedEpochKnown = in.zigzag();
-        long[] keys = in.optional(HomeReads::readKeys);
-        var affected = new BitSet();
+        long position = in.zigzag();
+        var question = new ViewQuestion(in.zigzag(), in.optional(HomeReads::readKeys), new BitSet());
+        if (position != IdentityService.LATEST) {
+            return CompletableFuture.completedFuture(viewReaching(address, position, question));
+        }
         Shard shard = shards.leader(address.shard());
         return shard.group()
                 .readBarrier()
-                .thenCompose(_ -> newestView(shard, shard.knownTenant(address.tenant()), keys, affected))
-                .thenApply(view -> new ByteWriter()
-                        .optional(view.orElse(null), (found, out) -> found.writeTo(out, placedEpochKnown))
-                        .blob(affected.toByteArray()));
+                .thenCompose(_ -> newestView(shard, shard.knownTenant(address.tenant()), question));
     }
 
     /** A committed epoch may yet prove void, so even an early view waits until each has begun. */
-    private CompletableFuture<Optional<Publication>> newestView(
-            Shard shard, TenantReplica tenant, long @Nullable [] keys, BitSet affected) {
+    private CompletableFuture<ByteWriter> newestView(Shard shard, TenantReplica tenant, ViewQuestion question) {
         return tenant.untilBegun().thenCompose(_ -> {
             HomeReplica running = tenant.ownership().require();
-            View early = keys == null
+            View early = question.keys == null
                     ? null
-                    : running.recent().earlyView(sequencers.of(shard, tenant).deliveredEpoch(), keys, affected);
+                    : question.earlyView(running, sequencers.of(shard, tenant).deliveredEpoch(), Long.MAX_VALUE);
             return early != null
-                    ? CompletableFuture.completedFuture(Optional.of(running.publish(early)))
-                    : tenant.untilCaughtUp()
-                            .thenApply(_ -> Optional.of(tenant.ownership().require())
-                                    .filter(home -> !home.isWhole())
-                                    .map(home -> home.publish(home.view())));
+                    ? CompletableFuture.completedFuture(question.reply(running, null, early))
+                    : tenant.untilCaughtUp().thenApply(_ -> {
+                        HomeReplica home = tenant.ownership().require();
+                        return question.reply(home, home.isWhole() ? null : home.view(), null);
+                    });
         });
+    }
+
+    /** Never waits, since the position is the highest of many reads, and one may be beyond the log's end. */
+    private ByteWriter viewReaching(Address address, long position, ViewQuestion question) {
+        Shard shard = shards.replica(address.shard());
+        TenantReplica tenant = shard.requireTenant(address.tenant());
+        HomeReplica home = shard.group().isLeader()
+                ? tenant.ownership().require()
+                : tenant.ownership().active();
+        if (home == null || !shard.isFresh(tenant)) {
+            throw ServiceException.tryOtherNode();
+        }
+        if (home.isWhole()) {
+            return question.reply(home, null, null);
+        }
+        View forAll = tenant.isBetweenChanges() ? oldestViewFor(home, position) : olderViewFor(home, position);
+        View early = question.earlyView(home, 0, position);
+        View given = early != null ? early : forAll;
+        if (!shard.group().isLeader() && (given == null || given.position() < position)) {
+            throw ServiceException.tryOtherNode();
+        }
+        return question.reply(home, forAll, early);
+    }
+
+    /** What the reads of one node have asked together. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record ViewQuestion(long placedEpochKnown, long @Nullable [] keys, BitSet affected) {
+        @Nullable
+        View earlyView(HomeReplica home, long deliveredEpoch, long position) {
+            return keys == null ? null : home.recent().earlyView(deliveredEpoch, position, keys, affected);
+        }
+
+        /** The early view is followed by the keys for which it is not good. A whole tenant has neither view. */
+        ByteWriter reply(HomeReplica home, @Nullable View forAll, @Nullable View early) {
+            BiConsumer<View, ByteWriter> publish =
+                    (view, out) -> home.publish(view).writeTo(out, placedEpochKnown);
+            return new ByteWriter()
+                    .optional(forAll, publish)
+                    .optional(early, publish)
+                    .blob(affected.toByteArray());
+        }
     }
 
     private static long[] readKeys(ByteReader in) {
@@ -136,9 +173,12 @@ public final class HomeReads {
 
     /** The older the view, the likelier that the slices have it, even while one of them has no leader. */
     private View oldestViewFor(HomeReplica home, long atLeast) {
-        long freshAtLeast = context.loop().millis() - TenantReplica.STALE_MILLIS_MAX;
-        View older = atLeast == IdentityService.LATEST ? null : home.recent().olderView(atLeast, freshAtLeast);
+        View older = atLeast == IdentityService.LATEST ? null : olderViewFor(home, atLeast);
         return older != null ? older : home.view();
+    }
+
+    private @Nullable View olderViewFor(HomeReplica home, long atLeast) {
+        return home.recent().olderView(atLeast, context.loop().millis() - TenantReplica.STALE_MILLIS_MAX);
     }
 
     private <R> CompletableFuture<ByteWriter> answerInPlace(

@@ -320,6 +320,11 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public boolean isBehind() {
+        return context.scheduler().isBehind();
+    }
+
+    @Override
     public boolean isMidLongWork() {
         return context.scheduler()
                 .hasUnfinished(worker -> worker instanceof TenantReplica tenant && tenant.isMidLongWorkOn(this));
@@ -404,10 +409,7 @@ public final class Shard implements StateMachine {
     }
 
     private void restoreFragment(boolean last, byte[] fragment) {
-        byte[] whole = fragments.add(fragment, last);
-        if (whole != null) {
-            restore(whole);
-        }
+        Optional.ofNullable(fragments.add(fragment, last)).ifPresent(this::restore);
     }
 
     @Override

@@ -137,11 +137,6 @@ public final class Shards {
         return Objects.requireNonNull(shard);
     }
 
-    /** Whether this node runs committed work, as a leader or a follower, more slowly than it comes. */
-    public boolean isBehind() {
-        return context.scheduler().isBehind();
-    }
-
     /** See {@link WorkScheduler#joinedParts}. */
     public long joinedParts() {
         return context.scheduler().joinedParts();

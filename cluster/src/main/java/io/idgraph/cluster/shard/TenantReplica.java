@@ -294,6 +294,11 @@ public final class TenantReplica extends WorkScheduler.Worker {
     }
 
     @Override
+    boolean isAwaited() {
+        return !waiters.isEmpty();
+    }
+
+    @Override
     public long work(long budget) {
         long done = 0;
         while (done < budget && hasWork()) {
@@ -436,7 +441,10 @@ public final class TenantReplica extends WorkScheduler.Worker {
                 home != null && home.rules().giants().heapBytes() > 0);
     }
 
-    private static CompletableFuture<Void> orTryElsewhere(CompletableFuture<Boolean> inTime) {
+    private CompletableFuture<Void> orTryElsewhere(CompletableFuture<Boolean> inTime) {
+        if (!inTime.isDone()) {
+            scheduler.hurry(this);
+        }
         return inTime.thenAccept(met -> {
             if (!met) {
                 throw ServiceException.tryOtherNode();

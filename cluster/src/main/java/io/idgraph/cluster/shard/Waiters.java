@@ -48,6 +48,10 @@ final class Waiters {
         return Prefetch.of(waiting) + (isEmpty ? 0 : 1);
     }
 
+    boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
     void recheck() {
         if (isEmpty) {
             return;

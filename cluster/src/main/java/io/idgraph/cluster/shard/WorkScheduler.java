@@ -38,6 +38,9 @@ public final class WorkScheduler {
     /** As long as a round of the loop's other tasks, so that many tenants' epochs get half of a saturated loop. */
     private static final int UNFINISHED_TURNS_AT_ONCE = 5;
 
+    /** Since a tenant last had no work. Enough for a busy tenant's epoch, and nothing to long work. */
+    private static final int HURRIED_TURNS_MAX = 32;
+
     private static final int ROW_MAX = 32;
 
     private final Loop loop;
@@ -48,6 +51,9 @@ public final class WorkScheduler {
     private final Line arrived;
     /** Tenants whom one turn did not finish. A write is dozens of chained tasks, so they let all tasks go first. */
     private final Line unfinished;
+
+    /** Has a tenant only while it takes its turn. */
+    private final Line hurried;
 
     private final SequencedSet<Worker> resting = new LinkedHashSet<>();
     /** When each tenant will have made up for its overruns. */
@@ -69,6 +75,7 @@ public final class WorkScheduler {
         this.workPerTurn = workPerTurn;
         budget = workPerTurn;
         arrived = new Line(loop, 1);
+        hurried = new Line(loop, 0);
         unfinished = new Line(task -> loop.schedule(0, task), UNFINISHED_TURNS_AT_ONCE);
     }
 
@@ -88,6 +95,7 @@ public final class WorkScheduler {
     void wake(Worker worker) {
         if (!worker.isAwake) {
             worker.isAwake = true;
+            worker.hurriedTurns = 0;
             arrived.add(worker);
         }
         // A replica that falls this far behind must slow its Raft groups down, or it would run out of memory.
@@ -97,6 +105,26 @@ public final class WorkScheduler {
             resting.clear();
             arrived.takeTurn();
             unfinished.takeTurn();
+        }
+    }
+
+    /** A reader waits for the tenant's work, which may be far back in a burst of all tenants'. */
+    void hurry(Worker worker) {
+        if (worker.isAwake && !worker.isHurried && worker.hurriedTurns < HURRIED_TURNS_MAX) {
+            worker.isHurried = true;
+            worker.hurriedTurns++;
+            loop.executeFirst(() -> runOutOfLine(worker));
+        }
+    }
+
+    private void runOutOfLine(Worker worker) {
+        worker.isHurried = false;
+        if (worker.isAwaited()
+                && scratch.caughtUp().isDone()
+                && (unfinished.workers.remove(worker) || arrived.workers.remove(worker))) {
+            hurried.workers.add(worker);
+            hurried.takeTurn();
+            hurry(worker);
         }
     }
 
@@ -277,6 +305,9 @@ public final class WorkScheduler {
         /** Whether it is in a line, running or resting. */
         private boolean isAwake;
 
+        private boolean isHurried;
+        private byte hurriedTurns;
+
         /** Tells the {@link #lookAhead} of the events that it will run next. Says whether the row can go on after it. */
         abstract boolean announce();
 
@@ -285,5 +316,7 @@ public final class WorkScheduler {
 
         /** It must be woken when work comes. */
         abstract boolean hasWork();
+
+        abstract boolean isAwaited();
     }
 }

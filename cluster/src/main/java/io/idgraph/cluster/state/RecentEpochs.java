@@ -56,13 +56,15 @@ public final class RecentEpochs {
 
     /**
      * A busy tenant always has an epoch running or on its way, but that affects few identifiers. For any others, this
-     * view at the end of the newest epoch asks of the slices only what they have. Null if there is none to give.
+     * view asks of the slices only what they have. It is at the end of the epoch with that position, or else of the newest. Null
+     * if there is none to give.
      *
      * @param affected gets the places of the keys for which the view is not good
      */
-    public @Nullable View earlyView(long deliveredEpoch, long[] identifierKeys, BitSet affected) {
+    public @Nullable View earlyView(long deliveredEpoch, long position, long[] identifierKeys, BitSet affected) {
         List<Trace> undelivered = traces.stream()
-                .filter(trace -> trace.before().epoch() >= deliveredEpoch)
+                .filter(trace -> trace.before().epoch() >= deliveredEpoch
+                        && trace.before().position() < position)
                 .toList();
         for (Trace trace : undelivered) {
             for (int i = 0; i < identifierKeys.length; i++) {

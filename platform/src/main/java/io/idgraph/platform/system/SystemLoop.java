@@ -38,6 +38,7 @@ public final class SystemLoop implements Loop, AutoCloseable {
     private final SingleThreadEventLoop eventLoop;
     private final Consumer<Throwable> onFailure;
     private final Queue<Runnable> ready = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> urgent = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> afterTurn = new ArrayDeque<>();
     private final Queue<Runnable> afterRound = new ArrayDeque<>();
     private final Queue<Runnable> nextRound = new ArrayDeque<>();
@@ -85,6 +86,14 @@ public final class SystemLoop implements Loop, AutoCloseable {
     public void execute(Runnable task) {
         if (!stopped) {
             ready.add(task);
+            requestTurn();
+        }
+    }
+
+    @Override
+    public void executeFirst(Runnable task) {
+        if (!stopped) {
+            urgent.add(task);
             requestTurn();
         }
     }
@@ -179,10 +188,12 @@ public final class SystemLoop implements Loop, AutoCloseable {
             eventLoop.execute(turn);
         } catch (RejectedExecutionException closed) {
             ready.clear();
+            urgent.clear();
         }
     }
 
     private void takeTurn() {
+        runUrgent();
         long end = System.nanoTime() + TURN_NANOS;
         for (; timersDue > 0 && System.nanoTime() < end; timersDue--) {
             runNow(nextRound.remove());
@@ -200,11 +211,27 @@ public final class SystemLoop implements Loop, AutoCloseable {
             timersDue = nextRound.size();
         }
         turnDue.set(false);
-        boolean hasWork = !(ready.isEmpty() && nextRound.isEmpty() && afterTurn.isEmpty() && afterRound.isEmpty());
+        boolean hasWork = !(ready.isEmpty()
+                && urgent.isEmpty()
+                && nextRound.isEmpty()
+                && afterTurn.isEmpty()
+                && afterRound.isEmpty());
         if (!stopped && hasWork && turnDue.compareAndSet(false, true)) {
             // Netty polls the sockets before it runs a task that was queued after its others were done.
             eventLoop.executeAfterEventLoopIteration(queueTurn);
         }
+    }
+
+    /** They have a turn's time of their own, so a flood of them leaves the other tasks half of the loop. */
+    private void runUrgent() {
+        if (urgent.isEmpty()) {
+            return;
+        }
+        long end = System.nanoTime() + TURN_NANOS;
+        for (Runnable task; System.nanoTime() < end && (task = urgent.poll()) != null; ) {
+            runNow(task);
+        }
+        runAll(afterTurn);
     }
 
     private void runAll(Queue<Runnable> tasks) {

@@ -34,6 +34,36 @@ class SystemLoopTest {
     }
 
     @Test
+    void urgentTasksGoFirstButCannotKeepOthersOut() throws Exception {
+        List<String> order = new ArrayList<>();
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        loop.executeFirst(() -> {
+            loop.execute(() -> {
+                order.add("ordinary");
+                done.complete(null);
+            });
+            loop.executeFirst(new Runnable() {
+                @Override
+                public void run() {
+                    if (!done.isDone()) {
+                        loop.executeFirst(this);
+                    }
+                }
+            });
+        });
+        done.get();
+        loop.eventLoop()
+                .submit(() -> {
+                    loop.execute(() -> order.add("earlier"));
+                    loop.executeFirst(() -> order.add("urgent"));
+                })
+                .get();
+        CompletableFuture.runAsync(() -> {}, loop).get();
+
+        assertThat(order).containsExactly("ordinary", "urgent", "earlier");
+    }
+
+    @Test
     void losesNoTaskFromManyThreads() throws Exception {
         CountDownLatch left = new CountDownLatch(200_000);
 

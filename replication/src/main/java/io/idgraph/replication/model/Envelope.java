@@ -104,7 +104,8 @@ public record Envelope(int group, Run run, Message message) {
                 m.fitness()
                         .write(out.varint(m.commitIndex())
                                 .varint(m.appliedIndex())
-                                .bool(m.isReady()));
+                                .bool(m.isReady())
+                                .bool(m.isBehind()));
             }
             case Hurry _ -> out.constant(Kind.HURRY);
             case Call m -> m.caller().write(out.constant(Kind.CALL).i64(m.nonce()));
@@ -168,6 +169,7 @@ public record Envelope(int group, Run run, Message message) {
                         readStamp(in),
                         index(in),
                         index(in),
+                        in.bool(),
                         in.bool(),
                         Fitness.read(in));
             case HURRY -> new Hurry();

@@ -68,7 +68,14 @@ public sealed interface Message {
      * @param isReady the replica has its state loaded
      */
     record ProbeAck(
-            int term, long round, Stamp now, long commitIndex, long appliedIndex, boolean isReady, Fitness fitness)
+            int term,
+            long round,
+            Stamp now,
+            long commitIndex,
+            long appliedIndex,
+            boolean isReady,
+            boolean isBehind,
+            Fitness fitness)
             implements Message {}
 
     /** A reader is waiting at the sender, so its leader should hold back no entries or news of commits. */

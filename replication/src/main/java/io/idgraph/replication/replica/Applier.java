@@ -72,6 +72,11 @@ final class Applier implements AppliedState {
         return loaded != null && index == store.log().lastIndex() && !loaded.hasBacklog() ? loaded : null;
     }
 
+    boolean isMachineBehind() {
+        StateMachine loaded = machine();
+        return loaded != null && loaded.isBehind();
+    }
+
     int appliedTerm() {
         return term;
     }

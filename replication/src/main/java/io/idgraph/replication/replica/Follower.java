@@ -12,6 +12,7 @@ final class Follower {
     long round;
     long appliedIndex;
     boolean isReady;
+    boolean isBehind;
     Fitness fitness = Fitness.UNKNOWN;
 
     /** It has said that it forgot something, and has not caught up since. */
@@ -36,6 +37,7 @@ final class Follower {
             stamp = ack.now();
             appliedIndex = ack.appliedIndex();
             isReady = ack.isReady();
+            isBehind = isReady && ack.isBehind();
             fitness = ack.fitness();
             isRecovering &= !isReady;
         }

@@ -68,6 +68,10 @@ final class ProbeRounds {
         return context.now() - follower(node).heardAtMillis < context.settings().silenceMillis();
     }
 
+    boolean hasFollowerBehind() {
+        return followers.keySet().stream().anyMatch(node -> follower(node).isBehind && isAnswering(node));
+    }
+
     boolean hasLostMajority() {
         return !unproven.isEmpty()
                 && context.now() - unproven.getFirst().startedAt().millis()
@@ -138,7 +142,7 @@ final class ProbeRounds {
         if (lastRoundReaders + waitingReaders.size() >= CROWD && context.now() == lastRoundMillis) {
             context.loop().schedule(1, this::beginForReaders);
         } else {
-            context.loop().execute(this::beginForReaders);
+            context.loop().executeFirst(this::beginForReaders);
         }
     }
 

@@ -461,6 +461,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
                         store.commitIndex(),
                         applier.appliedIndex(),
                         mayAnswer(),
+                        applier.isMachineBehind(),
                         context.fitness()));
     }
 

@@ -97,6 +97,12 @@ final class ReplicaGroup implements Group {
     }
 
     @Override
+    public boolean hasFollowerBehind() {
+        Leadership leadership = replica.openLeadership();
+        return leadership != null && leadership.rounds().hasFollowerBehind();
+    }
+
+    @Override
     public void hurry() {
         replica.askToHurry();
     }

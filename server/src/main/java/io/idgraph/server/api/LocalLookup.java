@@ -114,10 +114,17 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
     }
 
     @Override
+    public boolean mayWait() {
+        try {
+            return route.isGet() && !call.flag("members");
+        } catch (HttpError refused) {
+            return false;
+        }
+    }
+
+    @Override
     public CompletableFuture<@Nullable Response> answerLater() {
-        return Futures.attempt(() -> route.isGet() && !call.flag("members")
-                        ? route.handler().serve(call)
-                        : CompletableFuture.<Response>completedFuture(null))
+        return Futures.attempt(() -> route.handler().serve(call))
                 .handle((response, thrown) -> thrown == null ? response : unlessPutOff(Api.errorOf(thrown)));
     }
 

@@ -47,12 +47,18 @@ final class WriteWindow implements Turns.Bound {
     private static final double BEHIND_KEEPS = 0.85;
 
     private static final long BEHIND_BYTES_MIN = 2 << 20;
+    /** Afterwards it grows slowly, since a node takes on seconds of work before it is heard to be behind again. */
+    private static final double CAUTIOUS_GROWTH = 1.05;
+
+    private static final long CAUTIOUS_MILLIS = 2_000;
+
     private static final long PERIOD_MILLIS = 200;
     private static final double RATES_LAST_MILLIS = 600;
 
     private final Map<String, Long> unfinishedByAccount = new ConcurrentHashMap<>();
     private volatile long bytes = UNPROVEN_BYTES;
     private volatile long stalledBytesMax = UNPROVEN_BYTES;
+    private long cautiousUntil = Long.MIN_VALUE;
     private long largestRequestBytes;
     private double savedBytesPerMilli;
     private double quickBytesPerMilli;
@@ -135,7 +141,11 @@ final class WriteWindow implements Turns.Bound {
         if (period.backedUpBytes > period.answeredBytes / BACKED_UP_ONE_IN) {
             wanted = Math.min(wanted, Math.max(BACKED_UP_BYTES_MIN, savedBytesPerMilli * BACKED_UP_TARGET_MILLIS));
         }
+        if (now < cautiousUntil) {
+            wanted = Math.min(wanted, CAUTIOUS_GROWTH * bytes);
+        }
         if (period.hasNodeBehind) {
+            cautiousUntil = now + CAUTIOUS_MILLIS;
             wanted = Math.min(wanted, Math.max(BEHIND_BYTES_MIN, BEHIND_KEEPS * period.byteMillis / millis));
         }
         bytes = Math.clamp(Math.max((long) wanted, (REQUESTS_MIN - 1) * largestRequestBytes + 1), BYTES_MIN, BYTES_MAX);

@@ -59,7 +59,10 @@ public interface Application {
         @Nullable
         Response answer(byte[] body, int length);
 
-        /** For a request that has none at once. It never fails. Null sends the request on to {@link #admit}. */
+        /** Whether it is small enough, and its answer too, to wait where it is. */
+        boolean mayWait();
+
+        /** For a request that has none at once, and may wait. It never fails. Null sends the request on to {@link #admit}. */
         CompletableFuture<@Nullable Response> answerLater();
     }
 

@@ -59,6 +59,11 @@ public final class FairQueue {
         return !isDue && usedInARow < SLICE_NANOS;
     }
 
+    /** The thread has served all that one look at its sockets brought. */
+    void endRow() {
+        usedInARow = 0;
+    }
+
     void served(long start) {
         lastEnd = clock.getAsLong();
         usedInARow += lastEnd - start;

@@ -301,7 +301,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private void moveToBestThread(Admission admission) {
         HttpWorker best = loop.choose(worker, current().request.head(), isFirstRequest ? Work.OTHER : admission.work());
         isFirstRequest = false;
-        if (best.equals(worker) || !channel.isActive()) {
+        if (best.equals(worker) || straight.isCrowdedOut() || !channel.isActive()) {
             openBody(admission);
         } else {
             moveTo(best, () -> openBody(admission));

@@ -53,7 +53,8 @@ final class HttpWorker {
         waitingShortcutsMax = limits.connections() / CONNECTIONS_PER_WAITING_SHORTCUT;
         this.thread = thread;
         bridges = loops.stream()
-                .map(loop -> new LoopBridge(thread, loop, thread.equals(loop.eventLoop())))
+                .map(loop -> new LoopBridge(
+                        thread, pace == null ? loop : loop::executeFirst, thread.equals(loop.eventLoop())))
                 .toList();
         // Netty polls the sockets before it next looks at its timers.
         queue = new FairQueue(System::nanoTime, task -> thread.schedule(task, 0, MILLISECONDS));
@@ -101,10 +102,10 @@ final class HttpWorker {
         return pace != null;
     }
 
-    /** For each run of answers that share a write. Lookups that have waited already are no reason for a pace. */
-    void countRun(HttpConnection connection) {
+    /** For each run of answers that share a write. */
+    void countRun(PollPace.Connection connection, long waitedNanos) {
         if (pace != null) {
-            pace.countRequest(connection);
+            pace.countRequest(connection, waitedNanos);
         }
     }
 
@@ -159,6 +160,9 @@ final class HttpWorker {
     private void flushAll() {
         for (Runnable flush = flushes.poll(); flush != null; flush = flushes.poll()) {
             flush.run();
+        }
+        if (isForLookups()) {
+            queue.endRow();
         }
     }
 

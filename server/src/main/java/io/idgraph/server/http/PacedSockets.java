@@ -6,16 +6,14 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import io.netty.util.concurrent.Ticker;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
-/** Keeps a thread to its {@link PollPace}. Between two polls it sleeps where only a timer or a task can wake it. */
+/** Keeps a thread to its {@link PollPace}. Between two polls it sleeps, and tasks from other threads gather as requests do. */
 final class PacedSockets implements IoHandler {
     /** The clock of the thread's timers. */
     static final Ticker CLOCK = Ticker.systemTicker();
 
     private final IoHandler sockets;
     private final PollPace pace;
-    private volatile @Nullable Thread sleeper;
 
     PacedSockets(IoHandler sockets, PollPace pace) {
         this.sockets = sockets;
@@ -26,14 +24,12 @@ final class PacedSockets implements IoHandler {
     public int run(IoHandlerContext context) {
         long now = CLOCK.nanoTime();
         long nanosToPoll = pace.nanosToPoll(now);
-        if (nanosToPoll > 0) {
-            // Set first: a task that comes later wakes this thread, and one that came earlier forbids the sleep.
-            sleeper = Thread.currentThread();
-            if (context.canBlock()) {
-                LockSupport.parkNanos(Math.min(nanosToPoll, context.delayNanos(now)));
-                now = CLOCK.nanoTime();
-            }
-            sleeper = null;
+        if (nanosToPoll > 0 && context.canBlock()) {
+            LockSupport.parkNanos(Math.min(nanosToPoll, context.delayNanos(now)));
+            now = CLOCK.nanoTime();
+        }
+        if (pace.nanosToPoll(now) > 0) {
+            return 0;
         }
         pace.polledAt(now);
         return sockets.run(context);
@@ -41,7 +37,6 @@ final class PacedSockets implements IoHandler {
 
     @Override
     public void wakeup() {
-        LockSupport.unpark(sleeper);
         sockets.wakeup();
     }
 

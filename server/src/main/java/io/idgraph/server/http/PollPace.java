@@ -1,8 +1,5 @@
 package io.idgraph.server.http;
 
-import java.util.HashSet;
-import java.util.Set;
-
 /**
  * Decides whether the lookup thread spaces the polls of its sockets. Waking up with cold caches, and waking the client, cost more
  * than a lookup does, so requests that come steadily are left to gather.
@@ -17,11 +14,17 @@ final class PollPace {
     private static final double REQUESTS_PER_INTERVAL_MIN = 2;
     private static final double SHARE_OF_CONNECTIONS_PER_INTERVAL_MAX = 0.75;
 
-    private final Set<Object> connections = new HashSet<>();
+    private int connections;
+    private long waitedNanos;
     private long requests;
     private long windowStart;
     private long lastPoll;
     private boolean isPaced;
+
+    /** Lets a connection be counted once a window. A set of them would cost each request several cache misses. */
+    static class Connection {
+        private long lastWindow = Long.MIN_VALUE;
+    }
 
     PollPace(long now) {
         windowStart = now;
@@ -29,20 +32,24 @@ final class PollPace {
     }
 
     /** Requests that came in one read count as one. */
-    void countRequest(Object connection) {
+    void countRequest(Connection connection, long nanosWaitedForLoop) {
         requests++;
-        connections.add(connection);
+        waitedNanos += nanosWaitedForLoop;
+        connections += connection.lastWindow == windowStart ? 0 : 1;
+        connection.lastWindow = windowStart;
     }
 
     /** Call before each poll. Gives how long to sleep first. */
     long nanosToPoll(long now) {
         if (now - windowStart >= WINDOW_NANOS) {
             double perInterval = (double) requests * INTERVAL_NANOS / (now - windowStart);
+            double waiting = (double) waitedNanos / (now - windowStart);
             isPaced = perInterval >= REQUESTS_PER_INTERVAL_MIN
-                    && perInterval <= SHARE_OF_CONNECTIONS_PER_INTERVAL_MAX * connections.size();
+                    && perInterval + waiting <= SHARE_OF_CONNECTIONS_PER_INTERVAL_MAX * connections;
             windowStart = now;
             requests = 0;
-            connections.clear();
+            connections = 0;
+            waitedNanos = 0;
         }
         return isPaced ? Math.max(0, lastPoll + INTERVAL_NANOS - now) : 0;
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Reads a connection's heads, and answers the requests that have a {@link Shortcut}. They hold no memory beyond the read that
  * brought them, so they need no lease and no lock. Answers to pipelined requests share a write.
  */
-final class StraightPath {
+final class StraightPath extends PollPace.Connection {
     /** A run of answers ends here. No more are made while the client leaves one unread. */
     private static final int RUN_BYTES = 16 << 10;
 
@@ -35,6 +35,7 @@ final class StraightPath {
 
     private long headReadNanos;
     private boolean isHeldDeclined;
+    private boolean isCrowdedOut;
     private boolean awaitsBody;
     private @Nullable CompletableFuture<@Nullable Response> laterAnswer;
     private boolean hasTurn;
@@ -63,6 +64,11 @@ final class StraightPath {
     /** When the last request's time began. What its body took to come does not count. */
     long headReadNanos() {
         return headReadNanos;
+    }
+
+    /** Whether the last head was passed on only because too many shortcuts were waiting. */
+    boolean isCrowdedOut() {
+        return isCrowdedOut;
     }
 
     boolean holdsHead() {
@@ -139,7 +145,7 @@ final class StraightPath {
     }
 
     private boolean answerRun(Shortcut first, ByteBuf input, HttpWorker worker) {
-        boolean isAtOnce = laterAnswer == null;
+        long waitedNanos = laterAnswer == null ? 0 : System.nanoTime() - headReadNanos;
         ByteWriter answers = worker.scratch();
         for (Shortcut next = first; next != null; ) {
             long end = answer(next, input, worker, answers);
@@ -150,9 +156,7 @@ final class StraightPath {
         if (answers.size() == 0) {
             return true;
         }
-        if (isAtOnce) {
-            worker.countRun(connection);
-        }
+        worker.countRun(this, waitedNanos);
         seat.claimFor(first.account());
         deadline.awaitRequest(worker.millis());
         answered = first;
@@ -215,7 +219,9 @@ final class StraightPath {
         int length = (int) shortcut.request().declaredLength();
         input.getBytes(input.readerIndex(), worker.smallBody(), 0, length);
         Response response = shortcut.answer(worker.smallBody(), length);
-        if (response == null && worker.mayShortcutWait()) {
+        boolean waits = response == null && shortcut.mayWait();
+        isCrowdedOut = waits && !worker.mayShortcutWait();
+        if (waits && !isCrowdedOut) {
             worker.countWaitingShortcuts(1);
             laterAnswer = shortcut.answerLater();
             InternalErrors.whenDone(laterAnswer, (_, _) -> worker.countWaitingShortcuts(-1));
@@ -240,6 +246,7 @@ final class StraightPath {
             awaitsBody = false;
         }
         if (held == null) {
+            isCrowdedOut = false;
             held = heads.read(input);
         }
         return held != null;
