@@ -23,6 +23,7 @@ final class Router {
 
     private static final Duration REFRESH = Duration.ofSeconds(5);
     private static final Duration REFRESH_AFTER_FAILURE = Duration.ofMillis(500);
+private static final int TENANTS_PER_STRETCH = 20_000;
 
     /** Where the attempts of one call go. */
     interface Way {
@@ -131,7 +132,7 @@ final class Router {
             return answer;
         }
         avoided.failed(node, failure.status() == IdgraphException.NO_ANSWER);
-        nextFetch = nextFetch.orSooner(Deadline.in(REFRESH_AFTER_FAILURE));
+        nextFetch = nextFetch.orSooner(Deadline.in(stretched(REFRESH_AFTER_FAILURE)));
         if (node.equals(fallback)) {
             int next = seeds.indexOf(node) + 1;
             fallback = bestOf(Stream.concat(seeds.stream().skip(next), everyNode()), Set.of(node));
@@ -151,7 +152,7 @@ final class Router {
     void use(Routes fetched) {
         if (direct) {
             routes = fetched;
-            nextFetch = Deadline.in(REFRESH);
+            nextFetch = Deadline.in(stretched(REFRESH));
         }
     }
 
@@ -212,10 +213,15 @@ final class Router {
         return seeds.stream().anyMatch(seed -> seed.resolve("/").equals(node.resolve("/")));
     }
 
-    private Routes routes() {
+    /** A long table costs its node more, and so is fetched less often. */
+private Duration stretched(Duration wait) {
+return wait.multipliedBy(1L + routes.tenantCount() / TENANTS_PER_STRETCH);
+}
+
+private Routes routes() {
         if (direct && nextFetch.hasPassed() && fetching.compareAndSet(false, true)) {
-            nextFetch = Deadline.in(REFRESH);
-            URI node = fallback;
+            nextFetch = Deadline.in(stretched(REFRESH));
+URI node = fallback;
             http.start(node, ROUTES, Http.WHOLE).thenAccept(answer -> {
                 fetching.set(false);
                 heard(node, answer);

@@ -76,7 +76,11 @@ public final class Routes {
         return endpoints;
     }
 
-    /** The replicas of the tenant's home, with the leader first. Empty if the tenant is not listed. */
+    int tenantCount() {
+return homes.size();
+}
+
+/** The replicas of the tenant's home, with the leader first. Empty if the tenant is not listed. */
     public List<URI> forWrites(String tenant) {
         return homes.getOrDefault(tenant, List.of());
     }

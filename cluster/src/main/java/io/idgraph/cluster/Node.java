@@ -1,5 +1,7 @@
 package io.idgraph.cluster;
 
+import java.util.function.IntPredicate;
+import io.idgraph.cluster.shard.LoadReport;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.BackupService;
@@ -187,7 +189,7 @@ public final class Node {
         gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), restores, questions, shards);
 
         shards.start(replicas, sequencers::leadershipChanged);
-        control.start(replicas, groups, shards::loads);
+        control.start(replicas, groups, this::reportedLoads);
         replicas.start();
     }
 
@@ -259,7 +261,11 @@ public final class Node {
         return sequencers.sweeps();
     }
 
-    int sequencerCount() {
+    List<ShardLoad> reportedLoads(IntPredicate wanted) {
+return shards.all().stream().filter(shard -> wanted.test(shard.id())).map(sequencers::loadOf).toList();
+}
+
+int sequencerCount() {
         return sequencers.count();
     }
 
@@ -320,6 +326,6 @@ public final class Node {
     }
 
     public List<ShardLoad> loads() {
-        return shards.loads(_ -> true);
+        return shards.all().stream().map(LoadReport::inFull).toList();
     }
 }

@@ -1,5 +1,7 @@
 package io.idgraph.cluster;
 
+import io.idgraph.graph.event.Event;
+import io.idgraph.control.api.ShardLoad;
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,7 +68,29 @@ class ManyTenantsTest {
         }
     }
 
-    private static void forAll(TestCluster cluster, Function<String, CompletableFuture<?>> call) {
+    @Test
+void reportsNameAFewOfThemAndTheLargestButCountAll() {
+var cluster = new TestCluster(NodeSettings.defaults());
+IdentityService service = cluster.service("n0");
+cluster.world.runFor(10_000);
+forAll(cluster, name -> service.putTenant(name, NO_CHANGE));
+assertThat(reports(cluster)).flatMap(ShardLoad::tenants).isEmpty();
+
+forAll(cluster, name -> service.tenant(name).thenCompose(tenant -> service.write(tenant, "", pair())));
+TenantEntry large = cluster.put("large", 1);
+cluster.write("n0", large, IntStream.range(0, 1_000).mapToObj(i -> link(1, "login:user-" + i, "cookie:browser-" + i)).toArray(Event[]::new));
+TenantEntry spread = cluster.put("spread", 2);
+cluster.world.runFor(20_000);
+
+assertThat(reports(cluster)).flatMap(ShardLoad::tenants).map(ShardLoad.TenantLoad::tenant).hasSizeLessThan(TENANTS / 2).contains(large.id(), spread.id());
+assertThat(reports(cluster)).map(ShardLoad::size).containsExactlyInAnyOrderElementsOf(cluster.node("n0").loads().stream().map(ShardLoad::size).toList());
+}
+
+private static List<ShardLoad> reports(TestCluster cluster) {
+return Stream.of("n0", "n1", "n2").map(cluster::node).flatMap(node -> node.reportedLoads(shard -> node.replicas().group(shard).isLeader()).stream()).toList();
+}
+
+private static void forAll(TestCluster cluster, Function<String, CompletableFuture<?>> call) {
         for (int from = 0; from < TENANTS; from += 500) {
             List<CompletableFuture<?>> calls = IntStream.range(from, from + 500)
                     .<CompletableFuture<?>>mapToObj(i -> call.apply("t" + i))

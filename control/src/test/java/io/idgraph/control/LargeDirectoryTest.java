@@ -29,7 +29,6 @@ class LargeDirectoryTest {
         cluster.world.machine("n3").kill();
         cluster.wish(List.of(new Change.KeyRevoked(revoked)));
         fill();
-        cluster.world.runFor(5_000);
 
         cluster.world.network().setFilter(message -> {
             if (message.lane() != Network.Lane.REPLICATION) {

@@ -1,5 +1,7 @@
 package io.idgraph.platform;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -39,7 +41,23 @@ public interface Loop extends Executor {
     /** Should the running task hold the loop for long, the metrics name this enum constant, or this object's class. */
     default void nameTaskAfter(Object work) {}
 
-    /** Runs the task once a period, for as long as the loop lives. */
+    /** Computes on another thread, from nothing that the loop changes meanwhile. The future completes on the loop. */
+default <T> CompletableFuture<T> aside(Supplier<T> work) {
+var result = new CompletableFuture<T>();
+Thread.ofPlatform().name("aside").daemon().start(() -> {
+try {
+T value = work.get();
+execute(() -> result.complete(value));
+} catch (RuntimeException bug) {
+execute(() -> {
+throw bug;
+});
+}
+});
+return result;
+}
+
+/** Runs the task once a period, for as long as the loop lives. */
     default void every(long periodMillis, Runnable task) {
         schedule(periodMillis, () -> {
             every(periodMillis, task);

@@ -1,5 +1,6 @@
 package io.idgraph.platform;
 
+import java.util.function.Supplier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.Checksum;
@@ -8,7 +9,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A small file that is replaced in one step, and begins with a CRC-32C of the rest. */
+/** A file that is replaced in one step, and begins with a CRC-32C of the rest. */
 public record WholeFile(Disk disk, String name) {
     /** Null if there is none. Throws {@link MalformedException} if it is damaged. */
     public @Nullable ByteReader load() throws IOException {
@@ -31,17 +32,22 @@ public record WholeFile(Disk disk, String name) {
 
     /** One at a time. */
     public CompletableFuture<Void> save(byte[] body) {
-        ByteWriter content =
-                new ByteWriter().i32(Checksum.of(body, 0, body.length)).raw(body);
+return save(() -> body);
+}
+
+/** The same for a body that is made off the loop. */
+public CompletableFuture<Void> save(Supplier<byte[]> body) {
         // On a volume that is frozen, even opening a file blocks.
         return disk.offLoop(() -> disk.open(draftName()))
-                .thenCompose(draft -> write(draft, content).whenComplete((_, _) -> draft.close()))
+                .thenCompose(draft -> write(draft, body).whenComplete((_, _) -> draft.close()))
                 .thenCompose(_ -> disk.offLoop(this::publishDraft))
                 .thenCompose(_ -> disk.syncDirectory());
     }
 
-    private CompletableFuture<Void> write(DiskFile draft, ByteWriter content) {
-        return disk.offLoop(() -> {
+    private CompletableFuture<Void> write(DiskFile draft, Supplier<byte[]> makeBody) {
+return disk.offLoop(() -> {
+byte[] body = makeBody.get();
+ByteWriter content = new ByteWriter().i32(Checksum.of(body, 0, body.length)).raw(body);
                     draft.truncate(0);
                     draft.write(0, content.array(), 0, content.size());
                     return draft;

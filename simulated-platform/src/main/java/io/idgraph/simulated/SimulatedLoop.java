@@ -1,5 +1,9 @@
 package io.idgraph.simulated;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import io.idgraph.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -10,12 +14,18 @@ import org.jspecify.annotations.Nullable;
 /** The loop of one process. Every task takes a little time, so that a chain of tasks cannot stop the clock. */
 final class SimulatedLoop implements Loop {
 
-    private final World world;
+    private static final int ASIDE_MILLIS_MAX = 10;
+
+private final World world;
     private final Machine machine;
     private final double clockRate;
     private final RandomGenerator random;
     private final Queue<Runnable> ready = new ArrayDeque<>();
-    private long clockOrigin;
+    
+/** They would keep a stopped process in memory until they are due. */
+private final Set<Timer> timers = new HashSet<>();
+
+private long clockOrigin;
     private boolean turnScheduled;
     private boolean paused;
     private boolean stopped;
@@ -40,7 +50,9 @@ final class SimulatedLoop implements Loop {
     public Timer schedule(long delayMillis, Runnable task) {
         ScheduledTask timer = new ScheduledTask(task);
         long delayNanos = (long) Math.ceil((double) (delayMillis * World.NANOS_PER_MILLI) / clockRate);
-        world.at(world.nanos() + delayNanos, () -> {
+        timers.add(timer);
+world.at(world.nanos() + delayNanos, () -> {
+timers.remove(timer);
             if (timer.task != null) {
                 execute(timer);
             }
@@ -49,6 +61,13 @@ final class SimulatedLoop implements Loop {
     }
 
     @Override
+public <T> CompletableFuture<T> aside(Supplier<T> work) {
+var result = new CompletableFuture<T>();
+schedule(random.nextInt(ASIDE_MILLIS_MAX), () -> result.complete(work.get()));
+return result;
+}
+
+@Override
     public long nanoTime() {
         return clockOrigin + (long) ((double) world.nanos() * clockRate);
     }
@@ -91,6 +110,8 @@ final class SimulatedLoop implements Loop {
     void stop() {
         stopped = true;
         ready.clear();
+timers.forEach(Timer::cancel);
+timers.clear();
     }
 
     private void scheduleTurn() {

@@ -13,7 +13,9 @@ public final class ByteWriter {
     /** Without slack, the first small write after a very large one would double the buffer. */
     private static final int SLACK_ONE_IN = 1024;
 
-    private byte[] bytes;
+    private static final byte[] NO_BYTES = {};
+
+private byte[] bytes;
     private int size;
 
     public ByteWriter() {
@@ -21,7 +23,7 @@ public final class ByteWriter {
     }
 
     public ByteWriter(int capacity) {
-        bytes = new byte[capacity];
+        bytes = capacity == 0 ? NO_BYTES : new byte[capacity];
     }
 
     public ByteWriter u8(int value) {

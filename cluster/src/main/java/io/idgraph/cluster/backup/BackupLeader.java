@@ -33,8 +33,7 @@ final class BackupLeader {
     private final Jobs jobs;
     private @Nullable Duty duty;
     private boolean isRefreshing;
-    private List<Problem> lack = List.of();
-    private long lackVersion = -1;
+    
 
     BackupLeader(BackupContext context, Replicas replicas) {
         this.context = context;
@@ -55,11 +54,8 @@ final class BackupLeader {
         if (duty != null) {
             return duty.problems();
         }
-        if (isLeading() && lackVersion != context.directory().version()) {
-            lackVersion = context.directory().version();
-            lack = lackOfBackup();
-        }
-        return isLeading() ? lack : List.of();
+        
+        return isLeading() ? lackOfBackup() : List.of();
     }
 
     private void tick() {
@@ -171,8 +167,7 @@ final class BackupLeader {
             return List.of();
         } else if (setting.hasArchive()) {
             why = "the cluster was restored, and only reads its archive " + setting.url();
-        } else if (context.catalog().tenants().stream()
-                .anyMatch(tenant -> tenant.wantedShards().size() > 1)) {
+        } else if (context.directory().hasSpreadTenant()) {
             why = "the cluster has no archive, so a spread tenant may not survive the loss of a shard";
         } else {
             return List.of();

@@ -1,5 +1,7 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.control.api.ShardLoad;
+import io.idgraph.cluster.shard.LoadReport;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.LeaderContext;
@@ -30,7 +32,7 @@ public final class Sequencers {
     /** So many tenants of a shard are visited at each tick in any case, in a ring, for the chores that only time brings. */
     private static final int RING_VISITS_PER_TICK = 4;
 
-    /** A change of the directory may concern any tenant, so the ring then goes round in this many ticks. */
+    /** A change of the layout may concern any tenant, so the ring then goes round in this many ticks. */
     private static final int TICKS_PER_FAST_ROUND = 8;
 
     private static final int VISITS_PER_TASK = 32;
@@ -96,7 +98,18 @@ public final class Sequencers {
         return sequencer;
     }
 
-    public int count() {
+    public ShardLoad loadOf(Shard shard) {
+Term term = terms.get(shard.id());
+return (term == null ? new LoadReport(shard) : term.report).take();
+}
+
+/** The tenants that have had erasures, and perhaps some that have left since. */
+public int[] withErasures(Shard shard) {
+Term term = terms.get(shard.id());
+return term == null ? new int[0] : term.withErasures.toIntArray();
+}
+
+public int count() {
         return terms.values().stream().mapToInt(term -> term.sequencers.size()).sum();
     }
 
@@ -128,7 +141,12 @@ public final class Sequencers {
     private void tick(Term term) {
         if (!term.isTicking) {
             term.isTicking = true;
-            term.turnRing(context.directory().version());
+            term.turnRing(context.directory().layoutVersion());
+if (term.strangersVersion != context.directory().version()) {
+term.strangersVersion = context.directory().version();
+term.due.addAll(term.strangers);
+term.strangers = new IntLinkedOpenHashSet();
+}
             inTasks(term, term.shard.tally().takeChanged(), 0, id -> screen(term, id), () -> {
                 int[] due = term.due.toIntArray();
                 term.due = new IntLinkedOpenHashSet();
@@ -185,11 +203,12 @@ public final class Sequencers {
             term.due.add(id);
         } else {
             known.wasUsed = true;
+term.report.noteEvents(tenant);
         }
     }
 
     private void visit(Term term, int id) {
-        Optional.ofNullable(term.shard.tenantInAnyState(id)).ifPresent(TenantReplica::takeNews);
+        Optional.ofNullable(term.shard.tenantInAnyState(id)).ifPresent(tenant -> takeNote(term, tenant));
         Sequencer known = term.sequencers.get(id);
         if (known != null && known.hasFailed()) {
             term.sequencers.remove(id);
@@ -207,7 +226,24 @@ public final class Sequencers {
         }
     }
 
-    private boolean isHeld(Shard shard, TenantReplica tenant) {
+    /** Keeps the lists that spare others a walk over all tenants. */
+private void takeNote(Term term, TenantReplica tenant) {
+int id = tenant.ref().id();
+tenant.takeNews();
+term.report.consider(tenant);
+HomeReplica home = tenant.ownership().active();
+TenantEntry entry = context.directory().cachedTenant(id);
+if (entry == null && hasHomeHere(tenant)) {
+term.strangers.add(id);
+} else if (entry != null && home != null && !entry.isSettledOn(term.shard.id())) {
+term.report.include(id);
+}
+if (home != null && !home.rules().erasures().isEmpty()) {
+term.withErasures.add(id);
+}
+}
+
+private boolean isHeld(Shard shard, TenantReplica tenant) {
         OpenCensus census = context.directory().censuses().open();
         if (census == null || shard.isClosed()) {
             return shard.isClosed();
@@ -249,7 +285,13 @@ public final class Sequencers {
         /** The tenants that the next tick visits. */
         IntSet due = new IntLinkedOpenHashSet();
 
-        boolean isTicking;
+        /** Those that the directory lacked at this version. */
+IntSet strangers = new IntLinkedOpenHashSet();
+
+long strangersVersion;
+final IntSet withErasures = new IntLinkedOpenHashSet();
+final LoadReport report;
+boolean isTicking;
         private int[] ring = {};
         private int next;
         private int visitsPerTick;
@@ -257,6 +299,7 @@ public final class Sequencers {
 
         Term(Shard shard) {
             this.shard = shard;
+report = new LoadReport(shard);
         }
 
         void turnRing(long version) {

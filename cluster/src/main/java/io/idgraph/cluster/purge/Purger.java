@@ -41,8 +41,7 @@ import java.util.stream.Stream;
  */
 public final class Purger {
     private static final long TICK_MILLIS = 1_000;
-    /** Most tenants never erase, and a look at one misses the cache several times. */
-    private static final int TICKS_PER_SEARCH = 4;
+    
     /** After this a purge leaves a gap in the archived log, which brings on a snapshot. */
     private static final long ARCHIVE_WAIT_MILLIS = 30_000;
     /** A wave that waits for a node must not keep later erasures readable. */
@@ -65,9 +64,7 @@ public final class Purger {
     private final Map<Integer, Due> due = new HashMap<>();
     private final SortedMap<Integer, Purges.Reach> ready = new TreeMap<>();
     private final Set<Integer> heldByCopy = new TreeSet<>();
-    private IntSet shardsLed = IntSet.of();
-    private IntSet watched = IntSet.of();
-    private long ticks;
+    
     private long quietTicks;
     private long neededTicks;
     private boolean needsWave;
@@ -139,18 +136,12 @@ public final class Purger {
             ready.clear();
             return; // One fast clock must not drop a week of history.
         }
-        ticks++;
         IntSet led = new IntOpenHashSet();
-        IntSet shardsLedNow = new IntOpenHashSet();
+        
         for (Shard shard : List.copyOf(shards.all())) {
             if (shard.equals(shards.replicaIfAny(shard.id())) && shard.group().isLeader()) {
-                shardsLedNow.add(shard.id());
-                for (int id : shard.tenantIds()) {
-                    TenantReplica tenant = watched.contains(id)
-                                    || !shardsLed.contains(shard.id())
-                                    || (id + ticks) % TICKS_PER_SEARCH == 0
-                            ? shard.tenant(id)
-                            : null;
+                for (int id : sequencers.withErasures(shard)) {
+TenantReplica tenant = shard.tenant(id);
                     if (tenant != null && hasErasures(tenant)) {
                         led.add(id);
                         Futures.detach(Futures.attempt(() -> look(shard, tenant, now)));
@@ -160,8 +151,7 @@ public final class Purger {
         }
         Stream.of(due, ready).forEach(stage -> stage.keySet().retainAll(led));
         heldByCopy.retainAll(led);
-        watched = led;
-        shardsLed = shardsLedNow;
+        
     }
 
     private boolean hasErasures(TenantReplica tenant) {

@@ -55,7 +55,7 @@ public final class Freeing {
                 ? Stream.empty()
                 : shards.all().stream()
                         .filter(shard -> shard.group().isLeader() && !shard.isClosed())
-                        .flatMap(shard -> shard.tenants().stream()
+                        .flatMap(shard -> directory.endedTenants().flatMap(id -> Stream.ofNullable(shard.tenantInAnyState(id))).distinct()
                                 .filter(tenant -> !tenant.isDropped()
                                         && directory.isReplaced(
                                                 tenant.ref().id(), tenant.ref().seed()))

@@ -160,30 +160,5 @@ public final class Shards {
         });
     }
 
-    public List<ShardLoad> loads(IntPredicate wanted) {
-        return running.values().stream()
-                .filter(shard -> wanted.test(shard.id()))
-                .map(Shards::load)
-                .toList();
-    }
-
-    private static ShardLoad load(Shard shard) {
-        List<TenantLoad> tenants = shard.tenants().stream().map(Shards::load).toList();
-        return new ShardLoad(shard.id(), shard.bytes(), tenants);
-    }
-
-    private static TenantLoad load(TenantReplica tenant) {
-        int id = tenant.ref().id();
-        HomeReplica home = tenant.ownership().active();
-        var size = new Footprint(tenant.bytes(), tenant.heapBytes());
-        return home != null
-                ? new TenantLoad(
-                        id,
-                        size,
-                        tenant.homeBytes(),
-                        home.moves(),
-                        home.rules().position(),
-                        home.view().placement().shards())
-                : new TenantLoad(id, size, 0, -1, 0, List.of());
-    }
+    
 }

@@ -11,7 +11,11 @@ final class TenantObjects {
 
     private TenantObjects() {}
 
-    static long heapBytes(long recordBytes, boolean isHome) {
+    static boolean isAboutEmpty(long bytes) {
+return bytes < HOME_BYTES + IN_USE_BYTES;
+}
+
+static long heapBytes(long recordBytes, boolean isHome) {
         return (isHome ? HOME_BYTES : 0)
                 + (recordBytes == 0 ? 0 : IN_USE_BYTES + Math.min(TABLES_BYTES_MAX, recordBytes / 2));
     }

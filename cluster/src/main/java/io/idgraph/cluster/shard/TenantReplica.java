@@ -179,6 +179,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
     /** Takes it out of the totals, as it leaves its shard. */
     void uncount() {
         shard.tally().bytes -= size.bytes();
+shard.tally().heapBytes -= size.heapBytes();
         size.close();
     }
 
@@ -434,10 +435,12 @@ public final class TenantReplica extends WorkScheduler.Worker {
         long recordBytes = slice.records().bytes();
         long objectBytes = TenantObjects.heapBytes(recordBytes, home != null);
         long bytes = recordBytes + homeBytes + objectBytes;
-        shard.tally().bytes += bytes - size.bytes();
+        long heapBytes = slice.records().heapBytes() + homeBytes + objectBytes;
+shard.tally().bytes += bytes - size.bytes();
+shard.tally().heapBytes += heapBytes - size.heapBytes();
         size.set(
                 bytes,
-                slice.records().heapBytes() + homeBytes + objectBytes,
+                heapBytes,
                 home != null && home.rules().giants().heapBytes() > 0);
     }
 

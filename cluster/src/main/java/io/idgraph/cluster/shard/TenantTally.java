@@ -8,6 +8,7 @@ public final class TenantTally {
     final TenantSizes sizesOnNode;
     final IntList changed = new IntArrayList();
     long bytes;
+long heapBytes;
 
     TenantTally(TenantSizes sizesOnNode) {
         this.sizesOnNode = sizesOnNode;

@@ -21,7 +21,7 @@ public interface Administration {
     @Nullable
     TenantEntry cachedTenant(String name);
 
-    /** Those in this node's copy. Call it on the loop. */
+    /** Those in this node's copy. Call it on the loop, but read the list elsewhere, since that is what takes time. */
     List<TenantEntry> cachedTenants();
 
     /** Nodes and replicas as in this node's copy, with leaders and states as of its last heartbeat. Call it on the loop. */

@@ -1,5 +1,6 @@
 package io.idgraph.control.api;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,12 @@ public interface Directory {
     /** Rises with every change. */
     long version();
 
-    /** When the control group last lost changes, and so perhaps tenants: in seconds since 2025, or 0. */
+    /** The same, but not for new tenants, nor for keys. */
+long layoutVersion();
+
+boolean hasSpreadTenant();
+
+/** When the control group last lost changes, and so perhaps tenants: in seconds since 2025, or 0. */
     int lossSeconds();
 
     /** Rises soon after the group is reopened, and now and then besides. */
@@ -39,7 +45,10 @@ public interface Directory {
     /** Whether it is deleted, or a later tenant has taken its place, so that its records may be freed. */
     boolean isReplaced(int id, long seed);
 
-    Deletions deletions();
+    /** The IDs for which {@link #isReplaced} may hold. */
+Stream<Integer> endedTenants();
+
+Deletions deletions();
 
     StandIns standIns();
 

@@ -3,8 +3,16 @@ package io.idgraph.control.api;
 import java.util.List;
 import java.util.function.IntPredicate;
 
-/** What one shard replica holds and how busy it is, for placement. */
-public record ShardLoad(int shard, long bytes, List<TenantLoad> tenants) {
+/**
+ * What one shard replica holds and how busy it is, for placement.
+ *
+ * @param unlisted what the tenants take that are too small and idle to be among {@code tenants}
+ */
+public record ShardLoad(int shard, long bytes, List<TenantLoad> tenants, Footprint unlisted) {
+public ShardLoad(int shard, long bytes, List<TenantLoad> tenants) {
+this(shard, bytes, tenants, Footprint.NONE);
+}
+
     /** Measures this node's replicas of the wanted shards. */
     public interface Source {
         List<ShardLoad> of(IntPredicate wanted);
@@ -12,8 +20,7 @@ public record ShardLoad(int shard, long bytes, List<TenantLoad> tenants) {
 
     public Footprint size() {
         return new Footprint(
-                bytes,
-                tenants.stream().mapToLong(part -> part.size().heapBytes()).sum());
+                bytes, unlisted.heapBytes() + tenants.stream().mapToLong(part -> part.size().heapBytes()).sum());
     }
 
     /**

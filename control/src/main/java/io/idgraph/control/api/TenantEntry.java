@@ -34,7 +34,12 @@ public record TenantEntry(
         return name.endsWith(STAND_IN_SUFFIX);
     }
 
-    /** Whether its only slice should be on its home. */
+    /** Whether all of it is on this shard, as far as is known, and is to stay there. */
+public boolean isSettledOn(int shard) {
+return home == shard && wantedHome == shard && isMeantToBeWhole();
+}
+
+/** Whether its only slice should be on its home. */
     public boolean isMeantToBeWhole() {
         return wantedShards.size() == 1 && wantedShards.getFirst() == home;
     }

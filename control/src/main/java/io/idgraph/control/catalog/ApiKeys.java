@@ -39,7 +39,11 @@ public final class ApiKeys {
         return live.stream().toList();
     }
 
-    public @Nullable KeyHash findRevoked(String id) {
+    public int count() {
+return live.size();
+}
+
+public @Nullable KeyHash findRevoked(String id) {
         return revokedById.find(id);
     }
 

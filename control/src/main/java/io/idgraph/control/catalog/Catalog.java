@@ -31,18 +31,10 @@ public final class Catalog {
     public static final int TENANTS_MAX = 100_000;
 
     private static final int OLD_TENANTS_MAX = 50_000;
-    private static final int FORMAT = 4;
+    
 
-    private static final int HAS_EARLIER_GENERATIONS = 2;
-    private static final int HAS_FORMER_TENANTS = 4;
-
-    /** Up to release 0.3.0, the version's top bits counted the losses, and each had its own range of IDs. */
-    private static final int LOSS_SHIFT = 40;
-
-    private static final int IDS_PER_LOSS = 100_000;
-
-    private final NavigableMap<String, NodeEntry> nodes = new TreeMap<>();
-    private final NavigableMap<Integer, ShardEntry> groups = new TreeMap<>();
+    final NavigableMap<String, NodeEntry> nodes = new TreeMap<>();
+    final NavigableMap<Integer, ShardEntry> groups = new TreeMap<>();
     private final TenantTable tenants = new TenantTable();
     private final ApiKeys keys = new ApiKeys();
     private final Cells cells = new Cells();
@@ -52,65 +44,27 @@ public final class Catalog {
     private final EndedTenants replaced = new EndedTenants();
 
     private final DeletedTenants deleted = new DeletedTenants();
-    private final EndedTenants former = new EndedTenants();
+    final EndedTenants former = new EndedTenants();
 
-    private final Map<String, Long> retiredAt = new TreeMap<>();
-    private final NavigableSet<String> unconfirmedLeavers = new TreeSet<>();
-    private final SkippedVersions skipped = new SkippedVersions();
+    final Map<String, Long> retiredAt = new TreeMap<>();
+    final NavigableSet<String> unconfirmedLeavers = new TreeSet<>();
+    final SkippedVersions skipped = new SkippedVersions();
     private final RecentChanges recent = new RecentChanges();
-    private BackupSetting backup = BackupSetting.NONE;
-    private int storedFormat = FORMAT;
-    private volatile long version;
-    private long mark;
-    private int lossSeconds;
-    private int nextTenantId = 1;
-    private int nextShardId = 1;
+    BackupSetting backup = BackupSetting.NONE;
+    int storedFormat = CatalogFormat.FORMAT;
+    volatile long version;
+    long layoutVersion;
+long mark;
+    int lossSeconds;
+    int nextTenantId = 1;
+    int nextShardId = 1;
 
     // Remembered until the next change, since a thousand nodes may ask in between.
     private @Nullable List<ShardEntry> openShards;
     private @Nullable CatalogImage image;
 
     public static Catalog read(ByteReader in) {
-        var catalog = new Catalog();
-        catalog.storedFormat = in.requireVersion("the directory", FORMAT);
-        catalog.version = in.varint();
-        in.list(NodeEntry::read).forEach(node -> catalog.nodes.put(node.id(), node));
-        in.list(catalog.storedFormat > 2 ? ShardEntry::read : ShardEntry::readWithoutGeneration)
-                .forEach(shard -> catalog.groups.put(shard.id(), shard));
-        catalog.readPiece(in);
-        if (catalog.storedFormat > 1) {
-            catalog.cells.restore(in);
-        }
-        if (catalog.storedFormat > 3) {
-            catalog.mark = in.i64();
-            catalog.skipped.restore(in);
-        }
-        if (catalog.storedFormat > 2) {
-            int flags = in.u8();
-
-            if ((flags & HAS_EARLIER_GENERATIONS) != 0) {
-                in.list(ByteReader::varint);
-            }
-            catalog.lossSeconds = in.smallVarint();
-            catalog.nextTenantId = in.smallVarint();
-            catalog.nextShardId = in.smallVarint();
-            catalog.replaced.restore(in);
-            in.list(item -> catalog.retiredAt.put(item.string(), item.varint()));
-            if ((flags & HAS_FORMER_TENANTS) != 0) {
-                catalog.former.restore(in);
-            }
-        } else {
-            catalog.nextTenantId = catalog.idAfter(
-                    catalog.tenants().stream().map(tenant -> tenant.entry().id()));
-            catalog.nextShardId = catalog.idAfter(catalog.groups.keySet().stream());
-        }
-        if (catalog.storedFormat > 3) {
-            catalog.losses.restore(in);
-            catalog.unconfirmedLeavers.addAll(Lists.readNodes(in));
-            catalog.deleted.restore(in);
-        }
-        catalog.backup = catalog.storedFormat > 3 ? BackupSetting.read(in) : BackupSetting.NONE;
-        return catalog;
+return CatalogFormat.read(in);
     }
 
     /** See {@link CatalogImage#writePiece}. */
@@ -125,27 +79,9 @@ public final class Catalog {
 
     public CatalogImage image() {
         if (image == null) {
-            var head = new ByteWriter().u8(FORMAT).varint(version);
-            head.list(nodes.values(), NodeEntry::writeTo).list(groups.values(), ShardEntry::writeTo);
-            ByteWriter tail = writeTail(new ByteWriter());
-            image = new CatalogImage(version, head.toBytes(), tenants, keys, tail.toBytes());
+            image = CatalogFormat.imageOf(this);
         }
         return image;
-    }
-
-    private ByteWriter writeTail(ByteWriter out) {
-        cells.writeTo(out);
-        skipped.writeTo(out.i64(mark));
-        out.u8(HAS_FORMER_TENANTS);
-        out.varint(lossSeconds).varint(nextTenantId).varint(nextShardId);
-        replaced.writeTo(out);
-        out.list(
-                retiredAt.entrySet(), (node, item) -> item.string(node.getKey()).varint(node.getValue()));
-        return former.writeTo(out)
-                .add(losses::writeTo)
-                .strings(unconfirmedLeavers)
-                .add(deleted::writeTo)
-                .add(backup::writeTo);
     }
 
     /** The format that it was read from. */
@@ -158,7 +94,12 @@ public final class Catalog {
         return version;
     }
 
-    /** Whether a copy with this version has changes that this history lacks. */
+    /** That of the last change that {@linkplain Change#mayAffectLayout may affect the layout}, or a later one. */
+public long layoutVersion() {
+return layoutVersion;
+}
+
+/** Whether a copy with this version has changes that this history lacks. */
     public boolean hasSkipped(long otherVersion) {
         return skipped.contains(otherVersion);
     }
@@ -186,18 +127,22 @@ public final class Catalog {
     /** The changes after a version, or null if they are no longer all kept, or it is from another history. */
     public @Nullable List<Change> changesAfter(long known) {
         return hasChangesAfter(known)
-                ? writeChangesAfter(known, new ByteWriter()).reader().list(Change::read)
+                ? writeChangesAfter(known, Integer.MAX_VALUE, new ByteWriter()).reader().list(Change::read)
                 : null;
     }
 
     public boolean hasChangesAfter(long known) {
-        return recent.countBetween(known, version) >= 0;
-    }
+        return countChangesAfter(known) >= 0;
+}
 
-    /** The same as a list, if it {@link #hasChangesAfter has} them. */
-    public ByteWriter writeChangesAfter(long known, ByteWriter out) {
-        return recent.writeLast(recent.countBetween(known, version), out);
-    }
+int countChangesAfter(long known) {
+return recent.countBetween(known, version);
+}
+
+    /** The first of them as a list, if it {@link #hasChangesAfter has} them. */
+public ByteWriter writeChangesAfter(long known, int most, ByteWriter out) {
+return recent.write(countChangesAfter(known), Math.min(most, countChangesAfter(known)), out);
+}
 
     public @Nullable NodeEntry node(String id) {
         return nodes.get(id);
@@ -312,7 +257,12 @@ public final class Catalog {
         return deleted.covers(id, seed) && tenant(id) == null;
     }
 
-    public DeletedTenants deleted() {
+    /** Those for which {@link #isReplaced} may hold. */
+public Stream<Integer> endedTenants() {
+return Stream.concat(replaced.ids(), deleted.ids());
+}
+
+public DeletedTenants deleted() {
         return deleted;
     }
 
@@ -418,8 +368,11 @@ public final class Catalog {
         recent.add(version, change);
         skipped.add(version, change.versionAfter(version));
         version = change.versionAfter(version);
-        openShards = null;
         image = null;
+if (change.mayAffectLayout()) {
+layoutVersion = version;
+openShards = null;
+}
     }
 
     /** For a restore. It leaps past every version and ID that lost changes may have used, and any earlier copy may follow it. */
@@ -435,9 +388,7 @@ public final class Catalog {
         }
     }
 
-    private int idAfter(Stream<Integer> used) {
-        return 1 + Math.max(used.reduce(0, Math::max), (int) (version >>> LOSS_SHIFT) * IDS_PER_LOSS);
-    }
+    
 
     private void skipUsedShardIds() {
         while (groups.containsKey(nextShardId)) {

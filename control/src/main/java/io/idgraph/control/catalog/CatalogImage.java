@@ -1,5 +1,9 @@
 package io.idgraph.control.catalog;
 
+import org.jspecify.annotations.Nullable;
+import java.util.AbstractList;
+import io.idgraph.control.api.TenantEntry;
+import java.util.Comparator;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.function.Predicate;
@@ -43,7 +47,31 @@ public final class CatalogImage {
                 : writeSlots(out, (number - 1) * SLOTS_PER_PIECE, number * SLOTS_PER_PIECE);
     }
 
-    /** A catalog without keys, in which the other tenants only {@linkplain Catalog#tenantsOn count}. */
+    /** Without stand-ins. Whoever first reads the list decodes it. */
+public List<TenantEntry> listTenants() {
+return new AbstractList<>() {
+private @Nullable List<TenantEntry> decoded;
+
+@Override
+public TenantEntry get(int index) {
+return decode().get(index);
+}
+
+@Override
+public int size() {
+return decode().size();
+}
+
+private List<TenantEntry> decode() {
+if (decoded == null) {
+decoded = tenants.values().map(TenantRecord::entry).filter(tenant -> !tenant.isStandIn()).toList();
+}
+return decoded;
+}
+};
+}
+
+/** A catalog without keys, in which the other tenants only {@linkplain Catalog#tenantsOn count}. */
     public Catalog excerpt(Predicate<TenantRecord> isWanted) {
         Catalog excerpt = Catalog.read(writePiece(0, new ByteWriter()).reader());
         tenants.values().forEach(tenant -> {

@@ -17,7 +17,7 @@ import java.util.TreeMap;
  * is in cell 0.
  */
 public final class Cells {
-    private final Map<String, Integer> ofNodes = new TreeMap<>();
+    private final Map<String, Integer> ofNodes = new HashMap<>();
     private final Map<Integer, Integer> ofShards = new TreeMap<>();
 
     public int ofNode(String node) {
@@ -55,7 +55,7 @@ public final class Cells {
     }
 
     void writeTo(ByteWriter out) {
-        out.list(ofNodes.entrySet(), (node, item) -> item.string(node.getKey()).varint(node.getValue()));
+        out.list(new TreeMap<>(ofNodes).entrySet(), (node, item) -> item.string(node.getKey()).varint(node.getValue()));
         out.list(
                 ofShards.entrySet(),
                 (shard, item) -> item.varint(shard.getKey()).varint(shard.getValue()));

@@ -133,7 +133,12 @@ public sealed interface Change {
     /** The first of these gives its ID to a cluster from before there were IDs, if it had no tenant to derive one from. */
     record Marked(long mark) implements Change {}
 
-    /** The version that this change makes of another. */
+    /** False for the changes that come by the thousand, and call for no look at the other tenants. */
+default boolean mayAffectLayout() {
+return !(this instanceof KeyCreated || this instanceof KeyRevoked || (this instanceof TenantAsked asked && asked.partitions() == 1));
+}
+
+/** The version that this change makes of another. */
     default long versionAfter(long before) {
         return Math.max(before + 1, this instanceof Leapt leapt ? leapt.version() : 0);
     }

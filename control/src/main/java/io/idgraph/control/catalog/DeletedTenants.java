@@ -1,5 +1,6 @@
 package io.idgraph.control.catalog;
 
+import java.util.stream.Stream;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.wire.ByteReader;
@@ -27,7 +28,11 @@ public final class DeletedTenants {
         return roots != null && roots.contains(TenantLineage.ofSeed(seed).id());
     }
 
-    boolean hasNumber(int tenant) {
+    Stream<Integer> ids() {
+return rootsByTenant.keySet().stream();
+}
+
+boolean hasNumber(int tenant) {
         return rootsByTenant.containsKey(tenant);
     }
 

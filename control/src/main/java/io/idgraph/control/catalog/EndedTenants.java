@@ -1,5 +1,6 @@
 package io.idgraph.control.catalog;
 
+import java.util.stream.Stream;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Map;
@@ -17,7 +18,11 @@ public final class EndedTenants {
         return seeds.containsKey(id);
     }
 
-    void add(int id, long seed) {
+    Stream<Integer> ids() {
+return seeds.keySet().stream();
+}
+
+void add(int id, long seed) {
         seeds.put(id, seed);
     }
 

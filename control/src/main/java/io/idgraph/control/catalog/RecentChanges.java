@@ -18,7 +18,11 @@ final class RecentChanges {
         final int[] offsets = new int[BLOCK_CHANGES];
         final ByteWriter bytes = new ByteWriter();
         int count;
-    }
+
+int offsetOf(int place) {
+return place < count ? offsets[Math.max(0, place)] : bytes.size();
+}
+}
 
     void add(long versionBefore, Change change) {
         if (blocks.isEmpty() || blocks.getLast().count == BLOCK_CHANGES) {
@@ -49,17 +53,15 @@ final class RecentChanges {
         return -1;
     }
 
-    /** As a list. */
-    ByteWriter writeLast(int count, ByteWriter out) {
-        out.varint(count);
-        int skipped = blocks.stream().mapToInt(block -> block.count).sum() - count;
-        for (Block block : blocks) {
-            if (skipped < block.count) {
-                int from = block.offsets[Math.max(0, skipped)];
-                out.raw(block.bytes.array(), from, block.bytes.size() - from);
-            }
-            skipped -= block.count;
-        }
-        return out;
-    }
+    /** Writes a list of the first of so many last changes. */
+ByteWriter write(int last, int first, ByteWriter out) {
+out.varint(first);
+int skipped = blocks.stream().mapToInt(block -> block.count).sum() - last;
+for (Block block : blocks) {
+int from = block.offsetOf(skipped);
+out.raw(block.bytes.array(), from, block.offsetOf(skipped + first) - from);
+skipped -= block.count;
+}
+return out;
+}
 }

@@ -1,5 +1,9 @@
 package io.idgraph.control.leader;
 
+import java.util.function.BiFunction;
+import io.idgraph.control.catalog.CatalogImage;
+import java.util.function.Supplier;
+import java.util.function.Consumer;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
@@ -57,6 +61,7 @@ public final class Coordinator {
     private boolean caughtUp;
     private boolean hasLeapt;
     private boolean committing;
+private boolean planning;
     private boolean hurried;
     private boolean stopped;
     private long nextBalance;
@@ -221,7 +226,7 @@ public final class Coordinator {
 
     HomeChooser homes() {
         if (homes == null || homes.shardCount() != catalog.openShards().size()) {
-            homes = new HomeChooser(catalog, reports.observe(loop.millis()), settings);
+            homes = new HomeChooser(catalog, reports.observeShards(loop.millis()), settings);
         }
         return homes;
     }
@@ -235,8 +240,8 @@ public final class Coordinator {
         hurried = false;
         scheduleRound(settings.heartbeatMillis());
         reports.stillListening(loop.millis());
-        if (committing) {
-            hurry();
+        if (committing || planning) {
+hurry();
         } else if (!caughtUp) {
             await(whenCaughtUp());
         } else {
@@ -247,7 +252,8 @@ public final class Coordinator {
         }
     }
 
-    private List<Change> plan() {
+    /** Gives the changes that need no planner. The planner's own are recorded when it is done. */
+private List<Change> plan() {
         if (catalog.group(ShardEntry.CONTROL_GROUP) == null) {
             return List.of(new Change.ShardCreated(ShardEntry.founding(group.voters())));
         }
@@ -261,35 +267,62 @@ public final class Coordinator {
         }
         Observations heard = reports.observeShards(now);
         Observations outline = heard.with(moves.look(catalog, heard, now));
-        if (!repairs.standsFor(catalog.version(), outline, now)) {
-            homes = null;
-            List<Change> urgent = Planner.repair(catalog, reports.observe(now).with(outline.delays()), settings);
-            if (!urgent.isEmpty()) {
-                return urgent;
-            }
-            repairs.foundNothing(catalog.version(), outline, now);
-        }
-        return now < nextBalance ? List.of() : balance(outline, now);
-    }
+        long version = catalog.layoutVersion();
+if (!repairs.standsFor(version, outline, now)) {
+planAside(outline, (known, seen) -> Planner.repair(known, seen, settings), urgent -> {
+record(urgent);
+if (urgent.isEmpty()) {
+repairs.foundNothing(version, outline, now);
+balanceIfDue(outline);
+}
+});
+} else {
+balanceIfDue(outline);
+}
+return List.of();
+}
 
-    private List<Change> balance(Observations outline, long now) {
-        nextBalance = now + settings.balanceMillis();
-        handovers.clear();
-        boolean measuresEffort = loop.cpuNanos() > 0;
-        if (measuresEffort && balances.standsFor(catalog.version(), outline, now) && balances.standsForLoads(outline)) {
-            return List.of();
-        }
-        homes = null;
-        Plan plan = Planner.repairOrBalance(catalog, reports.observe(now).with(outline.delays()), settings);
-        problems = plan.problems();
-        reports.balanced(now);
-        plan.handovers().forEach(handover -> handovers.put(handover.shard(), handover));
-        if (plan.isAtRest()) {
-            repairs.foundNothing(catalog.version(), outline, now);
-            balances.foundNothing(catalog.version(), outline, now);
-        }
-        return plan.changes();
-    }
+private void balanceIfDue(Observations outline) {
+long now = loop.millis();
+if (now < nextBalance) {
+return;
+}
+long version = catalog.layoutVersion();
+nextBalance = now + settings.balanceMillis();
+handovers.clear();
+boolean measuresEffort = loop.cpuNanos() > 0;
+if (measuresEffort && balances.standsFor(version, outline, now) && balances.standsForLoads(outline)) {
+return;
+}
+planAside(outline, (known, seen) -> Planner.repairOrBalance(known, seen, settings), plan -> {
+problems = plan.problems();
+reports.balanced(now);
+plan.handovers().forEach(handover -> handovers.put(handover.shard(), handover));
+if (plan.isAtRest()) {
+repairs.foundNothing(version, outline, now);
+balances.foundNothing(version, outline, now);
+}
+record(plan.changes());
+});
+}
+
+/** This loop serves data too, and a plan takes milliseconds even in a small cluster. News that comes meanwhile voids it. */
+private <T> void planAside(Observations outline, BiFunction<Catalog, Observations, T> planner, Consumer<T> then) {
+CatalogImage image = catalog.image();
+Supplier<Observations> observed = reports.observeLater(loop.millis());
+homes = null;
+planning = true;
+CompletableFuture<T> planned = loop.aside(() -> {
+Observations seen = observed.get().with(outline.delays());
+return planner.apply(image.excerpt(tenant -> Planner.needs(tenant, seen)), seen);
+});
+Futures.onSuccess(planned, plan -> {
+planning = false;
+if (isLeading() && reports.unrecorded(loop.millis()).isEmpty()) {
+then.accept(plan);
+}
+});
+}
 
     private void record(List<Change> changes) {
         if (!changes.isEmpty()) {

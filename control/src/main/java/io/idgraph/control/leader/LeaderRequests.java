@@ -39,7 +39,10 @@ public final class LeaderRequests {
     }
 
     public CompletableFuture<ByteWriter> answer(Ask ask, long knownVersion, ByteReader in) {
-        if (ask == Ask.HEARTBEAT) {
+        if (ask == Ask.MORE_CHANGES) {
+return CompletableFuture.completedFuture(Update.write(catalog, knownVersion));
+}
+if (ask == Ask.HEARTBEAT) {
             return answerHeartbeat(Report.read(in), in.i32(), knownVersion);
         }
         String account =

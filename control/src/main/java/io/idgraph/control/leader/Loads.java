@@ -1,5 +1,6 @@
 package io.idgraph.control.leader;
 
+import java.util.function.Supplier;
 import io.idgraph.control.api.Footprint;
 import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.api.ShardLoad;
@@ -62,7 +63,10 @@ final class Loads {
         sizes.put(load.shard(), load.size());
         List<TenantLoad> claims =
                 load.tenants().stream().filter(part -> part.homeMoves() >= 0).toList();
-        homesByShard.put(load.shard(), claims.stream().map(TenantLoad::tenant).collect(Collectors.toSet()));
+        Set<Integer> before = homesByShard.put(load.shard(), claims.stream().map(TenantLoad::tenant).collect(Collectors.toSet()));
+if (before != null) {
+before.stream().filter(tenant -> !isHomeOf(load.shard(), tenant)).forEach(tenant -> forget(tenant, load.shard()));
+}
         for (TenantLoad tenant : claims) {
             HomeSample last = homes.get(tenant.tenant());
             if (last == null
@@ -78,7 +82,17 @@ final class Loads {
         }
     }
 
-    /** By the shard's last report. */
+    /** A tenant that is moving keeps its last sample until its next home reports it. */
+private void forget(int tenant, int shard) {
+TenantRecord known = catalog.tenant(tenant);
+HomeSample last = homes.get(tenant);
+if (last != null && last.shard() == shard && (known == null || known.entry().isSettledOn(shard))) {
+homes.remove(tenant);
+moved.remove(tenant);
+}
+}
+
+/** By the shard's last report. */
     boolean isHomeOf(int shard, int tenant) {
         return homesByShard.getOrDefault(shard, Set.of()).contains(tenant);
     }
@@ -115,7 +129,11 @@ final class Loads {
         return new HashMap<>(sizes);
     }
 
-    Map<String, NodeMemory> memories() {
+    Map<Integer, Footprint> unlistedSizes() {
+return shards.values().stream().collect(Collectors.toMap(ShardLoad::shard, ShardLoad::unlisted));
+}
+
+Map<String, NodeMemory> memories() {
         return new HashMap<>(memories);
     }
 
@@ -128,26 +146,27 @@ final class Loads {
         sizes.putIfAbsent(shard, Footprint.NONE);
     }
 
-    Map<Integer, Usage> tenants(long now) {
-        lookups.values().removeIf(sample -> now - sample.millis() > LOOKUPS_LAST_MILLIS);
-        Map<Integer, Integer> asked = new HashMap<>();
-        lookups.values()
-                .forEach(sample -> sample.perSecond().forEach((id, rate) -> asked.merge(id, rate, Integer::sum)));
-        Map<Integer, Footprint> totals = new HashMap<>();
-        shards.values()
-                .forEach(shard ->
-                        shard.tenants().forEach(part -> totals.merge(part.tenant(), part.size(), Footprint::plus)));
-        Map<Integer, Usage> usage = new HashMap<>();
-        homes.forEach((id, home) -> usage.put(
-                id,
-                new Usage(
-                        totals.getOrDefault(id, Footprint.NONE),
-                        home.load().homeBytes(),
-                        home.rate(),
-                        asked.getOrDefault(id, 0),
-                        home.load().slices())));
-        return usage;
-    }
+    /** As of now, for any thread. */
+Supplier<Map<Integer, Usage>> tenants(long now) {
+lookups.values().removeIf(sample -> now - sample.millis() > LOOKUPS_LAST_MILLIS);
+List<LookupSample> lookupsNow = new ArrayList<>(lookups.values());
+List<ShardLoad> shardsNow = new ArrayList<>(shards.values());
+List<HomeSample> homesNow = new ArrayList<>(homes.values());
+return () -> usageOf(homesNow, shardsNow, lookupsNow);
+}
+
+private static Map<Integer, Usage> usageOf(List<HomeSample> homes, List<ShardLoad> shards, List<LookupSample> lookups) {
+Map<Integer, Integer> asked = new HashMap<>();
+lookups.forEach(sample -> sample.perSecond().forEach((id, rate) -> asked.merge(id, rate, Integer::sum)));
+Map<Integer, Footprint> totals = new HashMap<>();
+shards.forEach(shard -> shard.tenants().forEach(part -> totals.merge(part.tenant(), part.size(), Footprint::plus)));
+Map<Integer, Usage> usage = new HashMap<>();
+for (HomeSample home : homes) {
+int id = home.load().tenant();
+usage.put(id, new Usage(totals.getOrDefault(id, Footprint.NONE), home.load().homeBytes(), home.rate(), asked.getOrDefault(id, 0), home.load().slices()));
+}
+return usage;
+}
 
     private record LookupSample(Map<Integer, Integer> perSecond, long millis) {}
 

@@ -1,5 +1,7 @@
 package io.idgraph.control.leader;
 
+import io.idgraph.control.api.Footprint;
+import java.util.function.Supplier;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
@@ -114,22 +116,22 @@ final class Reports {
         return changes;
     }
 
-    Observations observe(long now) {
-        return observe(loads.tenants(now), now);
-    }
+    /** As of now. The part that costs something for each tenant is left to the caller, on any thread. */
+Supplier<Observations> observeLater(long now) {
+Observations outline = observeShards(now);
+Supplier<Map<Integer, Observations.Usage>> tenants = loads.tenants(now);
+Map<Integer, Footprint> unlisted = loads.unlistedSizes();
+return () -> outline.withTenants(tenants.get(), unlisted);
+}
 
     /** Costs nothing for each tenant. */
     Observations observeShards(long now) {
-        return observe(Map.of(), now);
-    }
-
-    private Observations observe(Map<Integer, Observations.Usage> tenants, long now) {
+        
         Observations nodes = observeNodes(now);
         return new Observations(
                 nodes.health(),
                 nodes.leaders(),
-                loads.shardSizes(),
-                tenants,
+                loads.shardSizes(), Map.of(), Map.of(),
                 efforts.all(now),
                 loads.memories(),
                 members.values().stream().flatMap(List::stream).collect(Collectors.toSet()),

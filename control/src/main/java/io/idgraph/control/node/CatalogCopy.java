@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class CatalogCopy {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
     private static final long SAVE_REST_MILLIS = 200;
-    private static final long SAVE_REST_MILLIS_MAX = 700;
+    
 
     private final Network network;
     private final CatalogFile file;
@@ -53,7 +53,7 @@ public final class CatalogCopy {
         activeAtStart = own == null || isNewcomer ? Long.MAX_VALUE : own.isActive() ? catalog.version() : 0;
 
         outsider = lacksSelf();
-        saves = new PacedJob(platform.loop(), this::saveRestMillis, this::writeFile);
+        saves = new PacedJob(platform.loop(), () -> SAVE_REST_MILLIS, this::writeFile);
         learnAllAddresses();
     }
 
@@ -94,8 +94,8 @@ public final class CatalogCopy {
 
     /** The groups that have a replica on this node. */
     List<ShardEntry> ownGroups() {
-        if (ownGroupsVersion != catalog.version()) {
-            ownGroupsVersion = catalog.version();
+        if (ownGroupsVersion != catalog.layoutVersion()) {
+            ownGroupsVersion = catalog.layoutVersion();
             ownGroups = catalog.groups().stream()
                     .filter(group -> group.replicas().contains(network.localNode()))
                     .toList();
@@ -123,7 +123,7 @@ public final class CatalogCopy {
 
     boolean showsFork(Update update) {
         return switch (update) {
-            case Update.Delta _ -> false;
+            case Update.Delta _, Update.Partial _ -> false;
             case Update.Whole(Catalog whole) -> whole.hasSkipped(catalog.version());
             case Update.Withheld withheld -> withheld.skipped() == catalog.version();
         };
@@ -146,7 +146,8 @@ public final class CatalogCopy {
         long before = catalog.version();
         switch (update) {
             case Update.Delta delta -> delta.forEachNewTo(catalog, this::apply);
-            case Update.Withheld _ -> {}
+            case Update.Partial partial -> partial.first().forEachNewTo(catalog, this::apply);
+case Update.Withheld _ -> {}
             case Update.Whole(Catalog whole) -> {
                 if (whole.version() > catalog.version()) {
 
@@ -172,12 +173,7 @@ public final class CatalogCopy {
         return isSaved() ? CompletableFuture.completedFuture(true) : saves.next();
     }
 
-    /** The file is written whole, so a large one is written less often. */
-    private long saveRestMillis() {
-        return Math.max(
-                SAVE_REST_MILLIS,
-                Math.min(SAVE_REST_MILLIS_MAX, catalog.tenants().size() / 20));
-    }
+    
 
     private void apply(Change change) {
         catalog.apply(change);

@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import java.util.Objects;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.NodeEntry;
@@ -39,6 +40,7 @@ public final class ControlLink {
     private final PacedJob refreshes;
     private final CatalogPieces pieces;
     private @Nullable GroupCalls groupCalls;
+private CompletableFuture<Void> nextChanges = CompletableFuture.completedFuture(null);
 
     public ControlLink(Loop loop, Calls calls, CatalogCopy copy, List<String> seeds) {
         this.loop = loop;
@@ -86,7 +88,7 @@ public final class ControlLink {
         body.accept(request);
         return groupCalls
                 .toLeader(ShardEntry.CONTROL_GROUP, ask.method(), request, deadline)
-                .thenApply(reply -> takeUpdate(reply, null));
+                .thenCompose(reply -> takeUpdate(reply, null, deadline));
     }
 
     /** For changes that need no decision of the leader's. */
@@ -169,12 +171,13 @@ public final class ControlLink {
     }
 
     private CompletableFuture<ByteReader> askPeer(String peer, Ask ask, Consumer<ByteWriter> body, long millis) {
+long deadline = loop.millis() + millis;
         return calls.call(
                         peer,
                         Method.CONTROL,
                         ask.request(copy.catalog().version()).add(body),
                         millis)
-                .thenApply(reply -> takeUpdate(reply, peer));
+                .thenCompose(reply -> takeUpdate(reply, peer, deadline));
     }
 
     /** Has the loops save a copy as new as this one, and gives the nodes of those that did not confirm it. */
@@ -220,7 +223,7 @@ public final class ControlLink {
     }
 
     /** @param peer null for the control leader */
-    private ByteReader takeUpdate(ByteReader reply, @Nullable String peer) {
+    private CompletableFuture<ByteReader> takeUpdate(ByteReader reply, @Nullable String peer, long deadline) {
         Update update = Update.read(reply);
         copy.take(update);
         if (update instanceof Update.Withheld withheld
@@ -228,10 +231,36 @@ public final class ControlLink {
                 && !copy.showsFork(update)) {
             copy.noteFarBehind(withheld.version());
             pieces.fetch(() -> sourcesOf(withheld, peer));
-            throw new ServiceException(Failure.UNAVAILABLE, "this node is fetching the directory");
-        }
-        return reply;
-    }
+            throw stillFetching();
+}
+return update instanceof Update.Partial partial
+? fetchUpTo(partial.version(), peer, deadline).thenApply(_ -> reply)
+: CompletableFuture.completedFuture(reply);
+}
+
+/** All the replies that were cut short share one fetch of the rest. */
+private CompletableFuture<Void> fetchUpTo(long version, @Nullable String peer, long deadline) {
+if (copy.catalog().version() >= version) {
+return CompletableFuture.completedFuture(null);
+}
+if (nextChanges.isDone()) {
+long before = copy.catalog().version();
+CompletableFuture<ByteReader> reply = peer == null
+? Objects.requireNonNull(groupCalls).toLeader(ShardEntry.CONTROL_GROUP, Method.CONTROL, Ask.MORE_CHANGES.request(before), loop.millis() + ROUND_MILLIS)
+: calls.call(peer, Method.CONTROL, Ask.FETCH.request(before), ROUND_MILLIS);
+nextChanges = reply.thenAccept(in -> {
+copy.take(Update.read(in));
+if (copy.catalog().version() == before) {
+throw stillFetching();
+}
+});
+}
+return await(nextChanges, deadline).thenCompose(_ -> fetchUpTo(version, peer, deadline));
+}
+
+private static ServiceException stillFetching() {
+return new ServiceException(Failure.UNAVAILABLE, "this node is fetching the directory");
+}
 
     /** Any node comes first, so that many that have fallen behind do not all fetch from the control group. */
     private List<CatalogPieces.Source> sourcesOf(Update.Withheld withheld, @Nullable String peer) {

@@ -112,10 +112,7 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public List<TenantEntry> cachedTenants() {
-        return copy.catalog().tenants().stream()
-                .map(TenantRecord::entry)
-                .filter(tenant -> !tenant.isStandIn())
-                .toList();
+        return copy.catalog().image().listTenants();
     }
 
     @Override
@@ -185,9 +182,7 @@ public final class LocalAdministration implements Administration {
     @Override
     public CompletableFuture<List<TenantEntry>> tenants() {
         return link.refresh(deadline())
-                .thenApply(_ -> cachedTenants().stream()
-                        .sorted(Comparator.comparing(TenantEntry::name))
-                        .toList());
+                .thenApply(_ -> cachedTenants()).thenCompose(tenants -> loop.aside(() -> tenants.stream().sorted(Comparator.comparing(TenantEntry::name)).toList()));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import java.util.stream.Stream;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.Deletions;
@@ -69,6 +70,21 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
+public long layoutVersion() {
+return copy.catalog().layoutVersion();
+}
+
+@Override
+public boolean hasSpreadTenant() {
+return copy.catalog().hasSpreadTenant();
+}
+
+@Override
+public Stream<Integer> endedTenants() {
+return copy.catalog().endedTenants();
+}
+
+@Override
     public int lossSeconds() {
         return copy.catalog().lossSeconds();
     }
@@ -154,7 +170,7 @@ public final class LocalDirectory implements Directory {
     @Override
     public void requireRoomFor(String name, int partitions) {
         TenantRecord cached = copy.catalog().tenant(name);
-        if (cached == null || cached.partitions() < partitions) {
+        if ((cached == null ? 1 : cached.partitions()) < partitions) {
             Sizing.requireRoomFor(partitions, copy.catalog().activeNodeCount());
         }
     }

@@ -97,8 +97,7 @@ public final class PeerWatch {
         boolean urgent = silentTicks >= SILENT_TICKS_BEFORE_ASKING
                 || !clock.isRight()
                 || (ticks < TICKS_STARTING
-                        && (witnessesVersion != copy.catalog().version()
-                                || !clock.hasReadingsOf(LoopIds.nodesOf(witnesses))));
+&& (witnessesVersion != copy.catalog().layoutVersion() || !clock.hasReadingsOf(LoopIds.nodesOf(witnesses))));
         if (++ticksSinceReading >= (urgent ? TICKS_BETWEEN_URGENT_READINGS : TICKS_BETWEEN_READINGS)) {
             ticksSinceReading = 0;
             readClocks();
@@ -107,7 +106,7 @@ public final class PeerWatch {
 
     private void readClocks() {
         if (witnessesVersion != copy.catalog().version()) {
-            witnessesVersion = copy.catalog().version();
+            witnessesVersion = copy.catalog().layoutVersion();
             witnesses = chooseWitnesses();
         }
         clock.keepOnly(LoopIds.nodesOf(witnesses));

@@ -1,5 +1,6 @@
 package io.idgraph.control.placement;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,7 +42,7 @@ final class Cell {
 
     /** One copy of each of its tenants. */
     Weight load() {
-        return tenants.stream().map(PlannedTenant::weight).reduce(Weight.NONE, Weight::plus);
+        return Stream.concat(tenants.stream().map(PlannedTenant::weight), shards.stream().map(shard -> shard.rest)).reduce(Weight.NONE, Weight::plus);
     }
 
     Weight capacity() {

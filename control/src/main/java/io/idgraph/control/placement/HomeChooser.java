@@ -1,5 +1,6 @@
 package io.idgraph.control.placement;
 
+import java.util.Map;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
 import java.util.ArrayList;
@@ -17,11 +18,11 @@ public final class HomeChooser {
     private record Choice(Bin bin, List<PlannedShard> shards) {}
 
     public HomeChooser(Catalog catalog, Observations seen, ControlSettings settings) {
-        var layout = new Layout(catalog, seen, settings);
+        var layout = new Layout(catalog, List.of(), seen.withTenants(Map.of(), seen.shardSizes()), settings);
         shardCount = layout.openShards.size();
         // With nothing else to go on, a new tenant is taken to be an average one.
-        Weight total = layout.cells.values().stream().map(Cell::load).reduce(Weight.NONE, Weight::plus);
-        int count = Math.max(1, layout.tenants.size());
+        Weight total = layout.openShards.stream().map(shard -> shard.contents.load()).reduce(Weight.NONE, Weight::plus);
+        int count = Math.max(1, catalog.tenants().size());
         sizing = layout.sizing;
         average = new Weight(total.bytes() / count, total.work() / count, 1);
         for (Cell cell : layout.cells.values()) {

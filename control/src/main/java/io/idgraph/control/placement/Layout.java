@@ -1,5 +1,6 @@
 package io.idgraph.control.placement;
 
+import java.util.Collection;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.Footprint;
 import io.idgraph.control.catalog.Catalog;
@@ -42,6 +43,11 @@ final class Layout {
     private final Map<Integer, PlannedShard> groupsById = new HashMap<>();
 
     Layout(Catalog catalog, Observations seen, ControlSettings settings) {
+this(catalog, catalog.tenants(), seen, settings);
+}
+
+/** The other tenants count only towards their shards' totals. */
+Layout(Catalog catalog, Collection<TenantRecord> movable, Observations seen, ControlSettings settings) {
         this.settings = settings;
         delays = seen.delays();
         groupMembers = seen.members();
@@ -51,7 +57,8 @@ final class Layout {
                 .toList());
         catalog.nodes().forEach(node -> add(node, catalog, seen));
         catalog.groups().forEach(group -> add(group, catalog, seen));
-        catalog.tenants().forEach(tenant -> add(tenant, seen));
+        movable.forEach(tenant -> add(tenant, seen));
+groups.forEach(shard -> shard.addRest(catalog.tenantsOn(shard.id()), Weight.of(seen.unlistedSizes().getOrDefault(shard.id(), Footprint.NONE))));
         groups.forEach(this::weigh);
         hosts.forEach(Host::noteUnexplainedMemory);
         availableHosts = hosts.stream().filter(Host::isAvailable).toList();

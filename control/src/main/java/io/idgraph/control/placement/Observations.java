@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * What the heartbeats show at one moment, by node, shard and tenant ID. The maps are for look-up, in no order, and lack what
  * has not been heard.
  *
+ * @param unlistedSizes by shard, what the tenants take that its report leaves out
  * @param members the nodes that any group's latest leader has named, which in a move may be more than the catalog lists
  */
 public record Observations(
@@ -25,6 +26,7 @@ public record Observations(
         Map<Integer, Leadership> leaders,
         Map<Integer, Footprint> shardSizes,
         Map<Integer, Usage> tenants,
+Map<Integer, Footprint> unlistedSizes,
         Map<String, Effort> efforts,
         Map<String, NodeMemory> memories,
         Set<String> members,
@@ -65,12 +67,16 @@ public record Observations(
     /** Without any loads. */
     public static Observations ofNodes(Map<String, Health> health, Map<Integer, Leadership> leaders) {
         return new Observations(
-                health, leaders, Map.of(), Map.of(), Map.of(), Map.of(), Set.of(), MoveWatch.Delays.NONE);
+                health, leaders, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Set.of(), MoveWatch.Delays.NONE);
     }
 
     public Observations with(MoveWatch.Delays known) {
-        return new Observations(health, leaders, shardSizes, tenants, efforts, memories, members, known);
-    }
+        return new Observations(health, leaders, shardSizes, tenants, unlistedSizes, efforts, memories, members, known);
+}
+
+public Observations withTenants(Map<Integer, Usage> listed, Map<Integer, Footprint> unlisted) {
+return new Observations(health, leaders, shardSizes, listed, unlisted, efforts, memories, members, delays);
+}
 
     public ClusterView view(Catalog catalog, @Nullable String controlLeader, List<ClusterView.NodeProblem> problems) {
         Map<String, Long> nodeBytes = new HashMap<>();

@@ -59,7 +59,7 @@ record ReplicaTargets(Layout layout, PlannedShard shard) {
     /** A shard has the room of its fullest node, so one more that is as full changes nothing. */
     private boolean costsNoTenantRoom(Host target, double fullness) {
         return Stream.concat(target.shards.stream(), Stream.of(shard))
-                .filter(other -> other.equals(shard) || !other.parts.isEmpty())
+                .filter(other -> other.equals(shard) || other.hasTenants())
                 .allMatch(other -> other.entry.replicas().stream()
                         .map(layout::host)
                         .anyMatch(host -> !host.equals(target) && host.reaches(fullness)));

@@ -16,10 +16,10 @@ class LoadsTest {
         var loads = new Loads(new Catalog());
         loads.take("a", atPosition(0), 0);
         loads.take("a", atPosition(5_000), 5_000);
-        double rate = loads.tenants(5_000).get(1).eventsPerSecond();
+        double rate = loads.tenants(5_000).get().get(1).eventsPerSecond();
         loads.take("a", atPosition(1L << 40), 10_000);
 
-        assertThat(loads.tenants(10_000).get(1).eventsPerSecond()).isPositive().isEqualTo(rate);
+        assertThat(loads.tenants(10_000).get().get(1).eventsPerSecond()).isPositive().isEqualTo(rate);
     }
 
     private static NodeLoad atPosition(long position) {

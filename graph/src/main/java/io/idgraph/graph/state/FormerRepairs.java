@@ -121,7 +121,7 @@ public final class FormerRepairs {
         piecesDone += pieces.size();
         pieces.clear();
         nameBytes = 0;
-        sweep = new Sweep(sweep.number, 0, 0, Keys.END);
+        sweep = sweep.number == 0 ? NEVER_SWEPT : new Sweep(sweep.number, 0, 0, Keys.END);
         nextSweepFrom = NO_SWEEP;
     }
 
