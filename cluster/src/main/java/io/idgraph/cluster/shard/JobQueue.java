@@ -13,6 +13,7 @@ final class JobQueue {
     private static final long PARKED_BYTES_MAX = 128 << 20;
 
     private final WorkScheduler scheduler;
+private final TenantTally tally;
 
     // Linked through the jobs, since a collection would cost each idle tenant two more cache misses.
     private @Nullable Job first;
@@ -23,7 +24,8 @@ final class JobQueue {
     private long done;
     private @Nullable ServiceException whyParked;
 
-    JobQueue(WorkScheduler scheduler) {
+    JobQueue(WorkScheduler scheduler, TenantTally tally) {
+this.tally = tally;
         this.scheduler = scheduler;
     }
 
@@ -38,7 +40,7 @@ final class JobQueue {
         int size = job.command.byteSize();
         bytes += size;
         if (whyParked == null) {
-            scheduler.changeBacklog(size);
+            changeBacklog(size);
         } else if (bytes > PARKED_BYTES_MAX) {
             throw new IllegalStateException(
                     "other replicas have run a command that fails here; a restart tries it again");
@@ -61,19 +63,24 @@ final class JobQueue {
         int size = removed.command.byteSize();
         done++;
         bytes -= size;
-        scheduler.changeBacklog(-size);
+        changeBacklog(-size);
     }
 
     /** Nothing more will run, and everyone who waits is told. The commands stay, for checkpoints. */
     void park(ServiceException why) {
         if (whyParked == null) {
             whyParked = why;
-            scheduler.changeBacklog(Math.toIntExact(-bytes));
+            changeBacklog(Math.toIntExact(-bytes));
             all().forEach(job -> job.fail(why));
         }
     }
 
-    List<Job> all() {
+    private void changeBacklog(int change) {
+scheduler.changeBacklog(change);
+tally.backlogBytes += change;
+}
+
+List<Job> all() {
         List<Job> all = new ArrayList<>();
         for (Job job = first; job != null; job = job.next) {
             all.add(job);

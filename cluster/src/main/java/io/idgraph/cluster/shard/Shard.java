@@ -310,7 +310,7 @@ public final class Shard implements StateMachine {
 
     @Override
     public boolean hasBacklog() {
-        return tenants.values().stream().anyMatch(TenantReplica::hasWork);
+        return tally.backlogBytes > 0;
     }
 
     @Override

@@ -2,8 +2,9 @@ package io.idgraph.cluster.shard;
 
 /** The heap that a tenant's replica takes beside its records. The figures are measured: see journal/many-tenants.md. */
 final class TenantObjects {
-    /** With the tenant's entries in the directory and the history. */
-    private static final long HOME_BYTES = 3 << 10;
+    /** With the tenant's entries in the history. */
+private static final long HOME_BYTES = 3_500;
+
     /** Its sequencer, receipts and buffers. */
     private static final long IN_USE_BYTES = 3 << 10;
     /** The tables have objects for each size of record, of which there are only so many. */

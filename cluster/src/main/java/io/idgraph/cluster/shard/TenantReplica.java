@@ -70,7 +70,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
     TenantReplica(Shard shard, TenantRef ref, ShardContext context) {
         this.shard = shard;
         this.ref = ref;
-        jobs = new JobQueue(context.scheduler());
+        jobs = new JobQueue(context.scheduler(), shard.tally());
         failedBeforeReload = shard.containment().knownFailureOf(ref.id());
         keys = new Keys(ref.seed());
 

@@ -10,6 +10,9 @@ public final class TenantTally {
     long bytes;
 long heapBytes;
 
+/** Of the commands that wait to run. */
+long backlogBytes;
+
     TenantTally(TenantSizes sizesOnNode) {
         this.sizesOnNode = sizesOnNode;
     }

@@ -21,13 +21,13 @@ public final class SharedRates {
         int shared;
     }
 
-    private final Map<String, Rate> byType = new TreeMap<>();
+    private Map<String, Rate> byType = Map.of();
 
     SharedRates() {}
 
     /** Notes a new pair between two profiles that has an end of this type. */
     public void note(String type, boolean heldAsShared) {
-        Rate rate = byType.size() < TYPES_MAX ? byType.computeIfAbsent(type, _ -> new Rate()) : byType.get(type);
+        Rate rate = byType.size() < TYPES_MAX ? rateOf(type) : byType.get(type);
         if (rate == null) {
             return;
         }
@@ -38,7 +38,12 @@ public final class SharedRates {
         }
     }
 
-    List<String> mostlyShared() {
+    private Rate rateOf(String type) {
+byType = byType.isEmpty() ? new TreeMap<>() : byType;
+return byType.computeIfAbsent(type, _ -> new Rate());
+}
+
+List<String> mostlyShared() {
         return byType.entrySet().stream()
                 .filter(type ->
                         type.getValue().pairs >= PAIRS_MIN && 2 * type.getValue().shared > type.getValue().pairs)
@@ -53,7 +58,7 @@ public final class SharedRates {
 
     void restore(ByteReader in) {
         for (int left = in.count(); left > 0; left--) {
-            Rate rate = byType.computeIfAbsent(in.string(), _ -> new Rate());
+            Rate rate = rateOf(in.string());
             rate.pairs = in.smallVarint();
             rate.shared = in.smallVarint();
         }
