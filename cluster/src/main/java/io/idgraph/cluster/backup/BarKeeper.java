@@ -45,9 +45,10 @@ final class BarKeeper {
             return;
         }
         Map<TenantEntry, Long> changed = new LinkedHashMap<>();
-        for (TenantEntry tenant : context.catalog().tenants()) {
-            LogSurvey.Home home = survey.homeOf(tenant.id());
-            if (home != null
+        for (int id : survey.tenantsWithBars()) {
+TenantEntry tenant = context.directory().cachedTenant(id);
+LogSurvey.Home home = survey.homeOf(id);
+if (home != null && tenant != null
                     && !tenant.isStandIn()
                     && home.barsChangedAt()
                             > saved.getOrDefault(tenant.lineage().id(), 0L)) {

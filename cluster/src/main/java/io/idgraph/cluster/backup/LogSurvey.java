@@ -1,5 +1,7 @@
 package io.idgraph.cluster.backup;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
 import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.history.ArchiveMarks;
@@ -21,7 +23,8 @@ final class LogSurvey {
     private final BackupContext context;
     private final long cluster;
     private final Map<Integer, Home> homes = new HashMap<>();
-    private LogExtent extent = LogExtent.UNKNOWN;
+    private final SortedSet<Integer> withBars = new TreeSet<>();
+private LogExtent extent = LogExtent.UNKNOWN;
     private long begunMillis;
 
     /**
@@ -67,7 +70,12 @@ final class LogSurvey {
         return homes.get(tenant);
     }
 
-    /** A shard that did not answer has its last count. */
+    /** Those that have ever had a horizon or a floor. */
+List<Integer> tenantsWithBars() {
+return List.copyOf(withBars);
+}
+
+/** A shard that did not answer has its last count. */
     LogExtent extent() {
         return extent;
     }
@@ -94,6 +102,7 @@ final class LogSurvey {
                     extent = new LogExtent(objects);
                     begunMillis = now;
                     homes.clear();
+withBars.clear();
                     byTenant.forEach(this::join);
                 });
     }
@@ -114,6 +123,9 @@ final class LogSurvey {
                 // The former home may have yet to archive its last records.
                 long unbrokenFrom = Math.max(gap, throughElsewhere < home.arrivedAt() ? home.arrivedAt() : 0);
                 homes.put(tenant, new Home(home.position(), gap, unbrokenFrom, through, home.barsChangedAt()));
+if (home.barsChangedAt() > 0) {
+withBars.add(tenant);
+}
             }
         }
     }
