@@ -23,7 +23,7 @@ final class Router {
 
     private static final Duration REFRESH = Duration.ofSeconds(5);
     private static final Duration REFRESH_AFTER_FAILURE = Duration.ofMillis(500);
-private static final int TENANTS_PER_STRETCH = 20_000;
+    private static final int TENANTS_PER_STRETCH = 20_000;
 
     /** Where the attempts of one call go. */
     interface Way {
@@ -214,14 +214,14 @@ private static final int TENANTS_PER_STRETCH = 20_000;
     }
 
     /** A long table costs its node more, and so is fetched less often. */
-private Duration stretched(Duration wait) {
-return wait.multipliedBy(1L + routes.tenantCount() / TENANTS_PER_STRETCH);
-}
+    private Duration stretched(Duration wait) {
+        return wait.multipliedBy(1L + routes.tenantCount() / TENANTS_PER_STRETCH);
+    }
 
-private Routes routes() {
+    private Routes routes() {
         if (direct && nextFetch.hasPassed() && fetching.compareAndSet(false, true)) {
             nextFetch = Deadline.in(stretched(REFRESH));
-URI node = fallback;
+            URI node = fallback;
             http.start(node, ROUTES, Http.WHOLE).thenAccept(answer -> {
                 fetching.set(false);
                 heard(node, answer);

@@ -77,10 +77,10 @@ public final class Routes {
     }
 
     int tenantCount() {
-return homes.size();
-}
+        return homes.size();
+    }
 
-/** The replicas of the tenant's home, with the leader first. Empty if the tenant is not listed. */
+    /** The replicas of the tenant's home, with the leader first. Empty if the tenant is not listed. */
     public List<URI> forWrites(String tenant) {
         return homes.getOrDefault(tenant, List.of());
     }

@@ -1,7 +1,5 @@
 package io.idgraph.cluster;
 
-import java.util.function.IntPredicate;
-import io.idgraph.cluster.shard.LoadReport;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.BackupService;
@@ -38,6 +36,7 @@ import io.idgraph.cluster.recovery.SetAsideTenants;
 import io.idgraph.cluster.replay.Replayer;
 import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.restore.Restores;
+import io.idgraph.cluster.shard.LoadReport;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.Siblings;
@@ -69,6 +68,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -262,10 +262,13 @@ public final class Node {
     }
 
     List<ShardLoad> reportedLoads(IntPredicate wanted) {
-return shards.all().stream().filter(shard -> wanted.test(shard.id())).map(sequencers::loadOf).toList();
-}
+        return shards.all().stream()
+                .filter(shard -> wanted.test(shard.id()))
+                .map(sequencers::loadOf)
+                .toList();
+    }
 
-int sequencerCount() {
+    int sequencerCount() {
         return sequencers.count();
     }
 

@@ -1,12 +1,12 @@
 package io.idgraph.cluster;
 
-import io.idgraph.graph.event.Event;
-import io.idgraph.control.api.ShardLoad;
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
@@ -69,28 +69,44 @@ class ManyTenantsTest {
     }
 
     @Test
-void reportsNameAFewOfThemAndTheLargestButCountAll() {
-var cluster = new TestCluster(NodeSettings.defaults());
-IdentityService service = cluster.service("n0");
-cluster.world.runFor(10_000);
-forAll(cluster, name -> service.putTenant(name, NO_CHANGE));
-assertThat(reports(cluster)).flatMap(ShardLoad::tenants).isEmpty();
+    void reportsNameAFewOfThemAndTheLargestButCountAll() {
+        var cluster = new TestCluster(NodeSettings.defaults());
+        IdentityService service = cluster.service("n0");
+        cluster.world.runFor(10_000);
+        forAll(cluster, name -> service.putTenant(name, NO_CHANGE));
+        assertThat(reports(cluster)).flatMap(ShardLoad::tenants).isEmpty();
 
-forAll(cluster, name -> service.tenant(name).thenCompose(tenant -> service.write(tenant, "", pair())));
-TenantEntry large = cluster.put("large", 1);
-cluster.write("n0", large, IntStream.range(0, 1_000).mapToObj(i -> link(1, "login:user-" + i, "cookie:browser-" + i)).toArray(Event[]::new));
-TenantEntry spread = cluster.put("spread", 2);
-cluster.world.runFor(20_000);
+        forAll(cluster, name -> service.tenant(name).thenCompose(tenant -> service.write(tenant, "", pair())));
+        TenantEntry large = cluster.put("large", 1);
+        cluster.write(
+                "n0",
+                large,
+                IntStream.range(0, 1_000)
+                        .mapToObj(i -> link(1, "login:user-" + i, "cookie:browser-" + i))
+                        .toArray(Event[]::new));
+        TenantEntry spread = cluster.put("spread", 2);
+        cluster.world.runFor(20_000);
 
-assertThat(reports(cluster)).flatMap(ShardLoad::tenants).map(ShardLoad.TenantLoad::tenant).hasSizeLessThan(TENANTS / 2).contains(large.id(), spread.id());
-assertThat(reports(cluster)).map(ShardLoad::size).containsExactlyInAnyOrderElementsOf(cluster.node("n0").loads().stream().map(ShardLoad::size).toList());
-}
+        assertThat(reports(cluster))
+                .flatMap(ShardLoad::tenants)
+                .map(ShardLoad.TenantLoad::tenant)
+                .hasSizeLessThan(TENANTS / 2)
+                .contains(large.id(), spread.id());
+        assertThat(reports(cluster))
+                .map(ShardLoad::size)
+                .containsExactlyInAnyOrderElementsOf(
+                        cluster.node("n0").loads().stream().map(ShardLoad::size).toList());
+    }
 
-private static List<ShardLoad> reports(TestCluster cluster) {
-return Stream.of("n0", "n1", "n2").map(cluster::node).flatMap(node -> node.reportedLoads(shard -> node.replicas().group(shard).isLeader()).stream()).toList();
-}
+    private static List<ShardLoad> reports(TestCluster cluster) {
+        return Stream.of("n0", "n1", "n2")
+                .map(cluster::node)
+                .flatMap(node ->
+                        node.reportedLoads(shard -> node.replicas().group(shard).isLeader()).stream())
+                .toList();
+    }
 
-private static void forAll(TestCluster cluster, Function<String, CompletableFuture<?>> call) {
+    private static void forAll(TestCluster cluster, Function<String, CompletableFuture<?>> call) {
         for (int from = 0; from < TENANTS; from += 500) {
             List<CompletableFuture<?>> calls = IntStream.range(from, from + 500)
                     .<CompletableFuture<?>>mapToObj(i -> call.apply("t" + i))

@@ -1,8 +1,5 @@
 package io.idgraph.control;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.Collections;
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.Administration;
@@ -11,6 +8,8 @@ import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.simulated.Message;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,13 +17,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster of three grows by n3, which then stays away while the others restart. */
 class ForkTest {
     private static final List<String> FOUNDERS = List.of("n0", "n1", "n2");
     private static final List<String> ALL = List.of("n0", "n1", "n2", "n3");
     private static final long HOUR_MILLIS = 3_600_000;
-private static final int FORK_SEEDS = 20;
+    private static final int FORK_SEEDS = 20;
 
     private final BareCluster cluster = new BareCluster(1).up(3);
     private final World world = cluster.world;
@@ -66,44 +66,53 @@ private static final int FORK_SEEDS = 20;
     }
 
     @Test
-void snapshotsThatMeetANewerDirectoryAtOnceListTheForkAndGoOnFromTheHighestVersionOnceMarked() {
-for (int seed = 1; seed <= FORK_SEEDS; seed++) {
-BareCluster forked = forkAtOnce(seed);
-String highest = Collections.max(ALL, Comparator.comparingLong(node -> forked.control(node).directory().version()));
-List<TenantEntry> expected = List.copyOf(forked.control(highest).administration().cachedTenants());
+    void snapshotsThatMeetANewerDirectoryAtOnceListTheForkAndGoOnFromTheHighestVersionOnceMarked() {
+        for (int seed = 1; seed <= FORK_SEEDS; seed++) {
+            BareCluster forked = forkAtOnce(seed);
+            String highest = Collections.max(
+                    ALL,
+                    Comparator.comparingLong(
+                            node -> forked.control(node).directory().version()));
+            List<TenantEntry> expected =
+                    List.copyOf(forked.control(highest).administration().cachedTenants());
 
-forked.markAndStart(ALL, "word");
+            forked.markAndStart(ALL, "word");
 
-forked.awaitServing(ALL);
-ALL.forEach(node -> assertThat(forked.<List<TenantEntry>>ask(node, Administration::tenants)).isEqualTo(expected));
-}
-}
+            forked.awaitServing(ALL);
+            ALL.forEach(node -> assertThat(forked.<List<TenantEntry>>ask(node, Administration::tenants))
+                    .isEqualTo(expected));
+        }
+    }
 
-@Test
-@ExpectedToFail("of two marked histories, chance decides whose directory a restore takes")
-void aRestoreOfBothHistoriesKeepsTheOneWithMoreTenants() {
-for (int seed = 1; seed <= FORK_SEEDS; seed++) {
-BareCluster forked = forkAtOnce(seed);
+    @Test
+    @ExpectedToFail("of two marked histories, chance decides whose directory a restore takes")
+    void aRestoreOfBothHistoriesKeepsTheOneWithMoreTenants() {
+        for (int seed = 1; seed <= FORK_SEEDS; seed++) {
+            BareCluster forked = forkAtOnce(seed);
 
-forked.markAndStart(ALL, "word");
+            forked.markAndStart(ALL, "word");
 
-forked.awaitServing(ALL);
-assertThat(forked.<List<TenantEntry>>ask("n0", Administration::tenants)).extracting(TenantEntry::name).contains("later");
-}
-}
+            forked.awaitServing(ALL);
+            assertThat(forked.<List<TenantEntry>>ask("n0", Administration::tenants))
+                    .extracting(TenantEntry::name)
+                    .contains("later");
+        }
+    }
 
-private static BareCluster forkAtOnce(int seed) {
-BareCluster forked = new BareCluster(seed).up(3);
-Runnable restore = forked.backUp(FOUNDERS, true);
-forked.up(4).ensureTenant("n0", "later", 1);
-forked.world.runFor(2_000);
-restore.run();
-FOUNDERS.forEach(forked::start);
-forked.world.runFor(30_000);
+    private static BareCluster forkAtOnce(int seed) {
+        BareCluster forked = new BareCluster(seed).up(3);
+        Runnable restore = forked.backUp(FOUNDERS, true);
+        forked.up(4).ensureTenant("n0", "later", 1);
+        forked.world.runFor(2_000);
+        restore.run();
+        FOUNDERS.forEach(forked::start);
+        forked.world.runFor(30_000);
 
-assertThat(ALL).anySatisfy(node -> assertThat(forked.problemsOf(node)).contains("forked_history", "mark-restored --token"));
-return forked;
-}
+        assertThat(ALL)
+                .anySatisfy(node ->
+                        assertThat(forked.problemsOf(node)).contains("forked_history", "mark-restored --token"));
+        return forked;
+    }
 
     @Test
     void aNodeThatConnectedBeforeTheForkShowedIsKeptOutToo() {

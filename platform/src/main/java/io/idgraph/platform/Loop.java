@@ -1,8 +1,8 @@
 package io.idgraph.platform;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -42,22 +42,22 @@ public interface Loop extends Executor {
     default void nameTaskAfter(Object work) {}
 
     /** Computes on another thread, from nothing that the loop changes meanwhile. The future completes on the loop. */
-default <T> CompletableFuture<T> aside(Supplier<T> work) {
-var result = new CompletableFuture<T>();
-Thread.ofPlatform().name("aside").daemon().start(() -> {
-try {
-T value = work.get();
-execute(() -> result.complete(value));
-} catch (RuntimeException bug) {
-execute(() -> {
-throw bug;
-});
-}
-});
-return result;
-}
+    default <T> CompletableFuture<T> aside(Supplier<T> work) {
+        var result = new CompletableFuture<T>();
+        Thread.ofPlatform().name("aside").daemon().start(() -> {
+            try {
+                T value = work.get();
+                execute(() -> result.complete(value));
+            } catch (RuntimeException bug) {
+                execute(() -> {
+                    throw bug;
+                });
+            }
+        });
+        return result;
+    }
 
-/** Runs the task once a period, for as long as the loop lives. */
+    /** Runs the task once a period, for as long as the loop lives. */
     default void every(long periodMillis, Runnable task) {
         schedule(periodMillis, () -> {
             every(periodMillis, task);

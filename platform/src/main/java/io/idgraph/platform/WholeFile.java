@@ -1,12 +1,12 @@
 package io.idgraph.platform;
 
-import java.util.function.Supplier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.Checksum;
 import io.idgraph.wire.MalformedException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A file that is replaced in one step, and begins with a CRC-32C of the rest. */
@@ -32,11 +32,11 @@ public record WholeFile(Disk disk, String name) {
 
     /** One at a time. */
     public CompletableFuture<Void> save(byte[] body) {
-return save(() -> body);
-}
+        return save(() -> body);
+    }
 
-/** The same for a body that is made off the loop. */
-public CompletableFuture<Void> save(Supplier<byte[]> body) {
+    /** The same for a body that is made off the loop. */
+    public CompletableFuture<Void> save(Supplier<byte[]> body) {
         // On a volume that is frozen, even opening a file blocks.
         return disk.offLoop(() -> disk.open(draftName()))
                 .thenCompose(draft -> write(draft, body).whenComplete((_, _) -> draft.close()))
@@ -45,9 +45,11 @@ public CompletableFuture<Void> save(Supplier<byte[]> body) {
     }
 
     private CompletableFuture<Void> write(DiskFile draft, Supplier<byte[]> makeBody) {
-return disk.offLoop(() -> {
-byte[] body = makeBody.get();
-ByteWriter content = new ByteWriter().i32(Checksum.of(body, 0, body.length)).raw(body);
+        return disk.offLoop(() -> {
+                    byte[] body = makeBody.get();
+                    ByteWriter content = new ByteWriter()
+                            .i32(Checksum.of(body, 0, body.length))
+                            .raw(body);
                     draft.truncate(0);
                     draft.write(0, content.array(), 0, content.size());
                     return draft;

@@ -1,13 +1,13 @@
 package io.idgraph.simulated;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
 import io.idgraph.platform.Loop;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -16,16 +16,16 @@ final class SimulatedLoop implements Loop {
 
     private static final int ASIDE_MILLIS_MAX = 10;
 
-private final World world;
+    private final World world;
     private final Machine machine;
     private final double clockRate;
     private final RandomGenerator random;
     private final Queue<Runnable> ready = new ArrayDeque<>();
-    
-/** They would keep a stopped process in memory until they are due. */
-private final Set<Timer> timers = new HashSet<>();
 
-private long clockOrigin;
+    /** They would keep a stopped process in memory until they are due. */
+    private final Set<Timer> timers = new HashSet<>();
+
+    private long clockOrigin;
     private boolean turnScheduled;
     private boolean paused;
     private boolean stopped;
@@ -51,8 +51,8 @@ private long clockOrigin;
         ScheduledTask timer = new ScheduledTask(task);
         long delayNanos = (long) Math.ceil((double) (delayMillis * World.NANOS_PER_MILLI) / clockRate);
         timers.add(timer);
-world.at(world.nanos() + delayNanos, () -> {
-timers.remove(timer);
+        world.at(world.nanos() + delayNanos, () -> {
+            timers.remove(timer);
             if (timer.task != null) {
                 execute(timer);
             }
@@ -61,13 +61,13 @@ timers.remove(timer);
     }
 
     @Override
-public <T> CompletableFuture<T> aside(Supplier<T> work) {
-var result = new CompletableFuture<T>();
-schedule(random.nextInt(ASIDE_MILLIS_MAX), () -> result.complete(work.get()));
-return result;
-}
+    public <T> CompletableFuture<T> aside(Supplier<T> work) {
+        var result = new CompletableFuture<T>();
+        schedule(random.nextInt(ASIDE_MILLIS_MAX), () -> result.complete(work.get()));
+        return result;
+    }
 
-@Override
+    @Override
     public long nanoTime() {
         return clockOrigin + (long) ((double) world.nanos() * clockRate);
     }
@@ -110,8 +110,8 @@ return result;
     void stop() {
         stopped = true;
         ready.clear();
-timers.forEach(Timer::cancel);
-timers.clear();
+        timers.forEach(Timer::cancel);
+        timers.clear();
     }
 
     private void scheduleTurn() {

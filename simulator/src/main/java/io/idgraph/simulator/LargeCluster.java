@@ -42,8 +42,8 @@ final class LargeCluster {
     private static final long STAGE_MILLIS_MAX = 600_000;
     private static final long LOOK_MILLIS = 500;
     private static final long REPORT_MILLIS = 5_000;
-private static final long OUTAGE_MILLIS = 30_000;
-private static final long RETRY_MILLIS = 200;
+    private static final long OUTAGE_MILLIS = 30_000;
+    private static final long RETRY_MILLIS = 200;
     private static final PolicyChange NO_CHANGE = new PolicyChange(null, null, null, null, null, null);
 
     private final World world;
@@ -75,8 +75,8 @@ private static final long RETRY_MILLIS = 200;
         List<SimulatedNode> others =
                 nodes.stream().filter(node -> !node.equals(missing)).toList();
         nodes.forEach(SimulatedNode::losePower);
-world.runFor(OUTAGE_MILLIS);
-stageBegan = world.millis();
+        world.runFor(OUTAGE_MILLIS);
+        stageBegan = world.millis();
         others.forEach(node -> world.schedule(world.random().nextInt(2_000), node::start));
         await("all lost power, and every group without " + missing.name() + " has a leader again", () -> {
             Set<Integer> led = ledGroups();
@@ -160,11 +160,19 @@ stageBegan = world.millis();
                 throw new AssertionError("never reached: " + stage);
             }
             world.runFor(LOOK_MILLIS);
-if ((world.millis() - stageBegan) % REPORT_MILLIS == 0) {
-progress.accept("  so far %d nodes are ready, %d groups have leaders, %d are settled, and %d tenants are made".formatted(
-nodes.stream().filter(SimulatedNode::isReady).count(), ledGroups().size(), leaders().filter(Group::isSettled).count(),
-IntStream.of(homes).filter(home -> home != 0).count()));
-}
+            if ((world.millis() - stageBegan) % REPORT_MILLIS == 0) {
+                progress.accept(
+                        "  so far %d nodes are ready, %d groups have leaders, %d are settled, and %d tenants are made"
+                                .formatted(
+                                        nodes.stream()
+                                                .filter(SimulatedNode::isReady)
+                                                .count(),
+                                        ledGroups().size(),
+                                        leaders().filter(Group::isSettled).count(),
+                                        IntStream.of(homes)
+                                                .filter(home -> home != 0)
+                                                .count()));
+            }
         }
         progress.accept("%s, in %.1f simulated seconds".formatted(stage, (world.millis() - stageBegan) / 1e3));
         stageBegan = world.millis();

@@ -78,8 +78,10 @@ public final class Main {
                     "Forms a large cluster, fills it with tenants, and cuts its power. The defaults need 35 GB of heap.")
     int large(
             @Option(names = "--nodes", paramLabel = "N", defaultValue = "1000", description = "At least 4.") int nodes,
-            @Option(names = "--tenants", paramLabel = "N", defaultValue = "100000", description = "How many to make.") int tenants,
-            @Option(names = "--seed", paramLabel = "SEED", defaultValue = "1", description = "The run's seed.") long seed) {
+            @Option(names = "--tenants", paramLabel = "N", defaultValue = "100000", description = "How many to make.")
+                    int tenants,
+            @Option(names = "--seed", paramLabel = "SEED", defaultValue = "1", description = "The run's seed.")
+                    long seed) {
         long began = System.nanoTime();
         Report report = Simulation.large(
                 seed,

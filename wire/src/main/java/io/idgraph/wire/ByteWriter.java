@@ -15,7 +15,7 @@ public final class ByteWriter {
 
     private static final byte[] NO_BYTES = {};
 
-private byte[] bytes;
+    private byte[] bytes;
     private int size;
 
     public ByteWriter() {

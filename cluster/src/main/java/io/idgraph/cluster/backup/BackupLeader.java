@@ -33,7 +33,6 @@ final class BackupLeader {
     private final Jobs jobs;
     private @Nullable Duty duty;
     private boolean isRefreshing;
-    
 
     BackupLeader(BackupContext context, Replicas replicas) {
         this.context = context;
@@ -54,7 +53,7 @@ final class BackupLeader {
         if (duty != null) {
             return duty.problems();
         }
-        
+
         return isLeading() ? lackOfBackup() : List.of();
     }
 

@@ -46,9 +46,10 @@ final class BarKeeper {
         }
         Map<TenantEntry, Long> changed = new LinkedHashMap<>();
         for (int id : survey.tenantsWithBars()) {
-TenantEntry tenant = context.directory().cachedTenant(id);
-LogSurvey.Home home = survey.homeOf(id);
-if (home != null && tenant != null
+            TenantEntry tenant = context.directory().cachedTenant(id);
+            LogSurvey.Home home = survey.homeOf(id);
+            if (home != null
+                    && tenant != null
                     && !tenant.isStandIn()
                     && home.barsChangedAt()
                             > saved.getOrDefault(tenant.lineage().id(), 0L)) {

@@ -1,7 +1,5 @@
 package io.idgraph.cluster.backup;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
 import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.history.ArchiveMarks;
@@ -14,7 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ final class LogSurvey {
     private final long cluster;
     private final Map<Integer, Home> homes = new HashMap<>();
     private final SortedSet<Integer> withBars = new TreeSet<>();
-private LogExtent extent = LogExtent.UNKNOWN;
+    private LogExtent extent = LogExtent.UNKNOWN;
     private long begunMillis;
 
     /**
@@ -71,11 +71,11 @@ private LogExtent extent = LogExtent.UNKNOWN;
     }
 
     /** Those that have ever had a horizon or a floor. */
-List<Integer> tenantsWithBars() {
-return List.copyOf(withBars);
-}
+    List<Integer> tenantsWithBars() {
+        return List.copyOf(withBars);
+    }
 
-/** A shard that did not answer has its last count. */
+    /** A shard that did not answer has its last count. */
     LogExtent extent() {
         return extent;
     }
@@ -102,7 +102,7 @@ return List.copyOf(withBars);
                     extent = new LogExtent(objects);
                     begunMillis = now;
                     homes.clear();
-withBars.clear();
+                    withBars.clear();
                     byTenant.forEach(this::join);
                 });
     }
@@ -123,9 +123,9 @@ withBars.clear();
                 // The former home may have yet to archive its last records.
                 long unbrokenFrom = Math.max(gap, throughElsewhere < home.arrivedAt() ? home.arrivedAt() : 0);
                 homes.put(tenant, new Home(home.position(), gap, unbrokenFrom, through, home.barsChangedAt()));
-if (home.barsChangedAt() > 0) {
-withBars.add(tenant);
-}
+                if (home.barsChangedAt() > 0) {
+                    withBars.add(tenant);
+                }
             }
         }
     }

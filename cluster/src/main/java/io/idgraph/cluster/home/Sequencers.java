@@ -1,14 +1,14 @@
 package io.idgraph.cluster.home;
 
-import io.idgraph.control.api.ShardLoad;
-import io.idgraph.cluster.shard.LoadReport;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.shard.LoadReport;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.OpenCensus;
+import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -99,17 +99,17 @@ public final class Sequencers {
     }
 
     public ShardLoad loadOf(Shard shard) {
-Term term = terms.get(shard.id());
-return (term == null ? new LoadReport(shard) : term.report).take();
-}
+        Term term = terms.get(shard.id());
+        return (term == null ? new LoadReport(shard) : term.report).take();
+    }
 
-/** The tenants that have had erasures, and perhaps some that have left since. */
-public int[] withErasures(Shard shard) {
-Term term = terms.get(shard.id());
-return term == null ? new int[0] : term.withErasures.toIntArray();
-}
+    /** The tenants that have had erasures, and perhaps some that have left since. */
+    public int[] withErasures(Shard shard) {
+        Term term = terms.get(shard.id());
+        return term == null ? new int[0] : term.withErasures.toIntArray();
+    }
 
-public int count() {
+    public int count() {
         return terms.values().stream().mapToInt(term -> term.sequencers.size()).sum();
     }
 
@@ -142,11 +142,11 @@ public int count() {
         if (!term.isTicking) {
             term.isTicking = true;
             term.turnRing(context.directory().layoutVersion());
-if (term.strangersVersion != context.directory().version()) {
-term.strangersVersion = context.directory().version();
-term.due.addAll(term.strangers);
-term.strangers = new IntLinkedOpenHashSet();
-}
+            if (term.strangersVersion != context.directory().version()) {
+                term.strangersVersion = context.directory().version();
+                term.due.addAll(term.strangers);
+                term.strangers = new IntLinkedOpenHashSet();
+            }
             inTasks(term, term.shard.tally().takeChanged(), 0, id -> screen(term, id), () -> {
                 int[] due = term.due.toIntArray();
                 term.due = new IntLinkedOpenHashSet();
@@ -203,7 +203,7 @@ term.strangers = new IntLinkedOpenHashSet();
             term.due.add(id);
         } else {
             known.wasUsed = true;
-term.report.noteEvents(tenant);
+            term.report.noteEvents(tenant);
         }
     }
 
@@ -227,23 +227,23 @@ term.report.noteEvents(tenant);
     }
 
     /** Keeps the lists that spare others a walk over all tenants. */
-private void takeNote(Term term, TenantReplica tenant) {
-int id = tenant.ref().id();
-tenant.takeNews();
-term.report.consider(tenant);
-HomeReplica home = tenant.ownership().active();
-TenantEntry entry = context.directory().cachedTenant(id);
-if (entry == null && hasHomeHere(tenant)) {
-term.strangers.add(id);
-} else if (entry != null && home != null && !entry.isSettledOn(term.shard.id())) {
-term.report.include(id);
-}
-if (home != null && !home.rules().erasures().isEmpty()) {
-term.withErasures.add(id);
-}
-}
+    private void takeNote(Term term, TenantReplica tenant) {
+        int id = tenant.ref().id();
+        tenant.takeNews();
+        term.report.consider(tenant);
+        HomeReplica home = tenant.ownership().active();
+        TenantEntry entry = context.directory().cachedTenant(id);
+        if (entry == null && hasHomeHere(tenant)) {
+            term.strangers.add(id);
+        } else if (entry != null && home != null && !entry.isSettledOn(term.shard.id())) {
+            term.report.include(id);
+        }
+        if (home != null && !home.rules().erasures().isEmpty()) {
+            term.withErasures.add(id);
+        }
+    }
 
-private boolean isHeld(Shard shard, TenantReplica tenant) {
+    private boolean isHeld(Shard shard, TenantReplica tenant) {
         OpenCensus census = context.directory().censuses().open();
         if (census == null || shard.isClosed()) {
             return shard.isClosed();
@@ -286,12 +286,12 @@ private boolean isHeld(Shard shard, TenantReplica tenant) {
         IntSet due = new IntLinkedOpenHashSet();
 
         /** Those that the directory lacked at this version. */
-IntSet strangers = new IntLinkedOpenHashSet();
+        IntSet strangers = new IntLinkedOpenHashSet();
 
-long strangersVersion;
-final IntSet withErasures = new IntLinkedOpenHashSet();
-final LoadReport report;
-boolean isTicking;
+        long strangersVersion;
+        final IntSet withErasures = new IntLinkedOpenHashSet();
+        final LoadReport report;
+        boolean isTicking;
         private int[] ring = {};
         private int next;
         private int visitsPerTick;
@@ -299,7 +299,7 @@ boolean isTicking;
 
         Term(Shard shard) {
             this.shard = shard;
-report = new LoadReport(shard);
+            report = new LoadReport(shard);
         }
 
         void turnRing(long version) {

@@ -41,7 +41,7 @@ import java.util.stream.Stream;
  */
 public final class Purger {
     private static final long TICK_MILLIS = 1_000;
-    
+
     /** After this a purge leaves a gap in the archived log, which brings on a snapshot. */
     private static final long ARCHIVE_WAIT_MILLIS = 30_000;
     /** A wave that waits for a node must not keep later erasures readable. */
@@ -64,7 +64,7 @@ public final class Purger {
     private final Map<Integer, Due> due = new HashMap<>();
     private final SortedMap<Integer, Purges.Reach> ready = new TreeMap<>();
     private final Set<Integer> heldByCopy = new TreeSet<>();
-    
+
     private long quietTicks;
     private long neededTicks;
     private boolean needsWave;
@@ -137,11 +137,11 @@ public final class Purger {
             return; // One fast clock must not drop a week of history.
         }
         IntSet led = new IntOpenHashSet();
-        
+
         for (Shard shard : List.copyOf(shards.all())) {
             if (shard.equals(shards.replicaIfAny(shard.id())) && shard.group().isLeader()) {
                 for (int id : sequencers.withErasures(shard)) {
-TenantReplica tenant = shard.tenant(id);
+                    TenantReplica tenant = shard.tenant(id);
                     if (tenant != null && hasErasures(tenant)) {
                         led.add(id);
                         Futures.detach(Futures.attempt(() -> look(shard, tenant, now)));
@@ -151,7 +151,6 @@ TenantReplica tenant = shard.tenant(id);
         }
         Stream.of(due, ready).forEach(stage -> stage.keySet().retainAll(led));
         heldByCopy.retainAll(led);
-        
     }
 
     private boolean hasErasures(TenantReplica tenant) {

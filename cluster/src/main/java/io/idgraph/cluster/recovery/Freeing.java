@@ -55,7 +55,10 @@ public final class Freeing {
                 ? Stream.empty()
                 : shards.all().stream()
                         .filter(shard -> shard.group().isLeader() && !shard.isClosed())
-                        .flatMap(shard -> directory.endedTenants().flatMap(id -> Stream.ofNullable(shard.tenantInAnyState(id))).distinct()
+                        .flatMap(shard -> directory
+                                .endedTenants()
+                                .flatMap(id -> Stream.ofNullable(shard.tenantInAnyState(id)))
+                                .distinct()
                                 .filter(tenant -> !tenant.isDropped()
                                         && directory.isReplaced(
                                                 tenant.ref().id(), tenant.ref().seed()))

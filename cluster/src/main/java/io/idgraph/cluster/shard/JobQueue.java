@@ -13,7 +13,7 @@ final class JobQueue {
     private static final long PARKED_BYTES_MAX = 128 << 20;
 
     private final WorkScheduler scheduler;
-private final TenantTally tally;
+    private final TenantTally tally;
 
     // Linked through the jobs, since a collection would cost each idle tenant two more cache misses.
     private @Nullable Job first;
@@ -25,7 +25,7 @@ private final TenantTally tally;
     private @Nullable ServiceException whyParked;
 
     JobQueue(WorkScheduler scheduler, TenantTally tally) {
-this.tally = tally;
+        this.tally = tally;
         this.scheduler = scheduler;
     }
 
@@ -76,11 +76,11 @@ this.tally = tally;
     }
 
     private void changeBacklog(int change) {
-scheduler.changeBacklog(change);
-tally.backlogBytes += change;
-}
+        scheduler.changeBacklog(change);
+        tally.backlogBytes += change;
+    }
 
-List<Job> all() {
+    List<Job> all() {
         List<Job> all = new ArrayList<>();
         for (Job job = first; job != null; job = job.next) {
             all.add(job);

@@ -1,15 +1,10 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.cluster.state.HomeReplica;
-import io.idgraph.control.api.Footprint;
-import io.idgraph.control.api.ShardLoad;
-import io.idgraph.control.api.ShardLoad.TenantLoad;
 import io.idgraph.replication.Replicas;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.ServiceException;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -159,6 +154,4 @@ public final class Shards {
             }
         });
     }
-
-    
 }

@@ -3,7 +3,7 @@ package io.idgraph.cluster.shard;
 /** The heap that a tenant's replica takes beside its records. The figures are measured: see journal/many-tenants.md. */
 final class TenantObjects {
     /** With the tenant's entries in the history. */
-private static final long HOME_BYTES = 3_500;
+    private static final long HOME_BYTES = 3_500;
 
     /** Its sequencer, receipts and buffers. */
     private static final long IN_USE_BYTES = 3 << 10;
@@ -13,10 +13,10 @@ private static final long HOME_BYTES = 3_500;
     private TenantObjects() {}
 
     static boolean isAboutEmpty(long bytes) {
-return bytes < HOME_BYTES + IN_USE_BYTES;
-}
+        return bytes < HOME_BYTES + IN_USE_BYTES;
+    }
 
-static long heapBytes(long recordBytes, boolean isHome) {
+    static long heapBytes(long recordBytes, boolean isHome) {
         return (isHome ? HOME_BYTES : 0)
                 + (recordBytes == 0 ? 0 : IN_USE_BYTES + Math.min(TABLES_BYTES_MAX, recordBytes / 2));
     }

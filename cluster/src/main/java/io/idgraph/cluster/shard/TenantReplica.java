@@ -179,7 +179,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
     /** Takes it out of the totals, as it leaves its shard. */
     void uncount() {
         shard.tally().bytes -= size.bytes();
-shard.tally().heapBytes -= size.heapBytes();
+        shard.tally().heapBytes -= size.heapBytes();
         size.close();
     }
 
@@ -436,12 +436,9 @@ shard.tally().heapBytes -= size.heapBytes();
         long objectBytes = TenantObjects.heapBytes(recordBytes, home != null);
         long bytes = recordBytes + homeBytes + objectBytes;
         long heapBytes = slice.records().heapBytes() + homeBytes + objectBytes;
-shard.tally().bytes += bytes - size.bytes();
-shard.tally().heapBytes += heapBytes - size.heapBytes();
-        size.set(
-                bytes,
-                heapBytes,
-                home != null && home.rules().giants().heapBytes() > 0);
+        shard.tally().bytes += bytes - size.bytes();
+        shard.tally().heapBytes += heapBytes - size.heapBytes();
+        size.set(bytes, heapBytes, home != null && home.rules().giants().heapBytes() > 0);
     }
 
     private CompletableFuture<Void> orTryElsewhere(CompletableFuture<Boolean> inTime) {

@@ -8,10 +8,10 @@ public final class TenantTally {
     final TenantSizes sizesOnNode;
     final IntList changed = new IntArrayList();
     long bytes;
-long heapBytes;
+    long heapBytes;
 
-/** Of the commands that wait to run. */
-long backlogBytes;
+    /** Of the commands that wait to run. */
+    long backlogBytes;
 
     TenantTally(TenantSizes sizesOnNode) {
         this.sizesOnNode = sizesOnNode;

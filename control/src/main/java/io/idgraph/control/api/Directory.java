@@ -1,8 +1,8 @@
 package io.idgraph.control.api;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the data path needs from the control group, served from this node's copy so that it outlasts an outage. */
@@ -17,11 +17,11 @@ public interface Directory {
     long version();
 
     /** The same, but not for new tenants, nor for keys. */
-long layoutVersion();
+    long layoutVersion();
 
-boolean hasSpreadTenant();
+    boolean hasSpreadTenant();
 
-/** When the control group last lost changes, and so perhaps tenants: in seconds since 2025, or 0. */
+    /** When the control group last lost changes, and so perhaps tenants: in seconds since 2025, or 0. */
     int lossSeconds();
 
     /** Rises soon after the group is reopened, and now and then besides. */
@@ -46,9 +46,9 @@ boolean hasSpreadTenant();
     boolean isReplaced(int id, long seed);
 
     /** The IDs for which {@link #isReplaced} may hold. */
-Stream<Integer> endedTenants();
+    Stream<Integer> endedTenants();
 
-Deletions deletions();
+    Deletions deletions();
 
     StandIns standIns();
 

@@ -9,9 +9,9 @@ import java.util.function.IntPredicate;
  * @param unlisted what the tenants take that are too small and idle to be among {@code tenants}
  */
 public record ShardLoad(int shard, long bytes, List<TenantLoad> tenants, Footprint unlisted) {
-public ShardLoad(int shard, long bytes, List<TenantLoad> tenants) {
-this(shard, bytes, tenants, Footprint.NONE);
-}
+    public ShardLoad(int shard, long bytes, List<TenantLoad> tenants) {
+        this(shard, bytes, tenants, Footprint.NONE);
+    }
 
     /** Measures this node's replicas of the wanted shards. */
     public interface Source {
@@ -20,7 +20,11 @@ this(shard, bytes, tenants, Footprint.NONE);
 
     public Footprint size() {
         return new Footprint(
-                bytes, unlisted.heapBytes() + tenants.stream().mapToLong(part -> part.size().heapBytes()).sum());
+                bytes,
+                unlisted.heapBytes()
+                        + tenants.stream()
+                                .mapToLong(part -> part.size().heapBytes())
+                                .sum());
     }
 
     /**

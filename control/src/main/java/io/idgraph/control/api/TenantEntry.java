@@ -35,11 +35,11 @@ public record TenantEntry(
     }
 
     /** Whether all of it is on this shard, as far as is known, and is to stay there. */
-public boolean isSettledOn(int shard) {
-return home == shard && wantedHome == shard && isMeantToBeWhole();
-}
+    public boolean isSettledOn(int shard) {
+        return home == shard && wantedHome == shard && isMeantToBeWhole();
+    }
 
-/** Whether its only slice should be on its home. */
+    /** Whether its only slice should be on its home. */
     public boolean isMeantToBeWhole() {
         return wantedShards.size() == 1 && wantedShards.getFirst() == home;
     }

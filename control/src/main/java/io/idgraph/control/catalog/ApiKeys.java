@@ -40,10 +40,10 @@ public final class ApiKeys {
     }
 
     public int count() {
-return live.size();
-}
+        return live.size();
+    }
 
-public @Nullable KeyHash findRevoked(String id) {
+    public @Nullable KeyHash findRevoked(String id) {
         return revokedById.find(id);
     }
 

@@ -31,7 +31,6 @@ public final class Catalog {
     public static final int TENANTS_MAX = 100_000;
 
     private static final int OLD_TENANTS_MAX = 50_000;
-    
 
     final NavigableMap<String, NodeEntry> nodes = new TreeMap<>();
     final NavigableMap<Integer, ShardEntry> groups = new TreeMap<>();
@@ -54,7 +53,7 @@ public final class Catalog {
     int storedFormat = CatalogFormat.FORMAT;
     volatile long version;
     long layoutVersion;
-long mark;
+    long mark;
     int lossSeconds;
     int nextTenantId = 1;
     int nextShardId = 1;
@@ -64,7 +63,7 @@ long mark;
     private @Nullable CatalogImage image;
 
     public static Catalog read(ByteReader in) {
-return CatalogFormat.read(in);
+        return CatalogFormat.read(in);
     }
 
     /** See {@link CatalogImage#writePiece}. */
@@ -95,11 +94,11 @@ return CatalogFormat.read(in);
     }
 
     /** That of the last change that {@linkplain Change#mayAffectLayout may affect the layout}, or a later one. */
-public long layoutVersion() {
-return layoutVersion;
-}
+    public long layoutVersion() {
+        return layoutVersion;
+    }
 
-/** Whether a copy with this version has changes that this history lacks. */
+    /** Whether a copy with this version has changes that this history lacks. */
     public boolean hasSkipped(long otherVersion) {
         return skipped.contains(otherVersion);
     }
@@ -127,22 +126,24 @@ return layoutVersion;
     /** The changes after a version, or null if they are no longer all kept, or it is from another history. */
     public @Nullable List<Change> changesAfter(long known) {
         return hasChangesAfter(known)
-                ? writeChangesAfter(known, Integer.MAX_VALUE, new ByteWriter()).reader().list(Change::read)
+                ? writeChangesAfter(known, Integer.MAX_VALUE, new ByteWriter())
+                        .reader()
+                        .list(Change::read)
                 : null;
     }
 
     public boolean hasChangesAfter(long known) {
         return countChangesAfter(known) >= 0;
-}
+    }
 
-int countChangesAfter(long known) {
-return recent.countBetween(known, version);
-}
+    int countChangesAfter(long known) {
+        return recent.countBetween(known, version);
+    }
 
     /** The first of them as a list, if it {@link #hasChangesAfter has} them. */
-public ByteWriter writeChangesAfter(long known, int most, ByteWriter out) {
-return recent.write(countChangesAfter(known), Math.min(most, countChangesAfter(known)), out);
-}
+    public ByteWriter writeChangesAfter(long known, int most, ByteWriter out) {
+        return recent.write(countChangesAfter(known), Math.min(most, countChangesAfter(known)), out);
+    }
 
     public @Nullable NodeEntry node(String id) {
         return nodes.get(id);
@@ -258,11 +259,11 @@ return recent.write(countChangesAfter(known), Math.min(most, countChangesAfter(k
     }
 
     /** Those for which {@link #isReplaced} may hold. */
-public Stream<Integer> endedTenants() {
-return Stream.concat(replaced.ids(), deleted.ids());
-}
+    public Stream<Integer> endedTenants() {
+        return Stream.concat(replaced.ids(), deleted.ids());
+    }
 
-public DeletedTenants deleted() {
+    public DeletedTenants deleted() {
         return deleted;
     }
 
@@ -369,10 +370,10 @@ public DeletedTenants deleted() {
         skipped.add(version, change.versionAfter(version));
         version = change.versionAfter(version);
         image = null;
-if (change.mayAffectLayout()) {
-layoutVersion = version;
-openShards = null;
-}
+        if (change.mayAffectLayout()) {
+            layoutVersion = version;
+            openShards = null;
+        }
     }
 
     /** For a restore. It leaps past every version and ID that lost changes may have used, and any earlier copy may follow it. */
@@ -387,8 +388,6 @@ openShards = null;
             apply(Leaps.afterDoubt(version, seconds, random));
         }
     }
-
-    
 
     private void skipUsedShardIds() {
         while (groups.containsKey(nextShardId)) {

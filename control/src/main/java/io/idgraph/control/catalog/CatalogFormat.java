@@ -1,28 +1,29 @@
 package io.idgraph.control.catalog;
 
-import io.idgraph.wire.ByteReader;
 import io.idgraph.control.api.BackupSetting;
-import java.util.stream.Stream;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.stream.Stream;
+
 /** How a {@link Catalog} is stored, and how earlier releases stored it. */
 final class CatalogFormat {
-static final int FORMAT = 4;
+    static final int FORMAT = 4;
 
-private static final int HAS_EARLIER_GENERATIONS = 2;
-private static final int HAS_FORMER_TENANTS = 4;
+    private static final int HAS_EARLIER_GENERATIONS = 2;
+    private static final int HAS_FORMER_TENANTS = 4;
 
-/** Up to release 0.3.0, the version's top bits counted the losses, and each had its own range of IDs. */
-private static final int LOSS_SHIFT = 40;
+    /** Up to release 0.3.0, the version's top bits counted the losses, and each had its own range of IDs. */
+    private static final int LOSS_SHIFT = 40;
 
-private static final int IDS_PER_LOSS = 100_000;
+    private static final int IDS_PER_LOSS = 100_000;
 
-private CatalogFormat() {}
+    private CatalogFormat() {}
 
-static Catalog read(ByteReader in) {
+    static Catalog read(ByteReader in) {
         var catalog = new Catalog();
         catalog.storedFormat = in.requireVersion("the directory", FORMAT);
         catalog.version = in.varint();
-catalog.layoutVersion = catalog.version;
+        catalog.layoutVersion = catalog.version;
         in.list(NodeEntry::read).forEach(node -> catalog.nodes.put(node.id(), node));
         in.list(catalog.storedFormat > 2 ? ShardEntry::read : ShardEntry::readWithoutGeneration)
                 .forEach(shard -> catalog.groups.put(shard.id(), shard));
@@ -49,7 +50,8 @@ catalog.layoutVersion = catalog.version;
                 catalog.former.restore(in);
             }
         } else {
-            catalog.nextTenantId = idAfter(catalog.version, 
+            catalog.nextTenantId = idAfter(
+                    catalog.version,
                     catalog.tenants().stream().map(tenant -> tenant.entry().id()));
             catalog.nextShardId = idAfter(catalog.version, catalog.groups.keySet().stream());
         }
@@ -59,15 +61,15 @@ catalog.layoutVersion = catalog.version;
             catalog.deleted().restore(in);
         }
         catalog.backup = catalog.storedFormat > 3 ? BackupSetting.read(in) : BackupSetting.NONE;
-return catalog;
-}
+        return catalog;
+    }
 
-static CatalogImage imageOf(Catalog catalog) {
-var head = new ByteWriter().u8(FORMAT).varint(catalog.version);
-head.list(catalog.nodes(), NodeEntry::writeTo).list(catalog.groups(), ShardEntry::writeTo);
-ByteWriter tail = writeTail(catalog, new ByteWriter());
-return new CatalogImage(catalog.version, head.toBytes(), catalog.tenantTable(), catalog.keys(), tail.toBytes());
-}
+    static CatalogImage imageOf(Catalog catalog) {
+        var head = new ByteWriter().u8(FORMAT).varint(catalog.version);
+        head.list(catalog.nodes(), NodeEntry::writeTo).list(catalog.groups(), ShardEntry::writeTo);
+        ByteWriter tail = writeTail(catalog, new ByteWriter());
+        return new CatalogImage(catalog.version, head.toBytes(), catalog.tenantTable(), catalog.keys(), tail.toBytes());
+    }
 
     private static ByteWriter writeTail(Catalog catalog, ByteWriter out) {
         catalog.cells().writeTo(out);
@@ -76,15 +78,17 @@ return new CatalogImage(catalog.version, head.toBytes(), catalog.tenantTable(), 
         out.varint(catalog.lossSeconds).varint(catalog.nextTenantId).varint(catalog.nextShardId);
         catalog.replaced().writeTo(out);
         out.list(
-                catalog.retiredAt.entrySet(), (node, item) -> item.string(node.getKey()).varint(node.getValue()));
-        return catalog.former.writeTo(out)
+                catalog.retiredAt.entrySet(),
+                (node, item) -> item.string(node.getKey()).varint(node.getValue()));
+        return catalog.former
+                .writeTo(out)
                 .add(catalog.losses()::writeTo)
                 .strings(catalog.unconfirmedLeavers)
                 .add(catalog.deleted()::writeTo)
                 .add(catalog.backup::writeTo);
     }
 
-private static int idAfter(long version, Stream<Integer> used) {
-return 1 + Math.max(used.reduce(0, Math::max), (int) (version >>> LOSS_SHIFT) * IDS_PER_LOSS);
-}
+    private static int idAfter(long version, Stream<Integer> used) {
+        return 1 + Math.max(used.reduce(0, Math::max), (int) (version >>> LOSS_SHIFT) * IDS_PER_LOSS);
+    }
 }

@@ -1,12 +1,11 @@
 package io.idgraph.control.catalog;
 
-import org.jspecify.annotations.Nullable;
-import java.util.AbstractList;
 import io.idgraph.control.api.TenantEntry;
-import java.util.Comparator;
 import io.idgraph.wire.ByteWriter;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A catalog at one version, which any thread may encode: whole, or in pieces that take under a millisecond to read. */
 public final class CatalogImage {
@@ -48,30 +47,33 @@ public final class CatalogImage {
     }
 
     /** Without stand-ins. Whoever first reads the list decodes it. */
-public List<TenantEntry> listTenants() {
-return new AbstractList<>() {
-private @Nullable List<TenantEntry> decoded;
+    public List<TenantEntry> listTenants() {
+        return new AbstractList<>() {
+            private @Nullable List<TenantEntry> decoded;
 
-@Override
-public TenantEntry get(int index) {
-return decode().get(index);
-}
+            @Override
+            public TenantEntry get(int index) {
+                return decode().get(index);
+            }
 
-@Override
-public int size() {
-return decode().size();
-}
+            @Override
+            public int size() {
+                return decode().size();
+            }
 
-private List<TenantEntry> decode() {
-if (decoded == null) {
-decoded = tenants.values().map(TenantRecord::entry).filter(tenant -> !tenant.isStandIn()).toList();
-}
-return decoded;
-}
-};
-}
+            private List<TenantEntry> decode() {
+                if (decoded == null) {
+                    decoded = tenants.values()
+                            .map(TenantRecord::entry)
+                            .filter(tenant -> !tenant.isStandIn())
+                            .toList();
+                }
+                return decoded;
+            }
+        };
+    }
 
-/** A catalog without keys, in which the other tenants only {@linkplain Catalog#tenantsOn count}. */
+    /** A catalog without keys, in which the other tenants only {@linkplain Catalog#tenantsOn count}. */
     public Catalog excerpt(Predicate<TenantRecord> isWanted) {
         Catalog excerpt = Catalog.read(writePiece(0, new ByteWriter()).reader());
         tenants.values().forEach(tenant -> {

@@ -55,7 +55,9 @@ public final class Cells {
     }
 
     void writeTo(ByteWriter out) {
-        out.list(new TreeMap<>(ofNodes).entrySet(), (node, item) -> item.string(node.getKey()).varint(node.getValue()));
+        out.list(
+                new TreeMap<>(ofNodes).entrySet(),
+                (node, item) -> item.string(node.getKey()).varint(node.getValue()));
         out.list(
                 ofShards.entrySet(),
                 (shard, item) -> item.varint(shard.getKey()).varint(shard.getValue()));

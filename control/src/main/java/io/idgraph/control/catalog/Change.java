@@ -134,11 +134,13 @@ public sealed interface Change {
     record Marked(long mark) implements Change {}
 
     /** False for the changes that come by the thousand, and call for no look at the other tenants. */
-default boolean mayAffectLayout() {
-return !(this instanceof KeyCreated || this instanceof KeyRevoked || (this instanceof TenantAsked asked && asked.partitions() == 1));
-}
+    default boolean mayAffectLayout() {
+        return !(this instanceof KeyCreated
+                || this instanceof KeyRevoked
+                || (this instanceof TenantAsked asked && asked.partitions() == 1));
+    }
 
-/** The version that this change makes of another. */
+    /** The version that this change makes of another. */
     default long versionAfter(long before) {
         return Math.max(before + 1, this instanceof Leapt leapt ? leapt.version() : 0);
     }

@@ -1,6 +1,5 @@
 package io.idgraph.control.catalog;
 
-import java.util.stream.Stream;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.wire.ByteReader;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Every deletion, kept for ever so that nothing which goes back can undo one. */
 public final class DeletedTenants {
@@ -29,10 +29,10 @@ public final class DeletedTenants {
     }
 
     Stream<Integer> ids() {
-return rootsByTenant.keySet().stream();
-}
+        return rootsByTenant.keySet().stream();
+    }
 
-boolean hasNumber(int tenant) {
+    boolean hasNumber(int tenant) {
         return rootsByTenant.containsKey(tenant);
     }
 

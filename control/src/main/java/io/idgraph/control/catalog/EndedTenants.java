@@ -1,10 +1,10 @@
 package io.idgraph.control.catalog;
 
-import java.util.stream.Stream;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** IDs that the catalog no longer lists. Their seeds tell whose they were, since a recovery keeps the seed. */
 public final class EndedTenants {
@@ -19,10 +19,10 @@ public final class EndedTenants {
     }
 
     Stream<Integer> ids() {
-return seeds.keySet().stream();
-}
+        return seeds.keySet().stream();
+    }
 
-void add(int id, long seed) {
+    void add(int id, long seed) {
         seeds.put(id, seed);
     }
 

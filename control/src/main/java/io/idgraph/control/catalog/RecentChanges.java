@@ -19,10 +19,10 @@ final class RecentChanges {
         final ByteWriter bytes = new ByteWriter();
         int count;
 
-int offsetOf(int place) {
-return place < count ? offsets[Math.max(0, place)] : bytes.size();
-}
-}
+        int offsetOf(int place) {
+            return place < count ? offsets[Math.max(0, place)] : bytes.size();
+        }
+    }
 
     void add(long versionBefore, Change change) {
         if (blocks.isEmpty() || blocks.getLast().count == BLOCK_CHANGES) {
@@ -54,14 +54,14 @@ return place < count ? offsets[Math.max(0, place)] : bytes.size();
     }
 
     /** Writes a list of the first of so many last changes. */
-ByteWriter write(int last, int first, ByteWriter out) {
-out.varint(first);
-int skipped = blocks.stream().mapToInt(block -> block.count).sum() - last;
-for (Block block : blocks) {
-int from = block.offsetOf(skipped);
-out.raw(block.bytes.array(), from, block.offsetOf(skipped + first) - from);
-skipped -= block.count;
-}
-return out;
-}
+    ByteWriter write(int last, int first, ByteWriter out) {
+        out.varint(first);
+        int skipped = blocks.stream().mapToInt(block -> block.count).sum() - last;
+        for (Block block : blocks) {
+            int from = block.offsetOf(skipped);
+            out.raw(block.bytes.array(), from, block.offsetOf(skipped + first) - from);
+            skipped -= block.count;
+        }
+        return out;
+    }
 }

@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 
 /** What brings a copy of the catalog up to date: the changes it lacks, or the whole if it is too far behind. */
 public sealed interface Update {
-/** Applying them takes about a millisecond. */
-int CHANGES_MAX = 1_024;
+    /** Applying them takes about a millisecond. */
+    int CHANGES_MAX = 1_024;
 
     record Delta(long after, List<Change> changes) implements Update {
         /** Passes on those that lead on from the catalog's version. The action must apply them. */
@@ -25,9 +25,9 @@ int CHANGES_MAX = 1_024;
     }
 
     /** The first of many changes, which lead to this version. */
-record Partial(long version, Delta first) implements Update {}
+    record Partial(long version, Delta first) implements Update {}
 
-record Whole(Catalog catalog) implements Update {}
+    record Whole(Catalog catalog) implements Update {}
 
     /**
      * In place of a whole that is too large for one message.
@@ -42,15 +42,15 @@ record Whole(Catalog catalog) implements Update {}
     }
 
     static ByteWriter write(Catalog catalog, long knownVersion) {
-int missing = catalog.countChangesAfter(knownVersion);
-if (missing > CHANGES_MAX) {
-ByteWriter out = new ByteWriter().u8(3).varint(catalog.version()).varint(knownVersion);
-return catalog.writeChangesAfter(knownVersion, CHANGES_MAX, out);
-}
-if (missing >= 0 || catalog.image().pieces() <= 2) {
-return writeEvenIfLarge(catalog, knownVersion);
-}
-return new ByteWriter()
+        int missing = catalog.countChangesAfter(knownVersion);
+        if (missing > CHANGES_MAX) {
+            ByteWriter out = new ByteWriter().u8(3).varint(catalog.version()).varint(knownVersion);
+            return catalog.writeChangesAfter(knownVersion, CHANGES_MAX, out);
+        }
+        if (missing >= 0 || catalog.image().pieces() <= 2) {
+            return writeEvenIfLarge(catalog, knownVersion);
+        }
+        return new ByteWriter()
                 .u8(2)
                 .varint(catalog.version())
                 .zigzag(catalog.hasSkipped(knownVersion) ? knownVersion : -1);
@@ -58,7 +58,8 @@ return new ByteWriter()
 
     static ByteWriter writeEvenIfLarge(Catalog catalog, long knownVersion) {
         return catalog.hasChangesAfter(knownVersion)
-                ? catalog.writeChangesAfter(knownVersion, Integer.MAX_VALUE, new ByteWriter().u8(1).varint(knownVersion))
+                ? catalog.writeChangesAfter(
+                        knownVersion, Integer.MAX_VALUE, new ByteWriter().u8(1).varint(knownVersion))
                 : catalog.writeTo(new ByteWriter().u8(0));
     }
 
@@ -69,7 +70,7 @@ return new ByteWriter()
             case 1 -> new Delta(in.varint(), in.list(Change::read));
             case 2 -> new Withheld(in.varint(), in.zigzag());
             case 3 -> new Partial(in.varint(), new Delta(in.varint(), in.list(Change::read)));
-default -> throw new MalformedException("unknown update " + tag);
+            default -> throw new MalformedException("unknown update " + tag);
         };
     }
 }

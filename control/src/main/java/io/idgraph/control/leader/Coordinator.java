@@ -1,12 +1,9 @@
 package io.idgraph.control.leader;
 
-import java.util.function.BiFunction;
-import io.idgraph.control.catalog.CatalogImage;
-import java.util.function.Supplier;
-import java.util.function.Consumer;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.CatalogImage;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.Leaps;
 import io.idgraph.control.catalog.ShardEntry;
@@ -16,7 +13,6 @@ import io.idgraph.control.placement.HomeChooser;
 import io.idgraph.control.placement.LeaderTransfer;
 import io.idgraph.control.placement.MoveWatch;
 import io.idgraph.control.placement.Observations;
-import io.idgraph.control.placement.Plan;
 import io.idgraph.control.placement.Planner;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Problem;
@@ -30,6 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,7 +60,7 @@ public final class Coordinator {
     private boolean caughtUp;
     private boolean hasLeapt;
     private boolean committing;
-private boolean planning;
+    private boolean planning;
     private boolean hurried;
     private boolean stopped;
     private long nextBalance;
@@ -241,7 +240,7 @@ private boolean planning;
         scheduleRound(settings.heartbeatMillis());
         reports.stillListening(loop.millis());
         if (committing || planning) {
-hurry();
+            hurry();
         } else if (!caughtUp) {
             await(whenCaughtUp());
         } else {
@@ -253,7 +252,7 @@ hurry();
     }
 
     /** Gives the changes that need no planner. The planner's own are recorded when it is done. */
-private List<Change> plan() {
+    private List<Change> plan() {
         if (catalog.group(ShardEntry.CONTROL_GROUP) == null) {
             return List.of(new Change.ShardCreated(ShardEntry.founding(group.voters())));
         }
@@ -268,61 +267,61 @@ private List<Change> plan() {
         Observations heard = reports.observeShards(now);
         Observations outline = heard.with(moves.look(catalog, heard, now));
         long version = catalog.layoutVersion();
-if (!repairs.standsFor(version, outline, now)) {
-planAside(outline, (known, seen) -> Planner.repair(known, seen, settings), urgent -> {
-record(urgent);
-if (urgent.isEmpty()) {
-repairs.foundNothing(version, outline, now);
-balanceIfDue(outline);
-}
-});
-} else {
-balanceIfDue(outline);
-}
-return List.of();
-}
+        if (!repairs.standsFor(version, outline, now)) {
+            planAside(outline, (known, seen) -> Planner.repair(known, seen, settings), urgent -> {
+                record(urgent);
+                if (urgent.isEmpty()) {
+                    repairs.foundNothing(version, outline, now);
+                    balanceIfDue(outline);
+                }
+            });
+        } else {
+            balanceIfDue(outline);
+        }
+        return List.of();
+    }
 
-private void balanceIfDue(Observations outline) {
-long now = loop.millis();
-if (now < nextBalance) {
-return;
-}
-long version = catalog.layoutVersion();
-nextBalance = now + settings.balanceMillis();
-handovers.clear();
-boolean measuresEffort = loop.cpuNanos() > 0;
-if (measuresEffort && balances.standsFor(version, outline, now) && balances.standsForLoads(outline)) {
-return;
-}
-planAside(outline, (known, seen) -> Planner.repairOrBalance(known, seen, settings), plan -> {
-problems = plan.problems();
-reports.balanced(now);
-plan.handovers().forEach(handover -> handovers.put(handover.shard(), handover));
-if (plan.isAtRest()) {
-repairs.foundNothing(version, outline, now);
-balances.foundNothing(version, outline, now);
-}
-record(plan.changes());
-});
-}
+    private void balanceIfDue(Observations outline) {
+        long now = loop.millis();
+        if (now < nextBalance) {
+            return;
+        }
+        long version = catalog.layoutVersion();
+        nextBalance = now + settings.balanceMillis();
+        handovers.clear();
+        boolean measuresEffort = loop.cpuNanos() > 0;
+        if (measuresEffort && balances.standsFor(version, outline, now) && balances.standsForLoads(outline)) {
+            return;
+        }
+        planAside(outline, (known, seen) -> Planner.repairOrBalance(known, seen, settings), plan -> {
+            problems = plan.problems();
+            reports.balanced(now);
+            plan.handovers().forEach(handover -> handovers.put(handover.shard(), handover));
+            if (plan.isAtRest()) {
+                repairs.foundNothing(version, outline, now);
+                balances.foundNothing(version, outline, now);
+            }
+            record(plan.changes());
+        });
+    }
 
-/** This loop serves data too, and a plan takes milliseconds even in a small cluster. News that comes meanwhile voids it. */
-private <T> void planAside(Observations outline, BiFunction<Catalog, Observations, T> planner, Consumer<T> then) {
-CatalogImage image = catalog.image();
-Supplier<Observations> observed = reports.observeLater(loop.millis());
-homes = null;
-planning = true;
-CompletableFuture<T> planned = loop.aside(() -> {
-Observations seen = observed.get().with(outline.delays());
-return planner.apply(image.excerpt(tenant -> Planner.needs(tenant, seen)), seen);
-});
-Futures.onSuccess(planned, plan -> {
-planning = false;
-if (isLeading() && reports.unrecorded(loop.millis()).isEmpty()) {
-then.accept(plan);
-}
-});
-}
+    /** This loop serves data too, and a plan takes milliseconds even in a small cluster. News that comes meanwhile voids it. */
+    private <T> void planAside(Observations outline, BiFunction<Catalog, Observations, T> planner, Consumer<T> then) {
+        CatalogImage image = catalog.image();
+        Supplier<Observations> observed = reports.observeLater(loop.millis());
+        homes = null;
+        planning = true;
+        CompletableFuture<T> planned = loop.aside(() -> {
+            Observations seen = observed.get().with(outline.delays());
+            return planner.apply(image.excerpt(tenant -> Planner.needs(tenant, seen)), seen);
+        });
+        Futures.onSuccess(planned, plan -> {
+            planning = false;
+            if (isLeading() && reports.unrecorded(loop.millis()).isEmpty()) {
+                then.accept(plan);
+            }
+        });
+    }
 
     private void record(List<Change> changes) {
         if (!changes.isEmpty()) {

@@ -40,9 +40,9 @@ public final class LeaderRequests {
 
     public CompletableFuture<ByteWriter> answer(Ask ask, long knownVersion, ByteReader in) {
         if (ask == Ask.MORE_CHANGES) {
-return CompletableFuture.completedFuture(Update.write(catalog, knownVersion));
-}
-if (ask == Ask.HEARTBEAT) {
+            return CompletableFuture.completedFuture(Update.write(catalog, knownVersion));
+        }
+        if (ask == Ask.HEARTBEAT) {
             return answerHeartbeat(Report.read(in), in.i32(), knownVersion);
         }
         String account =

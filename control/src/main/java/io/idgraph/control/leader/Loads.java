@@ -1,6 +1,5 @@
 package io.idgraph.control.leader;
 
-import java.util.function.Supplier;
 import io.idgraph.control.api.Footprint;
 import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.api.ShardLoad;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -63,10 +63,13 @@ final class Loads {
         sizes.put(load.shard(), load.size());
         List<TenantLoad> claims =
                 load.tenants().stream().filter(part -> part.homeMoves() >= 0).toList();
-        Set<Integer> before = homesByShard.put(load.shard(), claims.stream().map(TenantLoad::tenant).collect(Collectors.toSet()));
-if (before != null) {
-before.stream().filter(tenant -> !isHomeOf(load.shard(), tenant)).forEach(tenant -> forget(tenant, load.shard()));
-}
+        Set<Integer> before = homesByShard.put(
+                load.shard(), claims.stream().map(TenantLoad::tenant).collect(Collectors.toSet()));
+        if (before != null) {
+            before.stream()
+                    .filter(tenant -> !isHomeOf(load.shard(), tenant))
+                    .forEach(tenant -> forget(tenant, load.shard()));
+        }
         for (TenantLoad tenant : claims) {
             HomeSample last = homes.get(tenant.tenant());
             if (last == null
@@ -83,16 +86,18 @@ before.stream().filter(tenant -> !isHomeOf(load.shard(), tenant)).forEach(tenant
     }
 
     /** A tenant that is moving keeps its last sample until its next home reports it. */
-private void forget(int tenant, int shard) {
-TenantRecord known = catalog.tenant(tenant);
-HomeSample last = homes.get(tenant);
-if (last != null && last.shard() == shard && (known == null || known.entry().isSettledOn(shard))) {
-homes.remove(tenant);
-moved.remove(tenant);
-}
-}
+    private void forget(int tenant, int shard) {
+        TenantRecord known = catalog.tenant(tenant);
+        HomeSample last = homes.get(tenant);
+        if (last != null
+                && last.shard() == shard
+                && (known == null || known.entry().isSettledOn(shard))) {
+            homes.remove(tenant);
+            moved.remove(tenant);
+        }
+    }
 
-/** By the shard's last report. */
+    /** By the shard's last report. */
     boolean isHomeOf(int shard, int tenant) {
         return homesByShard.getOrDefault(shard, Set.of()).contains(tenant);
     }
@@ -130,10 +135,10 @@ moved.remove(tenant);
     }
 
     Map<Integer, Footprint> unlistedSizes() {
-return shards.values().stream().collect(Collectors.toMap(ShardLoad::shard, ShardLoad::unlisted));
-}
+        return shards.values().stream().collect(Collectors.toMap(ShardLoad::shard, ShardLoad::unlisted));
+    }
 
-Map<String, NodeMemory> memories() {
+    Map<String, NodeMemory> memories() {
         return new HashMap<>(memories);
     }
 
@@ -147,26 +152,35 @@ Map<String, NodeMemory> memories() {
     }
 
     /** As of now, for any thread. */
-Supplier<Map<Integer, Usage>> tenants(long now) {
-lookups.values().removeIf(sample -> now - sample.millis() > LOOKUPS_LAST_MILLIS);
-List<LookupSample> lookupsNow = new ArrayList<>(lookups.values());
-List<ShardLoad> shardsNow = new ArrayList<>(shards.values());
-List<HomeSample> homesNow = new ArrayList<>(homes.values());
-return () -> usageOf(homesNow, shardsNow, lookupsNow);
-}
+    Supplier<Map<Integer, Usage>> tenants(long now) {
+        lookups.values().removeIf(sample -> now - sample.millis() > LOOKUPS_LAST_MILLIS);
+        List<LookupSample> lookupsNow = new ArrayList<>(lookups.values());
+        List<ShardLoad> shardsNow = new ArrayList<>(shards.values());
+        List<HomeSample> homesNow = new ArrayList<>(homes.values());
+        return () -> usageOf(homesNow, shardsNow, lookupsNow);
+    }
 
-private static Map<Integer, Usage> usageOf(List<HomeSample> homes, List<ShardLoad> shards, List<LookupSample> lookups) {
-Map<Integer, Integer> asked = new HashMap<>();
-lookups.forEach(sample -> sample.perSecond().forEach((id, rate) -> asked.merge(id, rate, Integer::sum)));
-Map<Integer, Footprint> totals = new HashMap<>();
-shards.forEach(shard -> shard.tenants().forEach(part -> totals.merge(part.tenant(), part.size(), Footprint::plus)));
-Map<Integer, Usage> usage = new HashMap<>();
-for (HomeSample home : homes) {
-int id = home.load().tenant();
-usage.put(id, new Usage(totals.getOrDefault(id, Footprint.NONE), home.load().homeBytes(), home.rate(), asked.getOrDefault(id, 0), home.load().slices()));
-}
-return usage;
-}
+    private static Map<Integer, Usage> usageOf(
+            List<HomeSample> homes, List<ShardLoad> shards, List<LookupSample> lookups) {
+        Map<Integer, Integer> asked = new HashMap<>();
+        lookups.forEach(sample -> sample.perSecond().forEach((id, rate) -> asked.merge(id, rate, Integer::sum)));
+        Map<Integer, Footprint> totals = new HashMap<>();
+        shards.forEach(
+                shard -> shard.tenants().forEach(part -> totals.merge(part.tenant(), part.size(), Footprint::plus)));
+        Map<Integer, Usage> usage = new HashMap<>();
+        for (HomeSample home : homes) {
+            int id = home.load().tenant();
+            usage.put(
+                    id,
+                    new Usage(
+                            totals.getOrDefault(id, Footprint.NONE),
+                            home.load().homeBytes(),
+                            home.rate(),
+                            asked.getOrDefault(id, 0),
+                            home.load().slices()));
+        }
+        return usage;
+    }
 
     private record LookupSample(Map<Integer, Integer> perSecond, long millis) {}
 

@@ -1,9 +1,8 @@
 package io.idgraph.control.leader;
 
-import io.idgraph.control.api.Footprint;
-import java.util.function.Supplier;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.Footprint;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.NodeEntry;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -117,21 +117,23 @@ final class Reports {
     }
 
     /** As of now. The part that costs something for each tenant is left to the caller, on any thread. */
-Supplier<Observations> observeLater(long now) {
-Observations outline = observeShards(now);
-Supplier<Map<Integer, Observations.Usage>> tenants = loads.tenants(now);
-Map<Integer, Footprint> unlisted = loads.unlistedSizes();
-return () -> outline.withTenants(tenants.get(), unlisted);
-}
+    Supplier<Observations> observeLater(long now) {
+        Observations outline = observeShards(now);
+        Supplier<Map<Integer, Observations.Usage>> tenants = loads.tenants(now);
+        Map<Integer, Footprint> unlisted = loads.unlistedSizes();
+        return () -> outline.withTenants(tenants.get(), unlisted);
+    }
 
     /** Costs nothing for each tenant. */
     Observations observeShards(long now) {
-        
+
         Observations nodes = observeNodes(now);
         return new Observations(
                 nodes.health(),
                 nodes.leaders(),
-                loads.shardSizes(), Map.of(), Map.of(),
+                loads.shardSizes(),
+                Map.of(),
+                Map.of(),
                 efforts.all(now),
                 loads.memories(),
                 members.values().stream().flatMap(List::stream).collect(Collectors.toSet()),

@@ -30,8 +30,8 @@ public enum Ask {
     /** To the control leader, like all below: an update that has everything committed before the call. */
     REFRESH,
     /** Only the update, after one that was cut short. */
-MORE_CHANGES,
-HEARTBEAT,
+    MORE_CHANGES,
+    HEARTBEAT,
     RECOVER_TENANT,
     ENSURE_TENANTS,
     WIDEN_TENANT,

@@ -21,8 +21,8 @@ import java.util.TreeMap;
 public record NodeLoad(
         List<ShardLoad> shards, NodeMemory memory, int busyPercent, Map<Integer, Integer> lookupsPerSecond) {
     static NodeLoad read(ByteReader in) {
-        List<ShardLoad> shards =
-                in.list(load -> new ShardLoad(load.smallVarint(), load.varint(), load.list(NodeLoad::readTenant), Footprint.read(load)));
+        List<ShardLoad> shards = in.list(load -> new ShardLoad(
+                load.smallVarint(), load.varint(), load.list(NodeLoad::readTenant), Footprint.read(load)));
         Map<Integer, Integer> lookups = new TreeMap<>();
         in.list(item -> lookups.put(item.smallVarint(), item.smallVarint()));
         return new NodeLoad(shards, NodeMemory.read(in), in.smallVarint(), lookups);
@@ -31,8 +31,10 @@ public record NodeLoad(
     void writeTo(ByteWriter out) {
         out.list(
                 shards,
-                (load, item) ->
-                        item.varint(load.shard()).varint(load.bytes()).list(load.tenants(), NodeLoad::writeTenant).add(load.unlisted()::writeTo));
+                (load, item) -> item.varint(load.shard())
+                        .varint(load.bytes())
+                        .list(load.tenants(), NodeLoad::writeTenant)
+                        .add(load.unlisted()::writeTo));
         out.list(
                 lookupsPerSecond.entrySet(),
                 (tenant, item) -> item.varint(tenant.getKey()).varint(tenant.getValue()));

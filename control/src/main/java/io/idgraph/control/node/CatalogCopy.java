@@ -23,7 +23,6 @@ import org.slf4j.LoggerFactory;
 public final class CatalogCopy {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
     private static final long SAVE_REST_MILLIS = 200;
-    
 
     private final Network network;
     private final CatalogFile file;
@@ -147,7 +146,7 @@ public final class CatalogCopy {
         switch (update) {
             case Update.Delta delta -> delta.forEachNewTo(catalog, this::apply);
             case Update.Partial partial -> partial.first().forEachNewTo(catalog, this::apply);
-case Update.Withheld _ -> {}
+            case Update.Withheld _ -> {}
             case Update.Whole(Catalog whole) -> {
                 if (whole.version() > catalog.version()) {
 
@@ -172,8 +171,6 @@ case Update.Withheld _ -> {}
     CompletableFuture<Boolean> save() {
         return isSaved() ? CompletableFuture.completedFuture(true) : saves.next();
     }
-
-    
 
     private void apply(Change change) {
         catalog.apply(change);

@@ -1,6 +1,5 @@
 package io.idgraph.control.node;
 
-import java.util.Objects;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.NodeEntry;
@@ -19,6 +18,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -40,7 +40,7 @@ public final class ControlLink {
     private final PacedJob refreshes;
     private final CatalogPieces pieces;
     private @Nullable GroupCalls groupCalls;
-private CompletableFuture<Void> nextChanges = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> nextChanges = CompletableFuture.completedFuture(null);
 
     public ControlLink(Loop loop, Calls calls, CatalogCopy copy, List<String> seeds) {
         this.loop = loop;
@@ -171,7 +171,7 @@ private CompletableFuture<Void> nextChanges = CompletableFuture.completedFuture(
     }
 
     private CompletableFuture<ByteReader> askPeer(String peer, Ask ask, Consumer<ByteWriter> body, long millis) {
-long deadline = loop.millis() + millis;
+        long deadline = loop.millis() + millis;
         return calls.call(
                         peer,
                         Method.CONTROL,
@@ -232,35 +232,40 @@ long deadline = loop.millis() + millis;
             copy.noteFarBehind(withheld.version());
             pieces.fetch(() -> sourcesOf(withheld, peer));
             throw stillFetching();
-}
-return update instanceof Update.Partial partial
-? fetchUpTo(partial.version(), peer, deadline).thenApply(_ -> reply)
-: CompletableFuture.completedFuture(reply);
-}
+        }
+        return update instanceof Update.Partial partial
+                ? fetchUpTo(partial.version(), peer, deadline).thenApply(_ -> reply)
+                : CompletableFuture.completedFuture(reply);
+    }
 
-/** All the replies that were cut short share one fetch of the rest. */
-private CompletableFuture<Void> fetchUpTo(long version, @Nullable String peer, long deadline) {
-if (copy.catalog().version() >= version) {
-return CompletableFuture.completedFuture(null);
-}
-if (nextChanges.isDone()) {
-long before = copy.catalog().version();
-CompletableFuture<ByteReader> reply = peer == null
-? Objects.requireNonNull(groupCalls).toLeader(ShardEntry.CONTROL_GROUP, Method.CONTROL, Ask.MORE_CHANGES.request(before), loop.millis() + ROUND_MILLIS)
-: calls.call(peer, Method.CONTROL, Ask.FETCH.request(before), ROUND_MILLIS);
-nextChanges = reply.thenAccept(in -> {
-copy.take(Update.read(in));
-if (copy.catalog().version() == before) {
-throw stillFetching();
-}
-});
-}
-return await(nextChanges, deadline).thenCompose(_ -> fetchUpTo(version, peer, deadline));
-}
+    /** All the replies that were cut short share one fetch of the rest. */
+    private CompletableFuture<Void> fetchUpTo(long version, @Nullable String peer, long deadline) {
+        if (copy.catalog().version() >= version) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (nextChanges.isDone()) {
+            long before = copy.catalog().version();
+            CompletableFuture<ByteReader> reply = peer == null
+                    ? Objects.requireNonNull(groupCalls)
+                            .toLeader(
+                                    ShardEntry.CONTROL_GROUP,
+                                    Method.CONTROL,
+                                    Ask.MORE_CHANGES.request(before),
+                                    loop.millis() + ROUND_MILLIS)
+                    : calls.call(peer, Method.CONTROL, Ask.FETCH.request(before), ROUND_MILLIS);
+            nextChanges = reply.thenAccept(in -> {
+                copy.take(Update.read(in));
+                if (copy.catalog().version() == before) {
+                    throw stillFetching();
+                }
+            });
+        }
+        return await(nextChanges, deadline).thenCompose(_ -> fetchUpTo(version, peer, deadline));
+    }
 
-private static ServiceException stillFetching() {
-return new ServiceException(Failure.UNAVAILABLE, "this node is fetching the directory");
-}
+    private static ServiceException stillFetching() {
+        return new ServiceException(Failure.UNAVAILABLE, "this node is fetching the directory");
+    }
 
     /** Any node comes first, so that many that have fallen behind do not all fetch from the control group. */
     private List<CatalogPieces.Source> sourcesOf(Update.Withheld withheld, @Nullable String peer) {

@@ -14,7 +14,6 @@ import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.LossRecords;
 import io.idgraph.control.catalog.NodeEntry;
-import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.message.ClusterViews;
 import io.idgraph.control.placement.Observations;
@@ -182,7 +181,10 @@ public final class LocalAdministration implements Administration {
     @Override
     public CompletableFuture<List<TenantEntry>> tenants() {
         return link.refresh(deadline())
-                .thenApply(_ -> cachedTenants()).thenCompose(tenants -> loop.aside(() -> tenants.stream().sorted(Comparator.comparing(TenantEntry::name)).toList()));
+                .thenApply(_ -> cachedTenants())
+                .thenCompose(tenants -> loop.aside(() -> tenants.stream()
+                        .sorted(Comparator.comparing(TenantEntry::name))
+                        .toList()));
     }
 
     @Override

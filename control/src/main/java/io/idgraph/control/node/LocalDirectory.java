@@ -1,6 +1,5 @@
 package io.idgraph.control.node;
 
-import java.util.stream.Stream;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.Deletions;
@@ -19,6 +18,7 @@ import io.idgraph.rpc.ServiceException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The directory, answered from this node's copy of the catalog wherever that will do. */
@@ -70,21 +70,21 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
-public long layoutVersion() {
-return copy.catalog().layoutVersion();
-}
+    public long layoutVersion() {
+        return copy.catalog().layoutVersion();
+    }
 
-@Override
-public boolean hasSpreadTenant() {
-return copy.catalog().hasSpreadTenant();
-}
+    @Override
+    public boolean hasSpreadTenant() {
+        return copy.catalog().hasSpreadTenant();
+    }
 
-@Override
-public Stream<Integer> endedTenants() {
-return copy.catalog().endedTenants();
-}
+    @Override
+    public Stream<Integer> endedTenants() {
+        return copy.catalog().endedTenants();
+    }
 
-@Override
+    @Override
     public int lossSeconds() {
         return copy.catalog().lossSeconds();
     }

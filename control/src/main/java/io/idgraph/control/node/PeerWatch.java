@@ -97,7 +97,8 @@ public final class PeerWatch {
         boolean urgent = silentTicks >= SILENT_TICKS_BEFORE_ASKING
                 || !clock.isRight()
                 || (ticks < TICKS_STARTING
-&& (witnessesVersion != copy.catalog().layoutVersion() || !clock.hasReadingsOf(LoopIds.nodesOf(witnesses))));
+                        && (witnessesVersion != copy.catalog().layoutVersion()
+                                || !clock.hasReadingsOf(LoopIds.nodesOf(witnesses))));
         if (++ticksSinceReading >= (urgent ? TICKS_BETWEEN_URGENT_READINGS : TICKS_BETWEEN_READINGS)) {
             ticksSinceReading = 0;
             readClocks();

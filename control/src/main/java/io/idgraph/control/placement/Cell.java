@@ -1,8 +1,8 @@
 package io.idgraph.control.placement;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A cell, while a plan is being made. A tenant is in the cell of its home. */
 final class Cell {
@@ -42,7 +42,10 @@ final class Cell {
 
     /** One copy of each of its tenants. */
     Weight load() {
-        return Stream.concat(tenants.stream().map(PlannedTenant::weight), shards.stream().map(shard -> shard.rest)).reduce(Weight.NONE, Weight::plus);
+        return Stream.concat(
+                        tenants.stream().map(PlannedTenant::weight),
+                        shards.stream().map(shard -> shard.rest))
+                .reduce(Weight.NONE, Weight::plus);
     }
 
     Weight capacity() {

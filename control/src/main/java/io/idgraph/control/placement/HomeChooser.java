@@ -1,12 +1,12 @@
 package io.idgraph.control.placement;
 
-import java.util.Map;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /** Deals out shards that have leaders as homes for new tenants, remembering its own choices so that a burst of them spreads. */
 public final class HomeChooser {
@@ -21,7 +21,8 @@ public final class HomeChooser {
         var layout = new Layout(catalog, List.of(), seen.withTenants(Map.of(), seen.shardSizes()), settings);
         shardCount = layout.openShards.size();
         // With nothing else to go on, a new tenant is taken to be an average one.
-        Weight total = layout.openShards.stream().map(shard -> shard.contents.load()).reduce(Weight.NONE, Weight::plus);
+        Weight total =
+                layout.openShards.stream().map(shard -> shard.contents.load()).reduce(Weight.NONE, Weight::plus);
         int count = Math.max(1, catalog.tenants().size());
         sizing = layout.sizing;
         average = new Weight(total.bytes() / count, total.work() / count, 1);

@@ -1,6 +1,5 @@
 package io.idgraph.control.placement;
 
-import java.util.Collection;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.Footprint;
 import io.idgraph.control.catalog.Catalog;
@@ -12,6 +11,7 @@ import io.idgraph.control.placement.Observations.Effort;
 import io.idgraph.control.placement.Observations.Leadership;
 import io.idgraph.platform.LoopIds;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,11 +43,11 @@ final class Layout {
     private final Map<Integer, PlannedShard> groupsById = new HashMap<>();
 
     Layout(Catalog catalog, Observations seen, ControlSettings settings) {
-this(catalog, catalog.tenants(), seen, settings);
-}
+        this(catalog, catalog.tenants(), seen, settings);
+    }
 
-/** The other tenants count only towards their shards' totals. */
-Layout(Catalog catalog, Collection<TenantRecord> movable, Observations seen, ControlSettings settings) {
+    /** The other tenants count only towards their shards' totals. */
+    Layout(Catalog catalog, Collection<TenantRecord> movable, Observations seen, ControlSettings settings) {
         this.settings = settings;
         delays = seen.delays();
         groupMembers = seen.members();
@@ -58,7 +58,9 @@ Layout(Catalog catalog, Collection<TenantRecord> movable, Observations seen, Con
         catalog.nodes().forEach(node -> add(node, catalog, seen));
         catalog.groups().forEach(group -> add(group, catalog, seen));
         movable.forEach(tenant -> add(tenant, seen));
-groups.forEach(shard -> shard.addRest(catalog.tenantsOn(shard.id()), Weight.of(seen.unlistedSizes().getOrDefault(shard.id(), Footprint.NONE))));
+        groups.forEach(shard -> shard.addRest(
+                catalog.tenantsOn(shard.id()),
+                Weight.of(seen.unlistedSizes().getOrDefault(shard.id(), Footprint.NONE))));
         groups.forEach(this::weigh);
         hosts.forEach(Host::noteUnexplainedMemory);
         availableHosts = hosts.stream().filter(Host::isAvailable).toList();

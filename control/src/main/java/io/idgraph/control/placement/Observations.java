@@ -26,7 +26,7 @@ public record Observations(
         Map<Integer, Leadership> leaders,
         Map<Integer, Footprint> shardSizes,
         Map<Integer, Usage> tenants,
-Map<Integer, Footprint> unlistedSizes,
+        Map<Integer, Footprint> unlistedSizes,
         Map<String, Effort> efforts,
         Map<String, NodeMemory> memories,
         Set<String> members,
@@ -72,11 +72,11 @@ Map<Integer, Footprint> unlistedSizes,
 
     public Observations with(MoveWatch.Delays known) {
         return new Observations(health, leaders, shardSizes, tenants, unlistedSizes, efforts, memories, members, known);
-}
+    }
 
-public Observations withTenants(Map<Integer, Usage> listed, Map<Integer, Footprint> unlisted) {
-return new Observations(health, leaders, shardSizes, listed, unlisted, efforts, memories, members, delays);
-}
+    public Observations withTenants(Map<Integer, Usage> listed, Map<Integer, Footprint> unlisted) {
+        return new Observations(health, leaders, shardSizes, listed, unlisted, efforts, memories, members, delays);
+    }
 
     public ClusterView view(Catalog catalog, @Nullable String controlLeader, List<ClusterView.NodeProblem> problems) {
         Map<String, Long> nodeBytes = new HashMap<>();

@@ -26,9 +26,9 @@ final class PlannedShard {
     final Bin contents = new Bin(new Weight(1, 1, 1));
 
     /** The part of that total which is of tenants too small and idle to be moved. */
-Weight rest = Weight.NONE;
+    Weight rest = Weight.NONE;
 
-/** What each replica will weigh on its node. */
+    /** What each replica will weigh on its node. */
     Weight weight = Weight.NONE;
 
     /** What its leader says that it takes, if that has been heard. */
@@ -131,16 +131,16 @@ Weight rest = Weight.NONE;
     }
 
     /** For the tenants that are not among its parts, once all those have been added. */
-void addRest(int tenantsInAll, Weight size) {
-rest = size;
-contents.add(size.plus(new Weight(0, 0, tenantsInAll - contents.load().count())));
-}
+    void addRest(int tenantsInAll, Weight size) {
+        rest = size;
+        contents.add(size.plus(new Weight(0, 0, tenantsInAll - contents.load().count())));
+    }
 
-boolean hasTenants() {
-return !parts.isEmpty() || contents.load().count() > 0;
-}
+    boolean hasTenants() {
+        return !parts.isEmpty() || contents.load().count() > 0;
+    }
 
-void remove(PlannedTenant.Part part) {
+    void remove(PlannedTenant.Part part) {
         parts.remove(part);
         contents.remove(part.weight());
         weight = weight.minus(part.weight().withoutCount());

@@ -1,10 +1,10 @@
 package io.idgraph.control.placement;
 
-import io.idgraph.control.api.TenantEntry;
-import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.TenantRecord;
 import java.util.List;
 
 /**
@@ -15,12 +15,12 @@ public final class Planner {
     private Planner() {}
 
     /** The others are small and where they belong, and count only towards their shards' totals. */
-public static boolean needs(TenantRecord tenant, Observations seen) {
-TenantEntry entry = tenant.entry();
-return seen.tenants().containsKey(entry.id()) || tenant.partitions() > 1 || !entry.isSettledOn(entry.home());
-}
+    public static boolean needs(TenantRecord tenant, Observations seen) {
+        TenantEntry entry = tenant.entry();
+        return seen.tenants().containsKey(entry.id()) || tenant.partitions() > 1 || !entry.isSettledOn(entry.home());
+    }
 
-/** What should not wait: cells of the wrong size, missing shards, lost or misplaced replicas, drains, and {@code partitions}. */
+    /** What should not wait: cells of the wrong size, missing shards, lost or misplaced replicas, drains, and {@code partitions}. */
     public static List<Change> repair(Catalog catalog, Observations seen, ControlSettings settings) {
         return seen.coverAll(catalog) ? repair(catalog, new Layout(catalog, seen, settings)) : List.of();
     }

@@ -19,7 +19,9 @@ class LoadsTest {
         double rate = loads.tenants(5_000).get().get(1).eventsPerSecond();
         loads.take("a", atPosition(1L << 40), 10_000);
 
-        assertThat(loads.tenants(10_000).get().get(1).eventsPerSecond()).isPositive().isEqualTo(rate);
+        assertThat(loads.tenants(10_000).get().get(1).eventsPerSecond())
+                .isPositive()
+                .isEqualTo(rate);
     }
 
     private static NodeLoad atPosition(long position) {

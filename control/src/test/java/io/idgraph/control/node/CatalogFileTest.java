@@ -1,9 +1,8 @@
 package io.idgraph.control.node;
 
-import io.idgraph.control.api.KeyHash;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.platform.Disk;
@@ -11,6 +10,7 @@ import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CatalogFileTest {
@@ -44,23 +44,23 @@ class CatalogFileTest {
     }
 
     @Test
-void aSmallChangeIsSavedAloneAndItsDamageIsNotTakenForAnOlderCopy() throws IOException {
-Disk disk = machine.start().disk();
-IntStream.range(0, 1_000).forEach(i -> catalog.apply(new Change.TenantAsked("t" + i, i, 1, 1)));
-world.await(new CatalogFile(disk).save(content), 1_000);
-var file = new CatalogFile(disk);
-CatalogFile.Content loaded = file.load();
+    void aSmallChangeIsSavedAloneAndItsDamageIsNotTakenForAnOlderCopy() throws IOException {
+        Disk disk = machine.start().disk();
+        IntStream.range(0, 1_000).forEach(i -> catalog.apply(new Change.TenantAsked("t" + i, i, 1, 1)));
+        world.await(new CatalogFile(disk).save(content), 1_000);
+        var file = new CatalogFile(disk);
+        CatalogFile.Content loaded = file.load();
 
-loaded.catalog().apply(new Change.KeyRevoked(KeyHash.of("leaked")));
-world.await(file.save(loaded), 1_000);
+        loaded.catalog().apply(new Change.KeyRevoked(KeyHash.of("leaked")));
+        world.await(file.save(loaded), 1_000);
 
-assertThat(disk.open("directory.changes").size()).isBetween(1L, 64L);
-assertThat(CatalogFile.catalogOn(disk).keys().revoked()).containsExactly(KeyHash.of("leaked"));
-disk.open("directory.changes").truncate(8);
-assertThat(CatalogFile.catalogOn(disk).version()).isZero();
-}
+        assertThat(disk.open("directory.changes").size()).isBetween(1L, 64L);
+        assertThat(CatalogFile.catalogOn(disk).keys().revoked()).containsExactly(KeyHash.of("leaked"));
+        disk.open("directory.changes").truncate(8);
+        assertThat(CatalogFile.catalogOn(disk).version()).isZero();
+    }
 
-@Test
+    @Test
     void aDamagedCopyIsNotBelieved() throws IOException {
         Disk disk = machine.start().disk();
         catalog.apply(new Change.TenantAsked("shop", 1, 1, 1));

@@ -228,7 +228,8 @@ final class PaperCluster {
         health.keySet()
                 .forEach(node ->
                         memories.put(node, new NodeMemory(used.getOrDefault(node, Footprint.NONE), heapBytesMax)));
-        return new Observations(health, leading, sizes, usage, Map.of(), efforts, memories, members, MoveWatch.Delays.NONE);
+        return new Observations(
+                health, leading, sizes, usage, Map.of(), efforts, memories, members, MoveWatch.Delays.NONE);
     }
 
     private Map<String, Double> zeroForEachNodeUp() {

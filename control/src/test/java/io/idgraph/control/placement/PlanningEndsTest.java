@@ -166,7 +166,15 @@ class PlanningEndsTest {
                 .removeIf(id ->
                         !sizes.containsKey(cluster.catalog.tenant(id).entry().home()));
         return new Observations(
-                health, seen.leaders(), sizes, tenants, Map.of(), seen.efforts(), memories, seen.members(), seen.delays());
+                health,
+                seen.leaders(),
+                sizes,
+                tenants,
+                Map.of(),
+                seen.efforts(),
+                memories,
+                seen.members(),
+                seen.delays());
     }
 
     /** With the replicas that are on their way, and those that have yet to go. */

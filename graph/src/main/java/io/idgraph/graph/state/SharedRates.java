@@ -39,11 +39,11 @@ public final class SharedRates {
     }
 
     private Rate rateOf(String type) {
-byType = byType.isEmpty() ? new TreeMap<>() : byType;
-return byType.computeIfAbsent(type, _ -> new Rate());
-}
+        byType = byType.isEmpty() ? new TreeMap<>() : byType;
+        return byType.computeIfAbsent(type, _ -> new Rate());
+    }
 
-List<String> mostlyShared() {
+    List<String> mostlyShared() {
         return byType.entrySet().stream()
                 .filter(type ->
                         type.getValue().pairs >= PAIRS_MIN && 2 * type.getValue().shared > type.getValue().pairs)

@@ -58,11 +58,11 @@ record Call(
     }
 
     /** For work that grows with the number of tenants, and so would hold up this thread's other calls. */
-<T> CompletableFuture<T> aside(Supplier<T> work) {
-return request.onOwnThread(CompletableFuture.supplyAsync(work));
-}
+    <T> CompletableFuture<T> aside(Supplier<T> work) {
+        return request.onOwnThread(CompletableFuture.supplyAsync(work));
+    }
 
-/** The one limit of all the call's steps, counted from its arrival. */
+    /** The one limit of all the call's steps, counted from its arrival. */
     TimeLimit limit() {
         return request.limit(timeoutMillis());
     }

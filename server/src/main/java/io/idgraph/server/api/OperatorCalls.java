@@ -132,7 +132,8 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
 
     private CompletableFuture<Response> tenants(Call call) {
         return call.inTime(limit -> backend.administration().within(limit).tenants())
-                .thenApply(tenants -> Response.json(json -> JsonParts.texts(json, "tenants", tenants.stream().map(TenantEntry::name).toList())));
+                .thenApply(tenants -> Response.json(json -> JsonParts.texts(
+                        json, "tenants", tenants.stream().map(TenantEntry::name).toList())));
     }
 
     private CompletableFuture<Response> decommission(Call call) {

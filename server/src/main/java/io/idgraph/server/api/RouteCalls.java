@@ -22,23 +22,27 @@ record RouteCalls(IdentityService service, Administration administration) {
 
     private CompletableFuture<Response> table(Call call) {
         Caller caller = Objects.requireNonNull(call.caller());
-boolean seesAll = caller.tenant() == null && caller.scope() != KeyScope.METRICS;
-return (seesAll ? ofAll(call) : call.onLoop(() -> ofOwn(caller))).thenApply(table -> Response.json(table::writeTo));
-}
+        boolean seesAll = caller.tenant() == null && caller.scope() != KeyScope.METRICS;
+        return (seesAll ? ofAll(call) : call.onLoop(() -> ofOwn(caller)))
+                .thenApply(table -> Response.json(table::writeTo));
+    }
 
-private CompletableFuture<RouteTable> ofOwn(Caller caller) {
-List<TenantEntry> own = Stream.ofNullable(caller.tenant()).flatMap(name -> Stream.ofNullable(administration.cachedTenant(name))).toList();
-return gather(own, spreadAmong(own));
-}
+    private CompletableFuture<RouteTable> ofOwn(Caller caller) {
+        List<TenantEntry> own = Stream.ofNullable(caller.tenant())
+                .flatMap(name -> Stream.ofNullable(administration.cachedTenant(name)))
+                .toList();
+        return gather(own, spreadAmong(own));
+    }
 
-private CompletableFuture<RouteTable> ofAll(Call call) {
-return call.onLoop(() -> CompletableFuture.completedFuture(administration.cachedTenants()))
-.thenCompose(all -> call.aside(() -> spreadAmong(all)).thenCompose(spread -> call.onLoop(() -> gather(all, spread))));
-}
+    private CompletableFuture<RouteTable> ofAll(Call call) {
+        return call.onLoop(() -> CompletableFuture.completedFuture(administration.cachedTenants()))
+                .thenCompose(all -> call.aside(() -> spreadAmong(all))
+                        .thenCompose(spread -> call.onLoop(() -> gather(all, spread))));
+    }
 
-private CompletableFuture<RouteTable> gather(List<TenantEntry> tenants, List<TenantEntry> spread) {
-Map<String, Placement> placements = new TreeMap<>();
-List<CompletableFuture<Void>> asked = spread.stream()
+    private CompletableFuture<RouteTable> gather(List<TenantEntry> tenants, List<TenantEntry> spread) {
+        Map<String, Placement> placements = new TreeMap<>();
+        List<CompletableFuture<Void>> asked = spread.stream()
                 .map(tenant -> service.lookupPlacement(tenant).thenAccept(placement -> {
                     if (placement != null) {
                         placements.put(tenant.name(), placement);
@@ -49,6 +53,8 @@ List<CompletableFuture<Void>> asked = spread.stream()
     }
 
     private static List<TenantEntry> spreadAmong(List<TenantEntry> tenants) {
-return tenants.stream().filter(tenant -> tenant.wantedShards().size() > 1).toList();
-}
+        return tenants.stream()
+                .filter(tenant -> tenant.wantedShards().size() > 1)
+                .toList();
+    }
 }
