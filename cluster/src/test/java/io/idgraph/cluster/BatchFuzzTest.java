@@ -48,7 +48,7 @@ class BatchFuzzTest {
                     var batch = EventBatch.of(mutator.mutate(SAMPLES.get(random.nextInt(SAMPLES.size()))));
                     if (passes(batch)) {
                         passed++;
-                        assertThat(Rules.decide(home, slice, batch, 0, null, Long.MAX_VALUE)
+                        assertThat(Rules.decide(home, slice, batch, 0, Long.MAX_VALUE)
                                         .eventCount())
                                 .isEqualTo(batch.count());
                         assertThat(batch.events().toString()).isNotEmpty();

@@ -301,7 +301,7 @@ public final class Epochs {
         return Command.of(
                 Command.Kind.EPOCH,
                 tenant.ref(),
-                body.add(found.plan()::writeTo).add(overlap::writeTo));
+                body.add(found.plan().inFewBatches()::writeTo).add(overlap::writeTo));
     }
 
     /** The slices answer with at least the epoch named. The result is empty if it would be too large. */

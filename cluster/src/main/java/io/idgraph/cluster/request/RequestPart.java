@@ -4,6 +4,7 @@ import io.idgraph.graph.result.Outcomes;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,16 +18,27 @@ public record RequestPart(@Nullable RequestId id, int firstEvent, int count) {
         return new RequestPart(in.optional(RequestId::read), in.smallVarint(), in.smallVarint());
     }
 
-    /** Gives each part its outcomes, which come in order and in pieces that never span two parts. */
+    /** Gives each part its outcomes, which come in order and in pieces. */
     public static List<Outcomes> share(List<RequestPart> parts, List<Outcomes> pieces) {
         List<Outcomes> shares = new ArrayList<>(parts.size());
-        int next = 0;
+        Iterator<Outcomes> rest = pieces.iterator();
+        Outcomes piece = Outcomes.NONE;
+        Outcomes.Cutter cutter = null;
+        int uncut = 0;
         for (RequestPart part : parts) {
-            int first = next;
-            for (int events = 0; events < part.count; next++) {
-                events += pieces.get(next).count();
+            List<Outcomes> share = new ArrayList<>(1);
+            for (int wanted = part.count; wanted > 0; ) {
+                if (uncut == 0) {
+                    piece = rest.next();
+                    uncut = piece.count();
+                    cutter = uncut > wanted ? new Outcomes.Cutter(piece) : null;
+                }
+                int count = Math.min(wanted, uncut);
+                share.add(cutter == null ? piece : cutter.next(count));
+                wanted -= count;
+                uncut -= count;
             }
-            shares.add(Outcomes.concat(pieces.subList(first, next)));
+            shares.add(Outcomes.concat(share));
         }
         return shares;
     }

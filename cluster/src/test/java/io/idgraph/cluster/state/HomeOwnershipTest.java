@@ -78,7 +78,7 @@ class HomeOwnershipTest {
         for (int i = 0; i < 2_000; i++) {
             links.add(Op.LINK, null, 1, List.of(Identifier.of("login:a"), Identifier.of("crm:" + i)));
         }
-        Rules.decide(home.rules(), new Slice(home.rules().keys(), memory), links.build(), 0, null, Long.MAX_VALUE);
+        Rules.decide(home.rules(), new Slice(home.rules().keys(), memory), links.build(), 0, Long.MAX_VALUE);
         return home;
     }
 

@@ -29,6 +29,7 @@ public final class EpochPlan {
 
     private static final Ending[] ENDINGS = Ending.values();
     private static final int BYTES_PER_PART = 10;
+    private static final int JOINED_BYTES_MAX = 16 << 10;
 
     private final List<EventBatch> batches;
     private final int events;
@@ -109,6 +110,19 @@ public final class EpochPlan {
             }
         }
         return ofEvents(keptBatches, keptSettled, keptRepeats.reader(), readSet);
+    }
+
+    /** The same plan with its small batches joined, since each costs every replica a start of the rules and a record. */
+    public EpochPlan inFewBatches() {
+        List<EventBatch> joined = new ArrayList<>();
+        for (int first = 0, end = 0; first < batches.size(); first = end) {
+            int bytes = batches.get(end++).byteSize();
+            while (end < batches.size() && bytes + batches.get(end).byteSize() <= JOINED_BYTES_MAX) {
+                bytes += batches.get(end++).byteSize();
+            }
+            joined.add(end == first + 1 ? batches.get(first) : EventBatch.concat(batches.subList(first, end)));
+        }
+        return new EpochPlan(joined, settled, repeats, readSet, marks, move, fill);
     }
 
     public boolean fillsLookupTable() {

@@ -7,6 +7,7 @@ import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.rules.Rules;
+import io.idgraph.graph.rules.SettledLinks;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.ScratchSlice;
 import io.idgraph.graph.state.Home;
@@ -19,7 +20,6 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Objects;
 import java.util.Queue;
@@ -36,8 +36,8 @@ public final class EpochRun implements AutoCloseable {
     /** Loading this much of a read set counts as one unit of work. */
     private static final int BYTES_PER_WORK = 64;
 
-    private static final int RAISES_PER_WORK = 4;
     private static final int BYTES_PER_RAISE = 18;
+    private static final int BYTES_PER_NEW_LINK = 128;
 
     /** Hears the result of each run of events, in order. A run is empty if its last event has paused. */
     public interface Listener {
@@ -54,9 +54,10 @@ public final class EpochRun implements AutoCloseable {
     private final SortedMap<Integer, Stash> overflows = new TreeMap<>();
     private @Nullable Queue<LongSupplier> writeSetSteps;
 
-    /** As they are at the event that {@link #raiseMarks} has got to. */
-    private Horizons horizons = Horizons.NONE;
+    /** Has passed the settled repeats that have been decided, whose marks are in the streams. */
+    private final SettledRepeats repeats;
 
+    private boolean wasRestored;
     private Horizons horizonsBefore;
     private int loadedParts;
     private int batchIndex;
@@ -80,11 +81,27 @@ public final class EpochRun implements AutoCloseable {
         this.plan = plan;
         this.scratch = scratch;
         horizonsBefore = home.horizons();
+        repeats = new SettledRepeats(plan.repeats);
         streams = new ByteWriter[before.shards().size()];
+        // Most profiles that are read are written again, and their lookup entries come to nearly as much.
+        long bytes = Math.min(
+                heapBytesMax(),
+                (long) plan.settledRepeats() * BYTES_PER_RAISE
+                        + (long) plan.unsettledEvents() * BYTES_PER_NEW_LINK
+                        + (plan.move == null ? EpochPlan.bytesIn(plan.readSet) * 3 / 2 : 0));
+        // A little over an even share, so that few have to grow.
+        Arrays.setAll(streams, _ -> new ByteWriter((int) (bytes * 9 / 8 / streams.length)));
+        for (EpochPlan.ShardMarks marks : plan.marks) {
+            streams[Collections.binarySearch(before.shards(), marks.shard())].raw(marks.mutations());
+        }
     }
 
     /** Makes some progress, and stops soon after the budget is spent. Returns true once the epoch is done. */
     public boolean step(long workBudget, Listener listener) {
+        if (wasRestored) {
+            wasRestored = false;
+            raiseMarksAgain();
+        }
         long left = Math.max(1, workBudget);
         while (left > 0 && !allDecided()) {
             left -= loadedParts < plan.readSet.size() ? loadPart() : decide(left, listener);
@@ -158,6 +175,7 @@ public final class EpochRun implements AutoCloseable {
         if (in.hasMore()) { // So do versions 2 to 4.
             run.horizonsBefore = Horizons.read(in);
         }
+        run.wasRestored = true;
         return run;
     }
 
@@ -206,8 +224,9 @@ public final class EpochRun implements AutoCloseable {
         EventBatch batch = plan.batches().get(batchIndex);
         long work = 0;
         if (batch.count() > 0) {
-            BitSet settled = plan.settled.get(eventsBeforeBatch, eventsBeforeBatch + batch.count());
-            Decided decided = Rules.decide(home, scratch, batch, nextEvent, settled, workBudget);
+            int first = eventsBeforeBatch;
+            SettledLinks settled = (event, leftOut) -> raiseMarksIfSettled(first, event, leftOut);
+            Decided decided = Rules.decideInEpoch(home, scratch, batch, nextEvent, settled, workBudget);
             listener.decided(batch, nextEvent, decided);
             nextEvent += decided.eventCount();
             work = Math.max(1, decided.work());
@@ -221,26 +240,7 @@ public final class EpochRun implements AutoCloseable {
     }
 
     private Queue<LongSupplier> beginWriteSets() {
-        // Lookup entries come to about as much as the profiles that they are made from.
-        long bytes =
-                Math.min(heapBytesMax(), 2 * scratch.writeSetBytes() + (long) plan.settledRepeats() * BYTES_PER_RAISE);
-        // A little over an even share, so that few have to grow.
-        Arrays.setAll(streams, _ -> new ByteWriter((int) (bytes * 9 / 8 / streams.length)));
-        for (EpochPlan.ShardMarks marks : plan.marks) {
-            streams[Collections.binarySearch(before.shards(), marks.shard())].raw(marks.mutations());
-        }
-        Queue<LongSupplier> steps = new ArrayDeque<>();
-        if (plan.repeats.hasMore()) {
-            SettledRepeats repeats = new SettledRepeats(plan.repeats);
-            horizons = horizonsBefore;
-            int events = 0;
-            for (EventBatch batch : plan.batches()) {
-                int first = events;
-                steps.add(() -> raiseMarks(batch, first, repeats));
-                events += batch.count();
-            }
-        }
-        steps.addAll(scratch.writeSetSteps(this::streamOf));
+        Queue<LongSupplier> steps = new ArrayDeque<>(scratch.writeSetSteps(this::streamOf));
         addLookupTableSteps(steps);
         return steps;
     }
@@ -260,17 +260,30 @@ public final class EpochRun implements AutoCloseable {
         }
     }
 
-    private long raiseMarks(EventBatch batch, int eventsBefore, SettledRepeats repeats) {
-        for (EventCursor event = batch.cursor(); event.next(); ) {
-            if (plan.settled.get(eventsBefore + event.index())) {
-                long key = home.keys().profile(repeats.next());
-                // No epoch with links changes the floor of a member.
-                repeats.writeMutation(key, event.ts(), home.leftOutOfRepeat(event, horizons), streamOf(key));
-            } else if (event.op() == Op.EXPIRE) {
-                horizons = horizons.raised(Objects.requireNonNull(event.id()), event.ts());
-            }
+    private boolean raiseMarksIfSettled(int eventsBefore, EventCursor event, int leftOut) {
+        boolean isSettled = plan.settled.get(eventsBefore + event.index());
+        if (isSettled && plan.repeats.hasMore()) { // Version 1 has marks in their place.
+            long key = home.keys().profile(repeats.next());
+            repeats.writeMutation(key, event.ts(), leftOut, streamOf(key));
         }
-        return 1L + batch.count() / RAISES_PER_WORK;
+        return isSettled;
+    }
+
+    /** For the events that were decided before the run was saved. No epoch with links changes the floor of a member. */
+    private void raiseMarksAgain() {
+        Horizons horizons = horizonsBefore;
+        int first = 0;
+        for (EventBatch batch : plan.batches()) {
+            for (EventCursor event = batch.cursor();
+                    event.next() && first + event.index() < eventsBeforeBatch + nextEvent; ) {
+                if (event.op() == Op.LINK) {
+                    raiseMarksIfSettled(first, event, home.leftOutOfRepeat(event, horizons));
+                } else if (event.op() == Op.EXPIRE) {
+                    horizons = horizons.raised(Objects.requireNonNull(event.id()), event.ts());
+                }
+            }
+            first += batch.count();
+        }
     }
 
     private ByteWriter streamOf(long key) {

@@ -23,7 +23,6 @@ final class ProfileReply {
 
     private final ByteWriter marks;
     private final LongLinkedOpenHashSet keysToSend;
-    private final long[] keysAhead = new long[Slice.TOUCH_KEYS];
 
     private ProfileReply(Slice slice, EventBatch links) {
         this.slice = slice;
@@ -55,7 +54,7 @@ final class ProfileReply {
         Repeats repeats = new Repeats();
         for (EventCursor link = links.cursor(); link.next(); ) {
             int i = link.index();
-            touchNext(profileKeys, i);
+            slice.comeToProfile(profileKeys, i);
             if (!repeats.check(slice, handles[i], link, marks)) {
                 keysToSend.add(profileKeys[i]);
             }
@@ -67,7 +66,7 @@ final class ProfileReply {
         ByteWriter profiles = new ByteWriter(Math.min(profileBytesMax, 256 * keysToSend.size()));
         long[] keys = keysToSend.toLongArray();
         for (int i = 0; i < keys.length; i++) {
-            touchNext(keys, i);
+            slice.comeToProfile(keys, i);
             slice.copyTo(profiles, Table.PROFILES, keys[i]);
             if (profiles.size() > profileBytesMax) {
                 return new ByteWriter().bool(false).toBytes();
@@ -89,13 +88,5 @@ final class ProfileReply {
                 .nested(unsettledGaps.reader())
                 .nested(settledMarks.reader())
                 .toBytes();
-    }
-
-    private void touchNext(long[] keys, int next) {
-        if (next % keysAhead.length == 0) {
-            int count = Math.min(keysAhead.length, keys.length - next);
-            System.arraycopy(keys, next, keysAhead, 0, count);
-            slice.touch(Table.PROFILES, keysAhead, count);
-        }
     }
 }

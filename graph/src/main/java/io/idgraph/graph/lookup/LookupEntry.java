@@ -52,7 +52,6 @@ public sealed interface LookupEntry {
 
     /** Writes the mutation that gives an identifier an entry, as {@link #writeTo} has put that. */
     static void writeMutation(LookupKey key, ByteWriter entry, ByteWriter out) {
-        key.writeName(Mutations.startLookupEntry(out, key.key()).u8(LookupKey.NAME_BYTES));
-        out.varint(entry.size()).raw(entry.array(), 0, entry.size());
+        Mutations.putLookupEntry(out, key.key(), key.rest(), entry);
     }
 }

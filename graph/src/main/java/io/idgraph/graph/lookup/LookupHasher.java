@@ -6,6 +6,7 @@ import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.PackedText;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.OpHash;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
@@ -37,7 +38,7 @@ public final class LookupHasher {
         }
         OpHash fingerprint = keys.op(packed, offset, PackedIdentifier.length(packed, offset));
         long key = (long) slotOf(packed, offset) << (Keys.BITS - SLOT_BITS) | fingerprint.low() >>> Integer.SIZE;
-        return new LookupKey(key, fingerprint.high(), (short) fingerprint.low());
+        return new LookupKey(key, fingerprint.high() & (Keys.END - 1));
     }
 
     private static int slotOf(byte[] packed, int offset) {
@@ -52,6 +53,7 @@ public final class LookupHasher {
 
     private static final class ValueHasher {
         private final byte[] text = new byte[PackedText.BYTES_MAX];
+        private final byte[] digest = new byte[32];
         private final MessageDigest sha256;
 
         ValueHasher() {
@@ -64,7 +66,12 @@ public final class LookupHasher {
 
         byte[] digestOf(byte[] packed, int offset) {
             sha256.update(text, 0, PackedIdentifier.valueInLowerCase(packed, offset, text));
-            return sha256.digest();
+            try {
+                sha256.digest(digest, 0, digest.length);
+            } catch (DigestException e) {
+                throw new IllegalStateException("a SHA-256 has 32 bytes", e);
+            }
+            return digest;
         }
     }
 }

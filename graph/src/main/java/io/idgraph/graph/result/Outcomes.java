@@ -214,6 +214,12 @@ public final class Outcomes {
             position = in.varint();
         }
 
+        public Outcomes next(int count) {
+            var out = new ByteWriter(count + 32);
+            writeNext(count, out);
+            return read(out.reader());
+        }
+
         /** Writes the next ones as {@link #writeTo} would. */
         public void writeNext(int count, ByteWriter out) {
             enterNextRun();

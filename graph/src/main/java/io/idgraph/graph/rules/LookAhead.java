@@ -7,7 +7,6 @@ import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Hints;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +22,7 @@ public final class LookAhead {
     private static final int WORK_PER_EVENT = 5;
 
     /** Events that the rules are about to be given. */
-    record Part(
-            Home home,
-            Slice slice,
-            EventBatch batch,
-            int firstEvent,
-            @Nullable BitSet settled) {}
+    record Part(Home home, Slice slice, EventBatch batch, int firstEvent) {}
 
     final @Nullable Hints hints;
 
@@ -58,7 +52,7 @@ public final class LookAhead {
 
     /** Announces a batch, while it {@link #hasRoom}. It may then be run in its turn, later, or not at all. */
     public void expect(Home home, Slice slice, EventBatch batch) {
-        parts.add(new Part(home, slice, batch, 0, null));
+        parts.add(new Part(home, slice, batch, 0));
         expectedEvents += Math.max(1, batch.count());
     }
 
@@ -87,7 +81,7 @@ public final class LookAhead {
     }
 
     /** Makes {@link #nextEvent} give these events, whether or not they were expected. */
-    void begin(Home home, Slice slice, EventBatch batch, int firstEvent, @Nullable BitSet settled, long workLeft) {
+    void begin(Home home, Slice slice, EventBatch batch, int firstEvent, long workLeft) {
         while (nextPart < parts.size()) {
             next = starts[nextPart];
             Part part = parts.get(nextPart++);
@@ -95,8 +89,7 @@ public final class LookAhead {
                 return;
             }
         }
-        beginAlone(
-                new Part(home, slice, batch, firstEvent, settled), batch.start(window[0].event, firstEvent), workLeft);
+        beginAlone(new Part(home, slice, batch, firstEvent), batch.start(window[0].event, firstEvent), workLeft);
     }
 
     /** Null after the last event. */

@@ -48,7 +48,7 @@ final class Prefetcher {
         openCount = 0;
         for (int place = 0; place < events; place++) {
             open[openCount] = place;
-            openCount += window[place].settled || window[place].isHinted ? 0 : 1;
+            openCount += window[place].isHinted ? 0 : 1;
         }
         if (openCount > 0) {
             fetchByLeads();

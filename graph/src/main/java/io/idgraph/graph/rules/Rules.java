@@ -9,6 +9,7 @@ import io.idgraph.graph.draft.Rulebook;
 import io.idgraph.graph.draft.Splitter;
 import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.draft.Workspace;
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
@@ -29,7 +30,6 @@ import io.idgraph.graph.table.RecordTable;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -72,17 +72,8 @@ public final class Rules {
      * Applies events, at consecutive positions, from {@code firstEvent} until the batch ends or the budget is spent.
      * There is always progress, but an event that cuts, or meets twins, may pause. Then no event is reported, the home
      * {@link Home#isMidEvent}, and nothing may read the tenant until calls with the same arguments have finished it.
-     *
-     * @param settledRepeats the links, by their place in the batch, that are known to be repeats and whose marks are
-     *     raised by other means. They only take a position
      */
-    public static Decided decide(
-            Home home,
-            Slice slice,
-            EventBatch batch,
-            int firstEvent,
-            @Nullable BitSet settledRepeats,
-            long workBudget) {
+    public static Decided decide(Home home, Slice slice, EventBatch batch, int firstEvent, long workBudget) {
         Home.PausedEvent paused = home.takePaused();
         if (paused != null) {
             return paused.resume(workBudget);
@@ -90,7 +81,7 @@ public final class Rules {
         Rules rules = new Rules(home, slice);
         LookAhead lookAhead = rules.buffers.lookAhead();
         try {
-            lookAhead.begin(home, slice, batch, firstEvent, settledRepeats, workBudget);
+            lookAhead.begin(home, slice, batch, firstEvent, workBudget);
             return rules.run(lookAhead, batch, workBudget);
         } finally {
             lookAhead.clear();
@@ -104,8 +95,17 @@ public final class Rules {
         if (paused != null) {
             return paused.resume(workBudget);
         }
-        lookAhead.begin(home, slice, batch, firstEvent, null, workBudget);
+        lookAhead.begin(home, slice, batch, firstEvent, workBudget);
         return new Rules(home, slice).run(lookAhead, batch, workBudget);
+    }
+
+    /** The same for an epoch's slice, which is in the cache already. Settled links only take a position. */
+    public static Decided decideInEpoch(
+            Home home, Slice slice, EventBatch batch, int firstEvent, SettledLinks settled, long workBudget) {
+        Home.PausedEvent paused = home.takePaused();
+        return paused != null
+                ? paused.resume(workBudget)
+                : new Rules(home, slice).runEpoch(batch, firstEvent, settled, workBudget);
     }
 
     /** What an event is remembered by: its op, ID and identifiers, but not its time or spelling. */
@@ -130,16 +130,7 @@ public final class Rules {
                 next = lookAhead.nextEvent(workBudget - work.units())) {
             home.counters().position++;
             leftOut = home.leftOutOfRepeat(next.event);
-            if (next.settled && leftOut != 0) {
-                // The rest of a repeat is a repeat.
-                if (Admission.admit(home, next.event, leftOut, outcomes)) {
-                    outcomes.add(Status.APPLIED);
-                }
-                work.addRepeat();
-            } else if (next.settled) {
-                outcomes.add(Status.APPLIED);
-                work.addSettledRepeat();
-            } else if (applyHinted(next, hints) || applyGuessed(next, hints)) {
+            if (applyHinted(next, hints) || applyGuessed(next, hints)) {
                 outcomes.add(Status.APPLIED);
                 work.addRepeat();
             } else {
@@ -157,6 +148,54 @@ public final class Rules {
                 break;
             }
         }
+        return finish(batch);
+    }
+
+    private Decided runEpoch(EventBatch batch, int firstEvent, SettledLinks settled, long workBudget) {
+        outcomes.start(firstPosition);
+        long[] keys = new long[Event.IDENTIFIERS_MAX];
+        for (EventCursor event = batch.cursor(firstEvent); work.units() < workBudget && event.next(); ) {
+            home.counters().position++;
+            leftOut = home.leftOutOfRepeat(event);
+            if (settled.take(event, leftOut)) {
+                passSettled(event);
+            } else if (applyRepeat(event, hashAndGuess(event, keys))) {
+                outcomes.add(Status.APPLIED);
+                work.addRepeat();
+            } else {
+                applyInFull(event, keys);
+                work.addFullEvent();
+                if (!takeSteps(workBudget)) {
+                    return pause();
+                }
+            }
+        }
+        return finish(batch);
+    }
+
+    private void passSettled(EventCursor link) {
+        if (leftOut == 0) {
+            outcomes.add(Status.APPLIED);
+            work.addSettledRepeat();
+            return;
+        }
+        // The rest of a repeat is a repeat.
+        if (Admission.admit(home, link, leftOut, outcomes)) {
+            outcomes.add(Status.APPLIED);
+        }
+        work.addRepeat();
+    }
+
+    /** Fills in the identifiers' keys, and gives the profile of the weakest, which is the most likely to be new. */
+    private long hashAndGuess(EventCursor event, long[] keys) {
+        int count = event.identifierCount();
+        for (int i = 0; i < count; i++) {
+            keys[i] = slice.keys().identifier(event.array(), event.identifierOffset(i), event.identifierLength(i));
+        }
+        return mayBeRepeat(event) && slice.candidates(keys[count - 1]) > 0 ? slice.candidate(0) : Slice.NO_HANDLE;
+    }
+
+    private Decided finish(EventBatch batch) {
         if (home.position() < firstPosition && batch.count() > 0) {
             throw new MalformedException("a batch does not hold as many events as it says");
         }

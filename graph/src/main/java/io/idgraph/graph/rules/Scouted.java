@@ -17,9 +17,6 @@ final class Scouted {
 
     final EventCursor event = new EventCursor();
 
-    /** Whether the event is known to be a repeat whose marks are raised by other means. */
-    boolean settled;
-
     /** The profile in which the event was a likely repeat a moment ago, or {@link Slice#NO_HANDLE}. */
     long likelyProfile;
 
@@ -47,7 +44,7 @@ final class Scouted {
     /** Must come first for each event. */
     void enter(LookAhead.Part of) {
         part = of;
-        settled = of.settled() != null && of.settled().get(event.index());
+
         likelyProfile = Slice.NO_HANDLE;
         isHinted = false;
         profilesMet = 0;

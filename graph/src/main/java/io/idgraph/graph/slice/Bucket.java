@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The record format of pairs and ops: all entries that share a key, each with its whole name, in order of name. */
+/** The record format of pairs, ops and lookup entries: all entries that share a key, each with its whole name, in order of name. */
 final class Bucket {
     private Bucket() {}
 
@@ -24,6 +24,15 @@ final class Bucket {
             bucket.skip(bucket.count());
         }
         return null;
+    }
+
+    /** Whether it has no entry but that with the name of this one, which is in a bucket's form. */
+    static boolean hasNoOther(byte[] bucket, int length, byte[] entry, int offset) {
+        int valueAt = 1 + entry[offset];
+        return length == 0
+                || (length > valueAt
+                        && valueAt + 1 + bucket[valueAt] == length
+                        && Arrays.equals(bucket, 0, valueAt, entry, offset, offset + valueAt));
     }
 
     /** Writes the bucket with this entry put in, or taken out if the value is null. */

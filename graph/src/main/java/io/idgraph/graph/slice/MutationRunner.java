@@ -38,16 +38,18 @@ final class MutationRunner {
         ByteReader ahead = new ByteReader(in.array(), in.position(), in.remaining());
         int start = in.position();
         while (in.hasMore() && in.position() - start < aboutBytes) {
-            for (int left = touchRun(ahead, store); left > 0; left--) {
+            Table table = tableOf(in.array()[in.position()]);
+            for (int i = 0, count = touchRun(table, ahead, store); i < count; i++) {
+                store.recall(table, i);
                 applyOne(in, store);
             }
         }
     }
 
     /** Passes over a run of mutations to one table, loads what they will change into the cache, and counts them. */
-    private static int touchRun(ByteReader ahead, Store store) {
+    private static int touchRun(Table table, ByteReader ahead, Store store) {
         long[] keys = store.keysToTouch();
-        Table table = tableOf(ahead.array()[ahead.position()]);
+
         int count = 0;
         while (count < keys.length && ahead.hasMore() && tableOf(ahead.array()[ahead.position()]) == table) {
             Kind kind = kindOf(ahead.u8());
@@ -56,6 +58,26 @@ final class MutationRunner {
         }
         store.touch(table, keys, count);
         return count;
+    }
+
+    private static void putEntry(Table table, long key, ByteReader in, Store store) {
+        int start = in.position();
+        if (table == Table.LOOKUP && in.skipIf(Mutations.LOOKUP_NAME_BYTES)) {
+            in.skip(Mutations.LOOKUP_NAME_BYTES);
+            in.skip(in.count());
+            store.putLookupEntry(key, in.array(), start, in.position() - start);
+        } else {
+            store.setEntry(table, key, readName(table, in), in.nested());
+        }
+    }
+
+    /** Up to version 4, the names of lookup entries had four more bytes. */
+    private static ByteReader readName(Table table, ByteReader in) {
+        int length = in.count();
+        return new ByteReader(
+                in.array(),
+                in.skip(length),
+                table == Table.LOOKUP ? Math.min(length, Mutations.LOOKUP_NAME_BYTES) : length);
     }
 
     private static void applyOne(ByteReader in, Store store) {
@@ -68,11 +90,18 @@ final class MutationRunner {
             case MOVE_IN_INDEX -> store.moveInIndex(key, in.varint(), in.varint());
             case PUT, PUT_MARKED -> {
                 int length = in.count();
-                store.put(table, key, in.array(), in.skip(length), length);
+                int start = in.skip(length);
+                if (table == Table.LOOKUP && length > 0 && in.array()[start] > Mutations.LOOKUP_NAME_BYTES) {
+                    for (var bucket = new ByteReader(in.array(), start, length); bucket.hasMore(); ) {
+                        putEntry(table, key, bucket, store);
+                    }
+                } else {
+                    store.put(table, key, in.array(), start, length);
+                }
             }
             case DELETE -> store.delete(table, key);
-            case PUT_ENTRY -> store.setEntry(table, key, in.nested(), in.nested());
-            case DELETE_ENTRY -> store.setEntry(table, key, in.nested(), null);
+            case PUT_ENTRY -> putEntry(table, key, in, store);
+            case DELETE_ENTRY -> store.setEntry(table, key, readName(table, in), null);
             case DROP_RANGE -> store.dropRange(key, in.varint());
             case RAISE_MARKS -> store.raiseMarks(key, in.nested());
             case EXPECT -> store.expect(table, key, in.varint(), Math.min(in.smallVarint(), EXPECTED_MAX));

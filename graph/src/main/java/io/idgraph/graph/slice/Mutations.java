@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * table, a six-byte key, and what the kind needs. Streams can be joined end to end.
  */
 public final class Mutations {
+    public static final int LOOKUP_NAME_BYTES = 6;
+
     private static final int KEY_BYTES = 6;
     private static final int TABLE_BITS = 3;
     private static final Kind[] KINDS = Kind.values();
@@ -93,9 +95,10 @@ public final class Mutations {
         }
     }
 
-    /** The entry's name and value must follow, each as a blob. */
-    public static ByteWriter startLookupEntry(ByteWriter out, long key) {
-        return start(out, Kind.PUT_ENTRY, Table.LOOKUP, key);
+    /** The name has the size of a key. */
+    public static void putLookupEntry(ByteWriter out, long key, long name, ByteWriter value) {
+        writeKey(start(out, Kind.PUT_ENTRY, Table.LOOKUP, key).u8(LOOKUP_NAME_BYTES), name);
+        out.varint(value.size()).raw(value.array(), 0, value.size());
     }
 
     public static void deleteLookupEntry(ByteWriter out, long key, byte[] name) {

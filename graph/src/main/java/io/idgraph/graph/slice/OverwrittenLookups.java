@@ -11,11 +11,17 @@ public final class OverwrittenLookups {
     /** Beyond this a search would take too long. A backfill or a move of a range writes more. */
     private static final int KEYS_MAX = 2_048;
 
-    private final LongArrayList keys = new LongArrayList(0);
-    private final IntArrayList ends = new IntArrayList(0);
-    private final ByteWriter buckets = new ByteWriter(0);
+    private final LongArrayList keys;
+    private final IntArrayList ends;
+    private final ByteWriter buckets;
 
-    OverwrittenLookups() {}
+    /** Makes room for a little more than the one before it took. */
+    OverwrittenLookups(@Nullable OverwrittenLookups before) {
+        int expected = before == null ? 0 : before.keys.size() * 5 / 4;
+        keys = new LongArrayList(expected);
+        ends = new IntArrayList(expected);
+        buckets = new ByteWriter(before == null ? 0 : before.buckets.size() * 5 / 4);
+    }
 
     /** Negative if nothing was written under this key. */
     public int indexOf(long key) {
@@ -29,10 +35,9 @@ public final class OverwrittenLookups {
     }
 
     /** Returns false if it is full, and so of no use. */
-    boolean add(long key, ByteReader bucket) {
+    boolean add(long key, ByteWriter bucket) {
         keys.add(key);
-        ends.add(buckets.raw(bucket.array(), bucket.position(), bucket.remaining())
-                .size());
+        ends.add(buckets.raw(bucket.array(), 0, bucket.size()).size());
         return keys.size() <= KEYS_MAX;
     }
 }

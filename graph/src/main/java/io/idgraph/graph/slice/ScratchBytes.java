@@ -10,7 +10,6 @@ final class ScratchBytes {
     private final int partBytes;
     private final ByteWriter last = new ByteWriter();
     private @Nullable Stash earlier;
-    private long stashedBytes;
 
     ScratchBytes(int partBytes) {
         this.partBytes = partBytes;
@@ -22,7 +21,7 @@ final class ScratchBytes {
             if (earlier == null) {
                 earlier = new Stash();
             }
-            stashedBytes += last.size();
+
             earlier.take(last);
         }
         return last;
@@ -30,10 +29,6 @@ final class ScratchBytes {
 
     int lastPart() {
         return earlier == null ? 0 : earlier.count();
-    }
-
-    long size() {
-        return stashedBytes + last.size();
     }
 
     /** Valid until the next item. */

@@ -218,11 +218,6 @@ final class ScratchProfiles {
             this.key = key;
         }
 
-        /** Roughly, and too little for a live one. */
-        int mutationBytes() {
-            return length + Long.BYTES;
-        }
-
         /** Writes the mutation that gives a slice this profile as it is now. */
         void writeTo(ByteWriter out) {
             int start = out.size();

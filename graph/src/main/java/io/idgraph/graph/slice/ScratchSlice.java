@@ -27,8 +27,6 @@ public final class ScratchSlice extends Slice {
     /** Only erasures read these, and they walk the pair table for what is missing. A giant's block files far more. */
     private static final int PARTNER_PAGES_MAX = 1024;
 
-    private static final int BYTES_PER_INDEX_CHANGE = 12;
-
     private final ScratchProfiles profiles;
     private final IndexChanges indexChanges = new IndexChanges();
     // Apart, since a slice applies a run of mutations to one table faster.
@@ -180,18 +178,6 @@ public final class ScratchSlice extends Slice {
     /** If this change added a key to the index or moved it there, notes a handle that the key was given. */
     public void noteNewHandle(int change, Long2LongMap handles) {
         indexChanges.noteAddition(change, handles);
-    }
-
-    /** About as much as the {@link #writeSetSteps} write. */
-    public long writeSetBytes() {
-        long bytes = (long) indexChanges.size() * BYTES_PER_INDEX_CHANGE
-                + idChanges.bytes.size()
-                + entryChanges.bytes.size();
-        int stride = Math.ceilDiv(profiles.changedCount(), MUTATIONS_PER_STEP);
-        for (int i = 0; i < profiles.changedCount(); i += stride) {
-            bytes += (long) stride * profiles.changed(i).mutationBytes();
-        }
-        return bytes;
     }
 
     /** Steps that, run in order, put the outcome of all writes as mutations, each in the stream of its key. Each returns its work. */

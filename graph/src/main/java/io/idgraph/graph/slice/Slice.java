@@ -236,7 +236,7 @@ public class Slice implements AutoCloseable {
     /** What the lookup table has lost since the last call, or null if that is not known. */
     public @Nullable OverwrittenLookups takeOverwrittenLookups(boolean goesOnKeeping) {
         OverwrittenLookups taken = store.overwrittenLookups;
-        store.overwrittenLookups = goesOnKeeping ? new OverwrittenLookups() : null;
+        store.overwrittenLookups = goesOnKeeping ? new OverwrittenLookups(taken) : null;
         return taken;
     }
 
@@ -313,7 +313,17 @@ public class Slice implements AutoCloseable {
         store.touch(table, tableKeys, count);
     }
 
-    /** The same for one key among those of many slices, if there is room. It is not for the lookup table. */
+    /** Call before reading the profile of each of these keys, in order. It loads the next few into the cache. */
+    public void comeToProfile(long[] profileKeys, int next) {
+        if (next % TOUCH_KEYS == 0) {
+            int count = Math.min(TOUCH_KEYS, profileKeys.length - next);
+            System.arraycopy(profileKeys, next, store.keysToTouch(), 0, count);
+            profiles.touchWhole(store.keysToTouch(), count);
+        }
+        profiles.recall(next % TOUCH_KEYS);
+    }
+
+    /** Like {@link #touch}, for one key among those of many slices, if there is room. It is not for the lookup table. */
     public final void addProbe(Probes probes, Table table, long key) {
         if (probes.isFull()) {
             return;

@@ -184,6 +184,20 @@ final class Store {
         }
     }
 
+    /** Like {@link #setEntry}, for a name and value that lie as in a bucket. Nearly always they are the whole bucket. */
+    void putLookupEntry(long key, byte[] source, int offset, int length) {
+        Records table = writable(Table.LOOKUP);
+        table.read(key, emptiedRecord());
+        if (Bucket.hasNoOther(record.array(), record.size(), source, offset)) {
+            keepOverwritten(key);
+            tellWatchers(Table.LOOKUP, key);
+            table.put(key, source, offset, length);
+        } else {
+            var entry = new ByteReader(source, offset, length);
+            setEntry(Table.LOOKUP, key, entry.nested(), entry.nested());
+        }
+    }
+
     boolean copyRangeTo(ByteWriter out, long from, long to, int bytesMax) {
         int start = out.size();
         BooleanSupplier fits = () -> out.size() - start <= bytesMax;
@@ -243,6 +257,13 @@ final class Store {
         }
     }
 
+    /** See {@link Records#recall}. */
+    void recall(Table table, int touched) {
+        if (table != Table.INDEX) {
+            records(table).recall(touched);
+        }
+    }
+
     /** Room for the keys of one call of {@link #touch}. */
     long[] keysToTouch() {
         return keysToTouch;
@@ -263,9 +284,21 @@ final class Store {
     }
 
     void beforeWrite(Table table, long key) {
-        if (table == Table.LOOKUP && overwrittenLookups != null && !overwrittenLookups.add(key, read(table, key))) {
+        if (table == Table.LOOKUP && overwrittenLookups != null) {
+            records(table).read(key, emptiedRecord());
+            keepOverwritten(key);
+        }
+        tellWatchers(table, key);
+    }
+
+    /** For the bucket that was read last. */
+    private void keepOverwritten(long key) {
+        if (overwrittenLookups != null && !overwrittenLookups.add(key, record)) {
             overwrittenLookups = null;
         }
+    }
+
+    private void tellWatchers(Table table, long key) {
         for (int i = watchers.length - 1; i >= 0; i--) { // Backwards, so that a watcher may remove itself.
             watchers[i].beforeWrite(table, key);
         }

@@ -159,6 +159,11 @@ public final class PagedTable implements Records {
     }
 
     @Override
+    public void recall(int touched) {
+        pages.recall(touched);
+    }
+
+    @Override
     public void clear() {
         foundKey = ABSENT;
         pages.clear();

@@ -19,6 +19,12 @@ public final class Prefetch {
     /** What to load. Whoever fills it uses it at once. */
     final long[] addresses = new long[KEYS_MAX];
 
+    // What the last RecordTable.touch found, and how many there have been.
+    final long[] touchedKeys = new long[KEYS_MAX];
+    final long[] touchedValues = new long[KEYS_MAX];
+    int touchedCount;
+    long touches;
+
     // Room for RecordTable.visit, shared so that no table needs its own.
     final long[] keys = new long[KEYS_MAX];
     final long[] values = new long[KEYS_MAX];

@@ -63,6 +63,11 @@ public final class RecordTable implements Records {
     private long recentKey = NO_KEY;
     private long recentValue;
 
+    private long lastTouch;
+
+    /** A bit for the low six bits of each key whose slot has changed since {@link #lastTouch}. */
+    private long movedSinceTouch;
+
     private long cellBytes;
     private long heapBytes;
 
@@ -268,7 +273,7 @@ public final class RecordTable implements Records {
         long old = valueOf(key);
         if (old != SlotTable.ABSENT) {
             slots.remove(key, old);
-            remember(key, SlotTable.ABSENT);
+            moved(key, SlotTable.ABSENT);
             release(key, old);
         }
     }
@@ -314,16 +319,31 @@ public final class RecordTable implements Records {
 
     @Override
     public void touch(long[] keys, int count) {
-        long[] cells = memory.prefetch.addresses;
-        slots.get(keys, count, cells);
-        memory.prefetch.loadRecords(noteCells(cells, count));
+        memory.prefetch.loadRecords(locate(keys, count));
     }
 
     /** Like {@link #touch}, to the records' ends. */
-    void touchWhole(long[] keys, int count) {
-        long[] cells = memory.prefetch.addresses;
-        slots.get(keys, count, cells);
-        memory.prefetch.loadWholeRecords(noteCells(cells, count));
+    public void touchWhole(long[] keys, int count) {
+        memory.prefetch.loadWholeRecords(locate(keys, count));
+    }
+
+    @Override
+    public void recall(int touched) {
+        Prefetch ahead = memory.prefetch;
+        long key = ahead.touchedKeys[touched];
+        if (lastTouch == ahead.touches && touched < ahead.touchedCount && (movedSinceTouch >>> key & 1) == 0) {
+            remember(key, ahead.touchedValues[touched]);
+        }
+    }
+
+    private int locate(long[] keys, int count) {
+        Prefetch ahead = memory.prefetch;
+        System.arraycopy(keys, 0, ahead.touchedKeys, 0, count);
+        slots.get(keys, count, ahead.touchedValues);
+        lastTouch = ++ahead.touches;
+        ahead.touchedCount = count;
+        movedSinceTouch = 0;
+        return noteCells(ahead.touchedValues, count);
     }
 
     /** Gives the cells among these slots' values to {@link Prefetch}, and returns their number. */
@@ -341,6 +361,7 @@ public final class RecordTable implements Records {
     @Override
     public void clear() {
         slots.clear();
+        movedSinceTouch = -1;
         recentKey = NO_KEY;
         if (hasHints()) {
             hintNumber = Hints.NONE;
@@ -356,7 +377,7 @@ public final class RecordTable implements Records {
     }
 
     private void repoint(long key, long old, long value) {
-        remember(key, value);
+        moved(key, value);
         if (old == SlotTable.ABSENT) {
             slots.add(key, value);
 
@@ -378,7 +399,7 @@ public final class RecordTable implements Records {
     private void followMove(long from, long to) {
         long key = keyIn(Native.getLong(to));
         slots.replace(key, from >>> ALIGNMENT_BITS, to >>> ALIGNMENT_BITS);
-        remember(key, to >>> ALIGNMENT_BITS);
+        moved(key, to >>> ALIGNMENT_BITS);
     }
 
     private long valueOf(long key) {
@@ -386,6 +407,11 @@ public final class RecordTable implements Records {
             remember(key, slots.get(key));
         }
         return recentValue;
+    }
+
+    private void moved(long key, long value) {
+        movedSinceTouch |= 1L << key;
+        remember(key, value);
     }
 
     private void remember(long key, long value) {

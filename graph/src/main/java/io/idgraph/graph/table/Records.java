@@ -29,5 +29,8 @@ public sealed interface Records permits RecordTable, PagedTable {
     /** Starts to load these records into the processor's cache. */
     void touch(long[] keys, int count);
 
+    /** Spares the search for the record that is used next, whose key had this place in the last {@link #touch}. */
+    void recall(int touched);
+
     void clear();
 }

@@ -11,6 +11,7 @@ import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.testkit.traffic.FieldTraffic;
+import io.idgraph.testkit.traffic.KnownVisitors;
 import io.idgraph.testkit.traffic.Population;
 import io.idgraph.testkit.traffic.Visit;
 import io.idgraph.testkit.traffic.Visitor;
@@ -32,7 +33,7 @@ final class EpochBenchmark {
     private static final int TENANTS = 24;
     private static final int PEOPLE = 600_000;
     private static final int DRIVERS = 2;
-    private static final int EVENTS_PER_REQUEST = 1_125;
+    private static final int EVENTS_PER_REQUEST = 500;
     private static final int EVENTS_PER_ROUND = 1_500_000;
     private static final int ROUNDS = 6;
     private static final int PART_BYTES = 512 << 10;
@@ -66,12 +67,13 @@ final class EpochBenchmark {
     private long serial;
 
     public static void main(String[] arguments) {
-        new EpochBenchmark().run(arguments.length > 0 ? Integer.parseInt(arguments[0]) : 12);
+        new EpochBenchmark().run(arguments.length > 0 ? Integer.parseInt(arguments[0]) : 34);
     }
 
     private void run(int requestsPerEpoch) {
         var population = new Population(1, "shop", TENANTS, PEOPLE);
         population.tenants().forEach(tenant -> tenants.put(tenant.name(), new Tenant(new Keys(tenant.key()))));
+        population.tenants().forEach(this::backfill);
         for (int driver = 0; driver < DRIVERS; driver++) {
             drivers.add(new FieldTraffic(population, FieldTraffic.Mix.PLAIN, 1, driver));
         }
@@ -91,20 +93,25 @@ final class EpochBenchmark {
         }
     }
 
+    private void backfill(io.idgraph.testkit.traffic.Tenant shop) {
+        Tenant tenant = tenants.get(shop.name());
+        for (int person = 0; person < shop.people(); person++) {
+            for (int browser = 0; browser < KnownVisitors.BROWSERS_EACH; browser++) {
+                tenant.add(Visitor.known(shop, person, browser), Visit.Step.LOGIN);
+            }
+            if (tenant.arriving.count() >= EVENTS_PER_REQUEST) {
+                tenant.waiting.add(tenant.arriving.build());
+                tenant.draft();
+                tenant.run();
+                tenant.apply();
+            }
+        }
+    }
+
     private void receive(FieldTraffic traffic) {
-        for (int i = 0; i < EVENTS_PER_REQUEST; i++, events++, serial++) {
+        for (int i = 0; i < EVENTS_PER_REQUEST; i++, events++) {
             FieldTraffic.Event event = traffic.nextEvent();
-            Visitor visitor = event.visit().visitor();
-            Identifier cookie = Identifier.of(visitor.cookie());
-            tenants.get(event.tenant())
-                    .arriving
-                    .add(
-                            Op.LINK,
-                            new UUID(serial, ~serial).toString(),
-                            1_700_000_000_000L + serial,
-                            event.step() == Visit.Step.LOGIN
-                                    ? List.of(cookie, Identifier.of(visitor.login()))
-                                    : List.of(cookie));
+            tenants.get(event.tenant()).add(event.visit().visitor(), event.step());
         }
         tenants.values().forEach(tenant -> tenant.waiting.add(tenant.arriving.build()));
     }
@@ -152,6 +159,16 @@ final class EpochBenchmark {
             }
         }
 
+        void add(Visitor visitor, Visit.Step step) {
+            Identifier cookie = Identifier.of(visitor.cookie());
+            serial++;
+            arriving.add(
+                    Op.LINK,
+                    new UUID(serial, ~serial).toString(),
+                    1_700_000_000_000L + serial,
+                    step == Visit.Step.LOGIN ? List.of(cookie, Identifier.of(visitor.login())) : List.of(cookie));
+        }
+
         void draft() {
             startClock();
             EpochDraft draft =
@@ -178,6 +195,7 @@ final class EpochBenchmark {
             writeSets.forEach((shard, mutations) -> {
                 Mutations.checkWriteSet(mutations.fork());
                 slices.get(shard).apply(mutations);
+                var _ = slices.get(shard).takeOverwrittenLookups(true);
             });
             charge(Stage.APPLY);
         }

@@ -62,7 +62,7 @@ abstract class EpochFixture {
     }
 
     void submit(List<Event> events) {
-        expected.add(Rules.decide(home, whole, EventBatch.of(events), 0, null, Long.MAX_VALUE));
+        expected.add(Rules.decide(home, whole, EventBatch.of(events), 0, Long.MAX_VALUE));
         int[] cuts = random.ints(2 * random.nextInt(5) + 3, 0, events.size() + 1)
                 .sorted()
                 .toArray();
@@ -82,7 +82,7 @@ abstract class EpochFixture {
     void erase(List<Event> erasures, Set<Op> logged) {
         int pairsMax = home.counts().held() < 200 && random.nextInt(4) == 0 ? 4 : ErasurePlanner.HELD_PAIRS_MAX;
         for (EventBatch batch : spread.erase(EventBatch.of(erasures), pairsMax)) {
-            expected.add(Rules.decide(home, whole, batch, 0, null, Long.MAX_VALUE));
+            expected.add(Rules.decide(home, whole, batch, 0, Long.MAX_VALUE));
             logged.add(batch.events().getFirst().op());
         }
     }

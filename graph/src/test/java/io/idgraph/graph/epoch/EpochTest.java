@@ -244,7 +244,7 @@ class EpochTest extends EpochFixture {
         Slice slice = new Slice(home.keys(), spread.memory);
         LocalTenant.drain(whole.scan(), slice::apply);
         submit(List.of(event(Op.LINK, 20, "login:a", "cookie:b"), event(Op.UNLINK, 21, "login:c", "cookie:d")));
-        Rules.decide(home, whole, EventBatch.of(List.of(event(Op.LINK, 22, "login:e", "cookie:d"))), 0, null, 1_000);
+        Rules.decide(home, whole, EventBatch.of(List.of(event(Op.LINK, 22, "login:e", "cookie:d"))), 0, 1_000);
 
         var saved = new ByteReader(Base64.getMimeDecoder().decode(HALF_RUN_IN_VERSION_1));
         try (EpochRun run = EpochRun.read(saved, spread.home, spread.memory, Integer.MAX_VALUE)) {

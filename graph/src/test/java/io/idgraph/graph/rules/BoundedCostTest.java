@@ -114,7 +114,7 @@ class BoundedCostTest {
         EventBatch batch = EventBatch.of(events.toList());
         long bytes = 0;
         for (int done = 0; done < batch.count(); ) {
-            Decided turn = Rules.decide(tenant.home, tenant.slice, batch, done, null, 2000);
+            Decided turn = Rules.decide(tenant.home, tenant.slice, batch, done, 2000);
             assertThat(turn.changes().length).isLessThan(1 << 20);
             bytes += turn.changes().length;
             done += turn.eventCount();

@@ -157,7 +157,7 @@ class ErasureTest {
         Decided turn;
         int turns = 0;
         do {
-            turn = Rules.decide(tenant.home, tenant.slice, erasure, 0, null, 1000);
+            turn = Rules.decide(tenant.home, tenant.slice, erasure, 0, 1000);
             assertThat(turn.work()).isLessThan(1100);
             turns++;
         } while (turn.eventCount() == 0);

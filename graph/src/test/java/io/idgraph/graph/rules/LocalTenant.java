@@ -100,7 +100,7 @@ public final class LocalTenant {
     }
 
     public Decided apply(EventBatch batch) {
-        return Rules.decide(home, slice, batch, 0, null, Long.MAX_VALUE);
+        return Rules.decide(home, slice, batch, 0, Long.MAX_VALUE);
     }
 
     public <R> R read(Function<ReadPlanner, ScatterGather<R>> read) {

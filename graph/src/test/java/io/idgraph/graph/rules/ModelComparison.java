@@ -95,7 +95,7 @@ final class ModelComparison {
         EventBatch batch = pack(events);
         ByteWriter changes = new ByteWriter();
         for (int done = 0; done < events.size(); ) {
-            Decided step = Rules.decide(tenant.home, tenant.slice, batch, done, null, 1L << random.nextInt(10));
+            Decided step = Rules.decide(tenant.home, tenant.slice, batch, done, 1L << random.nextInt(10));
             changes.raw(step.changes());
             List<Change> decoded = Changes.decode(tenant.keys, step.changes());
             for (int i = 0; i < step.eventCount(); i++) {

@@ -76,7 +76,7 @@ class RulesTest {
 
         Decided step;
         do {
-            step = Rules.decide(tenant.home, tenant.slice, merge, 0, null, 100);
+            step = Rules.decide(tenant.home, tenant.slice, merge, 0, 100);
             assertThat(step.work() - step.changes().length / 64).isLessThan(400);
         } while (tenant.home.isMidEvent());
 
@@ -97,7 +97,7 @@ class RulesTest {
 
         Decided step;
         do {
-            step = Rules.decide(tenant.home, tenant.slice, block, 0, null, 100);
+            step = Rules.decide(tenant.home, tenant.slice, block, 0, 100);
             assertThat(step.work()).isLessThan(110);
             assertThat(step.eventCount()).isEqualTo(tenant.home.isMidEvent() ? 0 : 1);
         } while (tenant.home.isMidEvent());

@@ -41,7 +41,7 @@ class MemoryBudgetTest {
         for (int person = 0; person < PEOPLE; person++) {
             batch.add(Op.LINK, null, TS, identifiers.apply(person));
         }
-        Rules.decide(home, slice, batch.build(), 0, null, Long.MAX_VALUE);
+        Rules.decide(home, slice, batch.build(), 0, Long.MAX_VALUE);
     }
 
     private static Identifier login(int person) {

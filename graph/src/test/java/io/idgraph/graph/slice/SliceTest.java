@@ -74,6 +74,35 @@ class SliceTest {
         assertThat(stored.toBytes()).isEqualTo(expected);
     }
 
+    @Test
+    void lookupEntriesOfEarlierReleasesAreTheSameAsNewOnes() {
+        byte[][] names = {{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}, {1, 2, 3, 4, 5, 7, 7, 8, 9, 10}};
+        var old = new ByteWriter();
+        ByteWriter bucket = new ByteWriter()
+                .blob(names[0])
+                .blob(new byte[] {1})
+                .blob(names[1])
+                .blob(new byte[] {2});
+        Mutations.put(old, Table.LOOKUP, 70, bucket.array(), 0, bucket.size());
+        Mutations.put(old, Table.LOOKUP, 71, bucket.array(), 0, bucket.size());
+        Mutations.setEntry(old, Table.LOOKUP, 70, names[0], new byte[] {3});
+        Mutations.setEntry(old, Table.LOOKUP, 71, names[0], null);
+        slice.apply(old.reader());
+
+        var current = new ByteWriter();
+        Mutations.putLookupEntry(current, 70, 0x07_05_04_03_02_01L, new ByteWriter().u8(2));
+        Mutations.putLookupEntry(current, 70, 0x06_05_04_03_02_01L, new ByteWriter().u8(1));
+        Mutations.putLookupEntry(current, 70, 0x06_05_04_03_02_01L, new ByteWriter().u8(3));
+        Mutations.putLookupEntry(current, 71, 0x07_05_04_03_02_01L, new ByteWriter().u8(2));
+        var fresh = new Slice(keys, memory);
+        fresh.apply(current.reader());
+
+        assertThat(SliceContent.of(slice)).isEqualTo(SliceContent.of(fresh));
+        assertThat(slice.lookupEntry(70, new byte[] {1, 2, 3, 4, 5, 6})).containsExactly(3);
+        assertThat(slice.lookupEntry(70, new byte[] {1, 2, 3, 4, 5, 7})).containsExactly(2);
+        assertThat(slice.lookupEntry(71, new byte[] {1, 2, 3, 4, 5, 6})).isNull();
+    }
+
     /** Half of the keys crowd into a range this wide, and half into a wide one elsewhere. */
     @ParameterizedTest
     @CsvSource({"46", "36", "24", "12"})

@@ -51,6 +51,34 @@ class RecordTableTest {
     }
 
     @Test
+    void recallsNoPlaceThatARecordHasLeft() {
+        Map<Long, byte[]> expected = new HashMap<>();
+        var other = new RecordTable(memory);
+        for (int round = 0; round < 500; round++) {
+            long[] touched =
+                    random.longs(Prefetch.KEYS_MAX, 0, 200).map(keys::profile).toArray();
+            table.touch(touched, touched.length);
+            if (round % 10 == 0) {
+                other.touch(touched, touched.length);
+            }
+            for (int i = 0; i < touched.length; i++) {
+                table.recall(i);
+                assertThat(read(touched[i])).isEqualTo(expected.get(touched[i]));
+                // All leave one size together, so that others are moved into their holes.
+                byte[] record = new byte[8 + round / 5 % 2 * 8];
+                random.nextBytes(record);
+                if (random.nextInt(8) == 0) {
+                    table.delete(touched[i]);
+                    expected.remove(touched[i]);
+                } else {
+                    table.put(touched[i], record, 0, record.length);
+                    expected.put(touched[i], record);
+                }
+            }
+        }
+    }
+
+    @Test
     void leavesNoHolesWhenAllRecordsGrowTogether() {
         int records = 30_000;
         for (int length = 40; length <= 200; length += 40) {

@@ -27,7 +27,7 @@ public record Visitor(Tenant tenant, long person, long browser) {
     private static final int EVENT_BYTES = 256;
 
     /** One of the browsers that the backfill brings for each person of a tenant. */
-    static Visitor known(Tenant tenant, int number, int browser) {
+    public static Visitor known(Tenant tenant, int number, int browser) {
         long person = Scramble.mix(tenant.key(), number);
         return new Visitor(tenant, person, Scramble.mix(person, browser));
     }
