@@ -94,6 +94,6 @@ public record Event(
 
     /** This link, vouching that its emails are the person's own, so that a second one is not held as unconfirmed. */
     public Event asConfirmed() {
-        return new Event(op, id, ts, identifiers, true);
+        return new Event(op, id, ts, identifiers, true, scope, suppress, ifOnePerson);
     }
 }

@@ -281,7 +281,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
 
     long prefetchJob() {
         Job job = jobs.next();
-        return (job == null ? 0 : job.command.prefetch()) + (slice.isMidWriteSet() ? 1 : 0);
+        return (job == null ? 0L : job.command.prefetch()) + (slice.isMidWriteSet() ? 1 : 0);
     }
 
     @Override

@@ -51,7 +51,7 @@ public final class HomeOwnership {
 
     /** See {@link Prefetch}. */
     public long prefetch() {
-        return Prefetch.of(home) + Prefetch.of(phase);
+        return (long) Prefetch.of(home) + Prefetch.of(phase);
     }
 
     /** The home, if it has stopped and its successor has not yet confirmed having it. */

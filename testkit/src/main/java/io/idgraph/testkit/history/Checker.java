@@ -113,7 +113,7 @@ public final class Checker {
     }
 
     /**
-     * An {@code expire} entry leaves a due identifier that has a held partner which it does not name. The sweep may name
+     * An expiry leaves a due identifier that has a held partner which it does not name. The sweep may name
      * that identifier again in an equal entry, which may remove it and nothing else.
      */
     private boolean finishesExpiry(Event expiry, Model model) {
