@@ -20,7 +20,7 @@ public final class Beat {
     private static final int BEATS_PER_TICK = 6;
     private static final int COLLECTORS_TICK_MILLIS = 48;
 
-    private static final int CALM_WRITES_PER_COLLECTORS_CALL = 50;
+    
 
     /** Such a message has been gathered already. Holding it again saved no CPU, and cost a write 10 ms. */
     private static final int LARGE_MESSAGE_BYTES = 512;
@@ -111,10 +111,7 @@ public final class Beat {
         return tick == 0 ? 0 : tick - Math.floorMod(loop.wallMillis(), tick);
     }
 
-    /** For the calls that one shard gets from collectors. A few senders who wait for their answers stay low on it. */
-    public Ramp newCollectorsRamp() {
-        return new Ramp(loop, Math.ceilDiv(settings.calmWritesPerSecond, CALM_WRITES_PER_COLLECTORS_CALL));
-    }
+
 
     /** Runs the task at that step of the coming beat, or on a calm node as the next task. */
     public void at(Step step, Runnable task) {

@@ -4,7 +4,7 @@ import io.idgraph.cluster.request.WriteCall;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
-import io.idgraph.platform.Ramp;
+
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -31,7 +31,7 @@ final class Proposer {
 
     private final Loop loop;
     private final Beat beat;
-    private final Ramp collectorsCalls;
+    private final Senders collectors = new Senders();
     private final Group group;
     private final Deque<Proposal<?>> waiting = new ArrayDeque<>();
     private int entriesInFlight;
@@ -48,7 +48,7 @@ final class Proposer {
         this.loop = loop;
         this.beat = beat;
         this.group = group;
-        collectorsCalls = beat.newCollectorsRamp();
+        
     }
 
     /** The result is what {@link Shard#apply} gives for the bytes written, which may be fewer than stated. */
@@ -67,14 +67,18 @@ final class Proposer {
     CompletableFuture<byte[]> propose(WriteCall call, BitSet admitted) {
         int bytes = 1 + call.mixedBatchBytes(admitted);
         Consumer<ByteWriter> batch = out -> call.writeMixedBatch(admitted, out.u8(Command.MIXED_BATCH));
-        long millis = lingerMillis(call.terms());
-        if (millis == 0 || bytesLingering + bytes >= ENTRY_BYTES_WANTED) {
+        if (!call.terms().mayLinger() || bytesLingering + bytes >= ENTRY_BYTES_WANTED) {
             return propose(bytes, batch);
         }
         var proposal = new Proposal<byte[]>(bytes, batch, new CompletableFuture<>());
         lingering.add(new Lingering(call, admitted, proposal));
         bytesLingering += bytes;
-        if (loop.millis() + millis < dueAt) {
+        collectors.callBegan(loop.millis());
+        Futures.whenDone(proposal.result(), (_, _) -> collectors.callEnded());
+        long millis = Math.min(beat.millisUntilCollectorsTick(), call.terms().patienceMillis() / 2);
+        if (millis == 0 || lingering.size() >= collectors.estimate()) {
+            endLinger();
+        } else if (loop.millis() + millis < dueAt) {
             dueAt = loop.millis() + millis;
             linger.cancel();
             linger = loop.schedule(millis, this::endLinger);
@@ -82,15 +86,7 @@ final class Proposer {
         return proposal.result();
     }
 
-    private long lingerMillis(WriteCall.Terms terms) {
-        if (!terms.mayLinger()) {
-            return 0;
-        }
-        collectorsCalls.count(1);
-        collectorsCalls.measure();
-        long most = Math.min(collectorsCalls.millisUpTo(beat.collectorsTickMillis()), terms.patienceMillis() / 2);
-        return Math.min(beat.millisUntilCollectorsTick(), most);
-    }
+
 
     private void endLinger() {
         linger.cancel();

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What may go ahead of collectors' writes that linger on a busy leader. */
+@SuppressWarnings("FutureReturnValueIgnored") // The entries are what is checked.
 class ProposerTest {
     private final World world = new World(1);
     private final Platform platform = world.addMachine("n0").start();
@@ -36,11 +37,10 @@ class ProposerTest {
         while (world.millis() < 1_000
                 || platform.beat().millisUntilCollectorsTick()
                         != platform.beat().collectorsTickMillis()) {
-            platform.beat().countWrites(100);
             if (world.millis() < 950) {
-                collect(1);
-            }
-            world.runFor(1);
+ collect(1);
+ }
+ keepBusy(1);
         }
         entries.clear();
     }
@@ -66,13 +66,36 @@ class ProposerTest {
         assertThat(entries).containsExactly(List.of("part 1", "part 2", "command 2"));
     }
 
-    private void collect(int tenant) {
+    @Test
+    void sendersThatWaitForTheirAnswersAreNotPacedByTheTick() {
+        keepSending(1);
+        keepSending(2);
+        keepBusy(1_000);
+        entries.clear();
+        keepBusy(1_000);
+
+        long ticks = 1_000 / platform.beat().collectorsTickMillis();
+        assertThat(entries).hasSizeGreaterThan((int) (4 * ticks)).allMatch(entry -> entry.size() == 2);
+    }
+
+    private void keepSending(int tenant) {
+        var _ = collect(tenant).thenRun(() -> platform.loop().schedule(1, () -> keepSending(tenant)));
+    }
+
+    private void keepBusy(int millis) {
+        for (int i = 0; i < millis; i++) {
+            platform.beat().countWrites(100);
+            world.runFor(1);
+        }
+    }
+
+    private CompletableFuture<byte[]> collect(int tenant) {
         var writer = new WriteCall.Writer(1, 1, EventBatch.HEADER_BYTES);
         writer.addPart(tenant, "", false, EventBatch.HEADER_BYTES);
         ByteReader call = writer.finish(new RequestId(1, 1, 1, 1), new WriteCall.Terms(300, true, false))
                 .reader();
         call.smallVarint();
-        var _ = proposer.propose(new WriteCall(call), BitSet.valueOf(new long[] {1}));
+        return proposer.propose(new WriteCall(call), BitSet.valueOf(new long[] {1}));
     }
 
     private void command(int tenant) {
@@ -84,7 +107,7 @@ class ProposerTest {
         List<CompletableFuture<?>> results = new ArrayList<>();
         for (var in = new ByteReader(entry, 1, entry.length - 1);
                 in.hasMore();
-                results.add(new CompletableFuture<>())) {
+                results.add(CompletableFuture.completedFuture(null))) {
             if (in.skipIf(Command.MIXED_BATCH)) {
                 RequestId.read(in);
                 var parts = new MixedParts(entry);
