@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.idgraph.cluster.request.MixedBatch;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestLedger;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.function.ObjIntConsumer;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,30 +79,29 @@ final class MixedBatchRunner {
         return batch.results;
     }
 
-    private void handOut(MixedParts parts, List<Batch> batches, long logFreshAt) {
+    private void handOut(MixedParts parts, List<Batch> batchOfPart, long logFreshAt) {
         int[] firsts = parts.linkByTenant();
+        var routes = new Routes(parts.size());
         @Nullable TenantReplica[] replicas = find(parts, firsts);
         for (int i = 0; i < firsts.length; i++) {
+            int firstRoute = routes.size;
+            int part = firsts[i];
+            do {
+                routes.add(batchOfPart.get(part), part, parts.eventCount(part));
+                part = parts.next(part);
+            } while (part != MixedParts.NONE);
             TenantReplica tenant = replicas[i];
             if (tenant == null) {
-                endAll(parts, batches, firsts[i], (out, _) -> out.constant(MixedBatch.Fate.DECLINED));
+                routes.end(firstRoute, routes.size, MixedBatch.Fate.DECLINED, null);
             } else {
                 var command = Command.of(Command.Kind.EVENTS, tenant.ref(), parts.join(firsts[i]));
-                tenant.accept(new PartsJob(command, logFreshAt, parts, batches, firsts[i]));
+                tenant.accept(new PartsJob(command, logFreshAt, routes, firstRoute, routes.size));
             }
         }
-        scheduler.countJoinedParts(parts.joinedCount());
+        scheduler.countJoinedParts(routes.size - firsts.length);
     }
 
-    /** Ends a tenant's parts, in their order. */
-    private static void endAll(
-            MixedParts parts, List<Batch> batches, int first, ObjIntConsumer<ByteWriter> resultOfPart) {
-        int part = first;
-        do {
-            batches.get(part).end(part, resultOfPart);
-            part = parts.next(part);
-        } while (part != MixedParts.NONE);
-    }
+
 
     /** In loops of its own, so that the cache misses overlap. */
     private @Nullable TenantReplica[] find(MixedParts parts, int[] firsts) {
@@ -147,37 +147,57 @@ final class MixedBatchRunner {
                 id, ServiceException.failed(Failure.CONFLICT, "the events may be saved, but their results were lost"));
     }
 
+    /** Where the parts' results go, in the order of their jobs. In the order of the parts, each would cost several cache misses. */
+    private static final class Routes {
+        private final Batch[] batches;
+        private final int[] partsAndCounts;
+        int size;
+
+        Routes(int parts) {
+            batches = new Batch[parts];
+            partsAndCounts = new int[2 * parts];
+        }
+
+        void add(Batch batch, int part, int events) {
+            batches[size] = batch;
+            partsAndCounts[2 * size] = part;
+            partsAndCounts[2 * size + 1] = events;
+            size++;
+        }
+
+        void end(int from, int to, MixedBatch.Fate fate, Outcomes.@Nullable Cutter outcomes) {
+            for (int i = from; i < to; i++) {
+                ByteWriter result = batches[i].ended.constant(fate);
+                if (outcomes != null) {
+                    outcomes.writeNext(partsAndCounts[2 * i + 1], result);
+                }
+                batches[i].end(partsAndCounts[2 * i]);
+            }
+        }
+    }
+
     /** All the parts of one tenant. */
     private static final class PartsJob extends Job {
-        private final MixedParts parts;
-        private final List<Batch> batches;
-        private final int first;
+        private final Routes routes;
+        private final int from;
+        private final int to;
 
-        PartsJob(Command command, long logFreshAt, MixedParts parts, List<Batch> batches, int first) {
+        PartsJob(Command command, long logFreshAt, Routes routes, int from, int to) {
             super(command, logFreshAt);
-            this.parts = parts;
-            this.batches = batches;
-            this.first = first;
+            this.routes = routes;
+            this.from = from;
+            this.to = to;
         }
 
         @Override
         void end(List<Outcomes> pieces) {
-            var cutter = new Outcomes.Cutter(Outcomes.concat(pieces));
-            endAll(
-                    parts,
-                    batches,
-                    first,
-                    (out, part) -> cutter.writeNext(parts.eventCount(part), out.constant(MixedBatch.Fate.SAVED)));
+            routes.end(from, to, MixedBatch.Fate.SAVED, new Outcomes.Cutter(Outcomes.concat(pieces)));
         }
 
         @Override
         void fail(ServiceException why) {
             boolean wasVoid = why.failure() == Failure.OVERTAKEN || why.failure() == Failure.HOME_MOVED;
-            endAll(
-                    parts,
-                    batches,
-                    first,
-                    (out, _) -> out.constant(wasVoid ? MixedBatch.Fate.DECLINED : MixedBatch.Fate.IN_DOUBT));
+            routes.end(from, to, wasVoid ? MixedBatch.Fate.DECLINED : MixedBatch.Fate.IN_DOUBT, null);
         }
     }
 
@@ -187,13 +207,13 @@ final class MixedBatchRunner {
 
         private final RequestId id;
         private final int firstPart;
+ private final int parts;
 
         /** The parts' results, in the order of their ending. As objects they would have left the cache by the last. */
-        private final ByteWriter ended;
+        final ByteWriter ended;
 
-        // Where each part's result lies. One that has none was declined.
-        private final int[] starts;
-        private final int[] lengths;
+        /** For each of those its part, and where it ends. A part that has none was declined. */
+ private final IntArrayList partsAndEnds;
 
         /** One more than the parts that are open, until all have been counted. */
         int open = 1;
@@ -202,15 +222,14 @@ final class MixedBatchRunner {
             this.id = id;
             this.firstPart = firstPart;
             ended = new ByteWriter(parts * USUAL_RESULT_BYTES);
-            starts = new int[parts];
-            lengths = new int[parts];
+            this.parts = parts;
+ partsAndEnds = new IntArrayList(2 * parts);
         }
 
-        void end(int part, ObjIntConsumer<ByteWriter> resultOfPart) {
-            int start = ended.size();
-            resultOfPart.accept(ended, part);
-            starts[part - firstPart] = start;
-            lengths[part - firstPart] = ended.size() - start;
+    /** Its result has just been written. */
+        void end(int part) {
+            partsAndEnds.add(part - firstPart);
+            partsAndEnds.add(ended.size());
             countDown();
         }
 
@@ -221,6 +240,14 @@ final class MixedBatchRunner {
         }
 
         private void finish() {
+            int[] starts = new int[parts];
+            int[] lengths = new int[parts];
+            for (int i = 0, start = 0; i < partsAndEnds.size(); i += 2) {
+                int part = partsAndEnds.getInt(i);
+                starts[part] = start;
+                lengths[part] = partsAndEnds.getInt(i + 1) - start;
+                start += lengths[part];
+            }
             var out = new ByteWriter(ended.size());
             for (int i = 0; i < starts.length; i++) {
                 if (lengths[i] == 0) {

@@ -25,7 +25,7 @@ final class MixedParts {
     private int[] nexts = {};
 
     private int size;
-    private int joinedCount;
+    
     private final ByteWriter joined = new ByteWriter(0);
 
     MixedParts(byte[] entry) {
@@ -74,7 +74,7 @@ final class MixedParts {
                     firsts[count++] = part;
                 } else {
                     nexts[before] = part;
-                    joinedCount++;
+                    
                     bytes += lengths[part];
                 }
             }
@@ -86,10 +86,7 @@ final class MixedParts {
         return Arrays.copyOf(firsts, count);
     }
 
-    /** How many parts run with an earlier one. */
-    int joinedCount() {
-        return joinedCount;
-    }
+
 
     int tenant(int part) {
         return tenants[part];
