@@ -47,7 +47,7 @@ public final class EventBatch {
     private final int offset;
     private final int length;
 
-    /** The event at which a cursor was last started, and its offset. A long batch is run in many turns, each from further on. */
+    /** The event at which a cursor is likely to start next, and its offset. A long batch is run in many turns, each from further on. */
     private volatile long bookmark;
 
     private EventBatch(byte[] bytes, int offset, int length) {
@@ -168,9 +168,14 @@ public final class EventBatch {
             for (; passed < firstEvent; passed++) {
                 cursor.next();
             }
-            bookmark = (long) (cursor.index() + 1) << Integer.SIZE | cursor.nextOffset();
+            bookmarkAfter(cursor);
         }
         return cursor;
+    }
+
+    /** Spares a cursor that starts at the next event the walk there. This one must be in the same batch. */
+    public void bookmarkAfter(EventCursor cursor) {
+        bookmark = (long) (cursor.index() + 1) << Integer.SIZE | cursor.nextOffset();
     }
 
     /** A copy of the events from {@code from} up to, but without, {@code to}. */

@@ -145,7 +145,8 @@ public final class Rules {
                 }
             }
             if (work.units() >= workBudget) {
-                break;
+ batch.bookmarkAfter(next.event);
+ break;
             }
         }
         return finish(batch);
