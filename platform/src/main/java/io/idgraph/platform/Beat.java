@@ -20,8 +20,6 @@ public final class Beat {
     private static final int BEATS_PER_TICK = 6;
     private static final int COLLECTORS_TICK_MILLIS = 48;
 
-    
-
     /** Such a message has been gathered already. Holding it again saved no CPU, and cost a write 10 ms. */
     private static final int LARGE_MESSAGE_BYTES = 512;
 
@@ -110,8 +108,6 @@ public final class Beat {
         long tick = collectorsTickMillis();
         return tick == 0 ? 0 : tick - Math.floorMod(loop.wallMillis(), tick);
     }
-
-
 
     /** Runs the task at that step of the coming beat, or on a calm node as the next task. */
     public void at(Step step, Runnable task) {

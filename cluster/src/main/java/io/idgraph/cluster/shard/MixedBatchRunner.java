@@ -1,6 +1,5 @@
 package io.idgraph.cluster.shard;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.idgraph.cluster.request.MixedBatch;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestLedger;
@@ -10,13 +9,13 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,8 +99,6 @@ final class MixedBatchRunner {
         }
         scheduler.countJoinedParts(routes.size - firsts.length);
     }
-
-
 
     /** In loops of its own, so that the cache misses overlap. */
     private @Nullable TenantReplica[] find(MixedParts parts, int[] firsts) {
@@ -207,13 +204,13 @@ final class MixedBatchRunner {
 
         private final RequestId id;
         private final int firstPart;
- private final int parts;
+        private final int parts;
 
         /** The parts' results, in the order of their ending. As objects they would have left the cache by the last. */
         final ByteWriter ended;
 
         /** For each of those its part, and where it ends. A part that has none was declined. */
- private final IntArrayList partsAndEnds;
+        private final IntArrayList partsAndEnds;
 
         /** One more than the parts that are open, until all have been counted. */
         int open = 1;
@@ -223,10 +220,10 @@ final class MixedBatchRunner {
             this.firstPart = firstPart;
             ended = new ByteWriter(parts * USUAL_RESULT_BYTES);
             this.parts = parts;
- partsAndEnds = new IntArrayList(2 * parts);
+            partsAndEnds = new IntArrayList(2 * parts);
         }
 
-    /** Its result has just been written. */
+        /** Its result has just been written. */
         void end(int part) {
             partsAndEnds.add(part - firstPart);
             partsAndEnds.add(ended.size());

@@ -25,7 +25,7 @@ final class MixedParts {
     private int[] nexts = {};
 
     private int size;
-    
+
     private final ByteWriter joined = new ByteWriter(0);
 
     MixedParts(byte[] entry) {
@@ -74,7 +74,7 @@ final class MixedParts {
                     firsts[count++] = part;
                 } else {
                     nexts[before] = part;
-                    
+
                     bytes += lengths[part];
                 }
             }
@@ -85,8 +85,6 @@ final class MixedParts {
         joined.reserve(bytes);
         return Arrays.copyOf(firsts, count);
     }
-
-
 
     int tenant(int part) {
         return tenants[part];

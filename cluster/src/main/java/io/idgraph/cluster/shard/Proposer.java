@@ -4,7 +4,6 @@ import io.idgraph.cluster.request.WriteCall;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
-
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -48,7 +47,6 @@ final class Proposer {
         this.loop = loop;
         this.beat = beat;
         this.group = group;
-        
     }
 
     /** The result is what {@link Shard#apply} gives for the bytes written, which may be fewer than stated. */
@@ -85,8 +83,6 @@ final class Proposer {
         }
         return proposal.result();
     }
-
-
 
     private void endLinger() {
         linger.cancel();

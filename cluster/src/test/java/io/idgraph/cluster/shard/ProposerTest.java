@@ -38,9 +38,9 @@ class ProposerTest {
                 || platform.beat().millisUntilCollectorsTick()
                         != platform.beat().collectorsTickMillis()) {
             if (world.millis() < 950) {
- collect(1);
- }
- keepBusy(1);
+                collect(1);
+            }
+            keepBusy(1);
         }
         entries.clear();
     }

@@ -145,8 +145,8 @@ public final class Rules {
                 }
             }
             if (work.units() >= workBudget) {
- batch.bookmarkAfter(next.event);
- break;
+                batch.bookmarkAfter(next.event);
+                break;
             }
         }
         return finish(batch);
