@@ -53,3 +53,26 @@ From 7 GiB that buys a young generation large enough to keep pauses under the p9
 in storms too. Shenandoah is missing from some JDKs, and its generational mode is new.
 
 Huge pages and the tenuring thresholds were not timed alone. The tables already had huge pages.
+
+## Shorter pauses
+
+Young pauses still took 0.7% of a busy node's time, which leaves nothing of the 1% that decides a p99. The table of ages showed 7 to 11 MB surviving its first collection, and
+about 5 MB each later one. That fits the log's cache of 32 MiB, though we did not trace it. Copying it four times saved almost no promotion.
+
+The nodes of one cluster had different settings, at 120,000 events a second on three nodes of two cores. Three other clusters shared the machine. The nodes' compiler thresholds differed too.
+
+| `MaxTenuringThreshold` | The last four pauses of three runs, ms |
+|---|---|
+| 4 | 40, 23, 26, 36; 23, 19, 19, 20; 23, 18, 19, 16 |
+| **1** | 33, 16, 12, 13; 12, 11, 23, 10; 21, 13, 13, 10 |
+| 0 | 14, 17, 15, 39; 16, 10, 18, 8; 9, 9, 15, 11 |
+
+With 0 every request in flight is promoted, so full collections would come half as often again. They remain: by the rate of promotion, a node at full load stops for 200 to 300 ms about every five minutes.
+A cache of log outside the heap would end most of them.
+
+Most nodes also had a full collection of 260 to 350 ms in their second minute. The JVM starts one to unload code whenever 15% of the code cache has been filled since the last, and Serial can only do that with a full pause.
+The compiler's share then rose from 3 to 10% of a core. `SweeperThreshold` is now 60.
+
+A whole cluster with ZGC in 1,286 MiB had a lookup p99 of 39.9, 11.2 and 6.7 ms, beside Serial's 145, 8.6 and 6.9. The drivers had only two cores, and probably set these figures. We kept Serial.
+
+A node with several loops gets 1 GiB of ZGC's heap and one compiler thread for each. That is reckoned from one loop's 170 MB of garbage a second, and was not timed.

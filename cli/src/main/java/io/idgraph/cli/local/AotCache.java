@@ -20,7 +20,8 @@ public final class AotCache {
 
     /** The options of the node whose run the cache is made from. */
     public static List<String> recordingTo(Path recording, String collector) {
-        return List.of(collector, RECORD, "-XX:AOTConfiguration=" + recording);
+        return List.of(
+                collector, RECORD, "-XX:AOTConfiguration=" + recording, TrainedClasses.loggingTo(classesOf(recording)));
     }
 
     /** Stops the recorded node, and replaces the cache in one step, since running nodes have the old one mapped. */
@@ -36,15 +37,27 @@ public final class AotCache {
         if (NodeJvm.start(options, List.of(), log, false).onExit().join().exitValue() != 0) {
             throw new IOException("the JDK could not make " + cache + "; see " + log);
         }
+        TrainedClasses.list(classesOf(recording), classesOf(cache));
         return Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** What makes a JVM with these options use the cache, if there is one and they say nothing of it themselves. */
     static List<String> optionsBeside(List<String> others) {
         boolean decided = others.stream().anyMatch(option -> option.startsWith("-XX:AOT"));
-        return file(others).filter(cache -> !decided && Files.exists(cache)).stream()
-                .map(cache -> "-XX:AOTCache=" + cache)
-                .toList();
+        return file(others)
+                .filter(cache -> !decided && Files.exists(cache))
+                .map(cache -> List.of(
+                        "-XX:AOTCache=" + cache,
+                        TrainedClasses.using(classesOf(cache)),
+                        // A method that has its profile already need not wait for 2,048 calls.
+                        "-XX:Tier2InvokeNotifyFreqLog=8",
+                        "-XX:+UnlockExperimentalVMOptions",
+                        "-XX:+AOTCompileEagerly"))
+                .orElse(List.of());
+    }
+
+    private static Path classesOf(Path file) {
+        return file.resolveSibling(file.getFileName() + ".classes");
     }
 
     private static Optional<Path> file(List<String> options) {

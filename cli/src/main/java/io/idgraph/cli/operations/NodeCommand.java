@@ -1,5 +1,6 @@
 package io.idgraph.cli.operations;
 
+import io.idgraph.cli.local.TrainedClasses;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.server.NodeOptions;
@@ -150,6 +151,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (memoryBytes != null) {
             options.memoryBytes(memoryBytes);
         }
+        TrainedClasses.initialise();
         NodeProcess node = NodeProcess.start(options.build());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> node.stop(Duration.ofSeconds(stopDelaySeconds))));
         node.awaitClose();

@@ -5,6 +5,9 @@ import io.idgraph.cli.local.LocalCluster;
 import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.testkit.field.FieldBench;
 import io.idgraph.testkit.field.FieldLoad;
+import io.idgraph.testkit.field.FieldLoad.Shape;
+import io.idgraph.testkit.field.FieldLoad.Way;
+import io.idgraph.testkit.field.FieldLoad.Writes;
 import io.idgraph.testkit.history.Violations;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.traffic.FieldTraffic;
@@ -27,13 +30,23 @@ import picocli.CommandLine.Option;
                     + " They suit only these jars and this build of the JDK."
         })
 public final class TrainCommand implements Callable<Integer> {
-    private static final Population POPULATION = new Population(1, "t", 200, 20_000);
+    private static final Population POPULATION = new Population(1, "t", 600, 40_000);
     private static final int SPREAD_TENANTS = 8;
-    private static final int EVENTS_PER_SECOND = 20_000;
-    private static final int LOOKUPS_PER_SECOND = 4000;
+    private static final int EVENTS_PER_SECOND = 60_000;
+    private static final double LOOKUPS_PER_EVENT = 0.1;
+
+    private static final int UNRECORDED = LocalCluster.FOUNDERS - 1;
+
+    /** Code is compiled for the branches that these take, and again when a node first takes another. */
+    private static final List<Round> ROUNDS = List.of(
+            new Round(0.2, new Writes(EVENTS_PER_SECOND, Shape.MIXED), true, Way.JAVA_CLIENT),
+            new Round(0.1, new Writes(2000, Shape.TENANT), false, Way.ANY_NODE),
+            new Round(0.7, new Writes(EVENTS_PER_SECOND, Shape.MIXED), true, Way.ROUTED));
+
+    private record Round(double shareOfTime, Writes writes, boolean atLeast, Way way) {}
 
     @Option(names = "--seconds", paramLabel = "S", description = "Of traffic. Default: ${DEFAULT-VALUE}.")
-    private int seconds = 10;
+    private int seconds = 60;
 
     @Mixin
     private ScratchOptions scratch = new ScratchOptions();
@@ -55,7 +68,13 @@ public final class TrainCommand implements Callable<Integer> {
             try (Api api = cluster.connect()) {
                 var bench = new FieldBench(api, POPULATION, FieldTraffic.Mix.VARIED, terminal::remark);
                 bench.backfill(SPREAD_TENANTS);
-                bench.run(load(), 0, violations);
+                for (int round = 0; round < ROUNDS.size(); round++) {
+                    bench.run(load(ROUNDS.get(round)), round, violations);
+                    if (round == 0) {
+                        cluster.kill(UNRECORDED);
+                        cluster.growTo(LocalCluster.FOUNDERS);
+                    }
+                }
             }
             if (!violations.isEmpty()) {
                 throw new IOException(violations.toString());
@@ -68,10 +87,11 @@ public final class TrainCommand implements Callable<Integer> {
         });
     }
 
-    private FieldLoad load() {
+    private FieldLoad load(Round round) {
+        Duration half = Duration.ofMillis((long) (500 * round.shareOfTime() * seconds));
         return new FieldLoad(
-                new FieldLoad.Writes(EVENTS_PER_SECOND, FieldLoad.Shape.MIXED),
-                new FieldLoad.Lookups(LOOKUPS_PER_SECOND, true, FieldLoad.Way.ROUTED),
-                new FieldLoad.Schedule(0, 1, null, Duration.ZERO, Duration.ofSeconds(seconds)));
+                round.writes(),
+                new FieldLoad.Lookups(round.writes().perSecond() * LOOKUPS_PER_EVENT, round.atLeast(), round.way()),
+                new FieldLoad.Schedule(0, 1, null, half, half));
     }
 }

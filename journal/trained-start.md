@@ -1,0 +1,39 @@
+# Compiling from a training run as a node starts
+
+## Problem
+
+The compiler took 1 to 2 µs of an event's 15.5 in the second minute, and a restarted node delayed writes by 2 to 3 seconds when it first led a shard.
+
+The compiler's log of one node showed 27 CPU-seconds of optimising in 110 seconds, in about 3,700 methods. We had guessed at large methods that were compiled again and again.
+But from the 80th second on, four fifths of the time went to first compilations. They were of code that runs once a request, about 25 times a second, and had just reached 2,000 calls.
+HotSpot counts calls and not their rate, so another threshold only moves other methods into that minute.
+
+## Tried
+
+Three nodes of two cores took 120,000 events a second, with three other such clusters on the machine. Mostly the nodes of one cluster had different options, so their loads differed a little.
+Each cell has three runs.
+
+| | Both compilers in seconds 50 to 65, % of a core | Optimising in seconds 0 to 65, CPU-seconds |
+|---|---|---|
+| No cache | 6.0, 6.0, 3.8 | 15.7, 15.2, 12.7 |
+| Optimise after 500 calls | 16.8, 13.2, 13.5 | 15.5, 15.8, 17.3 |
+| After 30,000 | 11.7, 10.7, 7.4 | 11.9, 12.0, 11.3 |
+| The AOT cache alone, after a minute of training | 11.9, 8.9, 4.3 | 9.7, 8.5, 8.7 |
+| **With its classes initialised, and `AOTCompileEagerly`** | 3.0, 5.2, 3.3 | 6.7, 6.4, 7.3 |
+| And `SkipTier2IfPossible`, and `Tier2InvokeNotifyFreqLog` 8 | 6.6, 1.7, 5.8 | 4.3, 3.7, 4.3 |
+
+A quarter of all inlined methods belong to the access chains of `MemorySegment` and `VarHandle`. Yet with `Unsafe` for the tables, a restarted node optimised for 16.3 and 14.6 seconds, beside 15.5 and 14.1.
+
+## Choice
+
+[We had thought](warm-up.md) that the cache could do little, since it holds profiles and no code. But JDK 25 can compile from those profiles before a method has run. It does so only under an experimental
+option, and only once all the classes that the method uses are initialised. So `train` lists the classes that its node initialised, and `TrainedClasses` initialises them at every start.
+The first compiler then does about 7,000 methods in four CPU-seconds, without the instrumentation that makes its code slow. We kept the last row's second option too, so the optimiser follows after 256 calls.
+Lambdas' classes cannot be initialised by name, so methods that use them still wait for their first calls.
+
+`SkipTier2IfPossible` lost, though it is the best for a node that has ten quiet seconds. A node that was restarted under load needed 39 to 42 seconds to be ready, against 23 to 28 without a cache.
+Its parser took half a core, probably because hot methods were interpreted while they queued behind thousands of others. Waiting for the compilers (`experiments/warm-up`) made `up` take 16.8 seconds in place of 6.8, in one run.
+
+We did not build a rehearsal on a scratch cluster inside the process. It would need the compiler's 15 or more CPU-seconds at every start, and the traffic's too.
+
+Training now has a minute of traffic in three shapes, and a failover. A checkout still has no cache until `idgraph train` is run, and gains nothing from all this until then.
