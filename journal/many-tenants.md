@@ -12,7 +12,7 @@ Last it killed all three nodes and started them again. Each column is one run.
 | | Before, 40,000 tenants | 100,000, after the memory changes | After the planner's and the walks' |
 |---|---|---|---|
 | Making them | 21 s | 62 s | 32 s |
-| Heap for each | 11.4 to 12.0 KB | 4.1 to 4.7 KB | 4.0 to 4.1 KB |
+| Heap for each | 11.8 to 12.2 KB | 4.4 to 4.7 KB | 4.0 to 4.1 KB |
 | Idle CPU of a node | 3.3 to 4.5% of a core | 5 to 12% | 2.4 to 2.9% |
 | Longest hold while idle, without the collector | About 11 ms | 55 ms | 6 ms |
 | Restart | 9.6 s | 40 s | 28 s |

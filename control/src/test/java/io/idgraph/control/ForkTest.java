@@ -8,8 +8,6 @@ import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.simulated.Message;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster of three grows by n3, which then stays away while the others restart. */
 class ForkTest {
@@ -65,38 +63,50 @@ class ForkTest {
         cluster.awaitServing(ALL);
     }
 
-    @Test
-    void snapshotsThatMeetANewerDirectoryAtOnceListTheForkAndGoOnFromTheHighestVersionOnceMarked() {
+    /** The snapshots' nodes may take the newer directory before their control group leaps, and all copies then agree. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void snapshotsThatMeetANewerDirectoryAtOnceLoseItsTenantInARestoreOnlyIfThatIsGivenUp(boolean keepsNewer) {
+        int choices = 0;
         for (int seed = 1; seed <= FORK_SEEDS; seed++) {
             BareCluster forked = forkAtOnce(seed);
-            String highest = Collections.max(
-                    ALL,
-                    Comparator.comparingLong(
-                            node -> forked.control(node).directory().version()));
-            List<TenantEntry> expected =
-                    List.copyOf(forked.control(highest).administration().cachedTenants());
+            boolean hasTwoHistories =
+                    forked.control("n0").administration().cachedTenants().isEmpty();
 
             forked.markAndStart(ALL, "word");
+            if (hasTwoHistories) {
+                choices++;
+                choose(forked, keepsNewer);
+            }
 
-            forked.awaitServing(ALL);
-            ALL.forEach(node -> assertThat(forked.<List<TenantEntry>>ask(node, Administration::tenants))
-                    .isEqualTo(expected));
+            boolean isGivenUp = hasTwoHistories && !keepsNewer;
+            forked.awaitServing(isGivenUp ? FOUNDERS : ALL);
+            assertThat(forked.<List<TenantEntry>>ask("n0", Administration::tenants))
+                    .hasSize(isGivenUp ? 0 : 1);
+            assertThat(forked.control("n3").administration().cachedTenants())
+                    .extracting(TenantEntry::name)
+                    .containsExactly("later");
         }
+        assertThat(choices).isPositive();
     }
 
-    @Test
-    @ExpectedToFail("of two marked histories, chance decides whose directory a restore takes")
-    void aRestoreOfBothHistoriesKeepsTheOneWithMoreTenants() {
-        for (int seed = 1; seed <= FORK_SEEDS; seed++) {
-            BareCluster forked = forkAtOnce(seed);
-
-            forked.markAndStart(ALL, "word");
-
-            forked.awaitServing(ALL);
-            assertThat(forked.<List<TenantEntry>>ask("n0", Administration::tenants))
-                    .extracting(TenantEntry::name)
-                    .contains("later");
+    private static void choose(BareCluster forked, boolean keepsNewer) {
+        forked.world.runFor(30_000);
+        assertThat(ALL)
+                .allSatisfy(node -> assertThat(forked.problemsOf(node))
+                        .contains("restore_waits", "two histories", "[n0, n1, n2]", "[n3]"));
+        if (!keepsNewer) {
+            forked.ask("n1", admin -> admin.acceptLoss(List.of("n3")));
+            return;
         }
+        forked.ask("n3", admin -> admin.acceptLoss(FOUNDERS));
+        forked.world.runFor(10_000);
+        for (String founder : FOUNDERS) {
+            assertThat(forked.control(founder).identity().isSealed()).isTrue();
+            forked.world.machine(founder).kill();
+            forked.world.machine(founder).drive().wipe();
+        }
+        FOUNDERS.forEach(founder -> forked.start(founder, List.of("n3")));
     }
 
     private static BareCluster forkAtOnce(int seed) {

@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * remaining listed nodes makes the plan, once all of those have saved and reported the same two. A node takes a plan
  * from any marked node that is not gone. So if a plan's maker is given up, either a remaining node has its plan and
  * passes it on, or none will ever take it.
+ *
+ * <p>No directory passes between two histories, and no plan is made until one of them is named as gone. Versions leap at
+ * random, so the higher one need not be the one that is wanted.
  */
 public final class Gathering {
     private static final long TICK_MILLIS = 250;
@@ -70,7 +74,12 @@ public final class Gathering {
         KNOCK
     }
 
-    private record Heard(SealReport report, List<String> awaited, long atMillis) {}
+    /**
+     * @param skipped the nodes whose directories have changes that the sender's history lacks
+     * @param rivals the nodes of other histories than the sender's
+     */
+    private record Heard(
+            SealReport report, List<String> awaited, List<String> skipped, List<String> rivals, long atMillis) {}
 
     public Gathering(Platform platform, NodeInfo self, List<String> seeds, Identity identity, CatalogCopy copy) {
         this.platform = platform;
@@ -104,9 +113,9 @@ public final class Gathering {
         return identity.cluster();
     }
 
-    /** A node that answers is not given up. */
+    /** A node that answers is not given up, unless it is of another history. */
     void giveUp(List<String> nodes) {
-        identity.giveUp(LoopIds.within(nodes, awaited().stream()));
+        identity.giveUp(LoopIds.within(nodes, obstacles().stream()));
     }
 
     /** Whether no peer would answer a survey. */
@@ -121,13 +130,26 @@ public final class Gathering {
     }
 
     public List<Problem> problems() {
+        List<String> rivals = identity.isSealed() && !isFollowing ? rivals() : List.of();
+        if (!rivals.isEmpty()) {
+            return List.of(new Problem("restore_waits", describeFork(rivals)));
+        }
         return identity.isSealed() && !stall().isReopening()
                 ? List.of(new Problem("restore_waits", stall().explanation()))
                 : List.of();
     }
 
+    private String describeFork(List<String> rivals) {
+        List<String> own = Stream.concat(Stream.of(self.id()), markedNodes())
+                .filter(node -> !rivals.contains(node))
+                .sorted()
+                .toList();
+        return "the marked nodes are of two histories: %s, and %s. Choose one, and name the other's nodes to a node that you keep, with idgraph accept-loss --gone"
+                .formatted(LoopIds.nodesOf(own), LoopIds.nodesOf(rivals));
+    }
+
     private Stall stall() {
-        List<String> awaited = awaited();
+        List<String> awaited = obstacles();
         // Stand-ins are needed only if under three nodes are marked, and then report to each of those.
         boolean isComplete = awaited.isEmpty()
                 && (canHoldGroup(expected())
@@ -203,7 +225,11 @@ public final class Gathering {
             take(
                     from,
                     new Heard(
-                            theirs, in.list(ByteReader::string), platform.loop().millis()),
+                            theirs,
+                            in.list(ByteReader::string),
+                            in.list(ByteReader::string),
+                            in.list(ByteReader::string),
+                            platform.loop().millis()),
                     in.optional(Update::read));
             if (kind == Kind.REPORT) {
                 // Only an answer carries the directory.
@@ -227,10 +253,13 @@ public final class Gathering {
         var out = new ByteWriter()
                 .constant(kind)
                 .add(ownReport()::writeTo)
-                .strings(chair().equals(self.id()) ? awaited() : List.of());
+                .strings(chair().equals(self.id()) ? awaited() : List.of())
+                .strings(markedNodes().filter(this::isSkipped).toList())
+                .strings(chair().equals(self.id()) ? rivals() : rivalsMet().toList());
         Heard known = heard.get(node);
         if (kind == Kind.ANSWER
                 && known != null
+                && !isSkipped(node)
                 && known.report().directoryVersion() < copy.catalog().version()) {
             send(
                     node,
@@ -257,7 +286,7 @@ public final class Gathering {
         List<String> expected = expected();
         SealReport own = ownReport();
         long now = platform.loop().millis();
-        lastIncompleteMillis = awaited().isEmpty() ? lastIncompleteMillis : now;
+        lastIncompleteMillis = obstacles().isEmpty() ? lastIncompleteMillis : now;
         if (expected.indexOf(self.id()) != 0
                 || isStandIn()
                 || own.holdings() == null
@@ -325,6 +354,45 @@ public final class Gathering {
                 .filter(node -> !isMarkedAndPresent(node)
                         && (chair == null || chair.awaited().contains(node)))
                 .toList();
+    }
+
+    /** The nodes that must come, or be named as gone. */
+    private List<String> obstacles() {
+        return Stream.concat(awaited().stream(), rivals().stream()).distinct().toList();
+    }
+
+    /** The marked nodes of other histories. Only the chair passes on hearsay, which would else go round for ever. */
+    private List<String> rivals() {
+        Set<String> met = rivalsMet().collect(Collectors.toSet());
+        Stream<String> told = markedNodes()
+                .filter(node -> isPresent(node) && !met.contains(node))
+                .flatMap(node -> heardFrom(node).rivals().stream());
+        return Stream.concat(met.stream(), told)
+                .filter(node -> !node.equals(self.id()) && !gone().contains(node))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Only the higher version shows a fork, so the lower one is told. */
+    private Stream<String> rivalsMet() {
+        return markedNodes()
+                .filter(node -> isSkipped(node) || heardFrom(node).skipped().contains(self.id()));
+    }
+
+    private boolean isSkipped(String node) {
+        SealReport report = heardFrom(node).report();
+        return !report.seal().isStandIn() && copy.catalog().hasSkipped(report.directoryVersion());
+    }
+
+    /** Those that have reported and are not gone, even if they have fallen silent. */
+    private Stream<String> markedNodes() {
+        return heard.keySet().stream()
+                .filter(node -> !heardFrom(node).report().seal().isStandIn() && !gone().contains(node));
+    }
+
+    private Heard heardFrom(String node) {
+        return Objects.requireNonNull(heard.get(node));
     }
 
     private Stream<String> present() {
