@@ -83,7 +83,10 @@ final class FieldOptions {
             description = "List every lookup and write in a CSV file, with when it began and how long it took.")
     private @Nullable Path waitsTo;
 
-    @Option(names = "--timeout", paramLabel = "MS", description = "Writes carry this timeout.")
+    @Option(
+            names = "--timeout",
+            paramLabel = "MS",
+            description = "Writes carry this timeout, and a node that is silent for longer is avoided.")
     private @Nullable Integer timeoutMillis;
 
     @Option(

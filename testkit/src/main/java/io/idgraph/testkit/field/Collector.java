@@ -102,7 +102,8 @@ final class Collector {
         Request request = mixed ? Request.eventsOfManyTenants(body.array()) : Request.events(tenant, body.array());
         Duration timeout = run.load().writes().timeout();
         long sent = System.nanoTime();
-        api.send(
+        run.send(
+                api,
                 node,
                 timeout == null ? request : request.within(timeout),
                 response -> timetable.guarded(() -> {

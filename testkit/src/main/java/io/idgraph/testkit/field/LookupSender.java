@@ -109,7 +109,8 @@ final class LookupSender {
         URI node = routed
                 ? run.router().forLookup(lookup.tenant(), cookie)
                 : run.router().anyNode();
-        api.send(
+        run.send(
+                api,
                 node,
                 Request.resolve(lookup.tenant(), cookie, false, lookup.atLeast() ? lookup.floor() : Read.LATEST),
                 response -> timetable.guarded(() -> answered(lookup, response)));

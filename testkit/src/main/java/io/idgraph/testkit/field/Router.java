@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -25,6 +26,7 @@ final class Router {
     /** For a release that publishes no routes: the home's leader, if the tenant has one shard. */
     private final Map<String, URI> leaders = new ConcurrentHashMap<>();
 
+    private final Set<URI> silent = ConcurrentHashMap.newKeySet();
     private volatile Routes routes = Routes.NONE;
 
     Router(Api api) throws IOException {
@@ -44,6 +46,12 @@ final class Router {
 
     void renew() {
         take(api.send(anyNode(), Request.routes(), RENEWAL_TIME));
+        silent.removeIf(node -> api.send(node, Request.routes(), RENEWAL_TIME).isOk());
+    }
+
+    /** Until a renewal finds it well, as a load balancer would. */
+    void avoid(URI node) {
+        silent.add(node);
     }
 
     List<URI> nodes() {
@@ -51,7 +59,8 @@ final class Router {
     }
 
     URI anyNode() {
-        return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+        List<URI> candidates = answering(nodes);
+        return candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
     }
 
     /** A spread tenant's go to any node, since its home is what limits it and should not parse as well. */
@@ -64,7 +73,16 @@ final class Router {
     }
 
     private URI firstOf(List<URI> routed, String tenant) {
-        return routed.isEmpty() ? Objects.requireNonNullElseGet(leaders.get(tenant), this::anyNode) : routed.getFirst();
+        return routed.isEmpty()
+                ? Objects.requireNonNullElseGet(leaders.get(tenant), this::anyNode)
+                : answering(routed).getFirst();
+    }
+
+    private List<URI> answering(List<URI> candidates) {
+        List<URI> left = silent.isEmpty()
+                ? candidates
+                : candidates.stream().filter(node -> !silent.contains(node)).toList();
+        return left.isEmpty() ? candidates : left;
     }
 
     private void take(Response answer) {

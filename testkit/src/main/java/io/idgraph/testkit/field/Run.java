@@ -2,10 +2,15 @@ package io.idgraph.testkit.field;
 
 import io.idgraph.testkit.history.Promise;
 import io.idgraph.testkit.history.Violations;
+import io.idgraph.testkit.http.AsyncApi;
+import io.idgraph.testkit.http.Request;
+import io.idgraph.testkit.http.Response;
 import io.idgraph.testkit.traffic.FieldTraffic;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** What the senders of one driver share. */
 record Run(
@@ -20,6 +25,8 @@ record Run(
     /** How long after it was due a request is still sent again. */
     static final Duration RETRY_FOR = Duration.ofSeconds(10);
 
+    private static final Duration TRAVEL_TIME = Duration.ofMillis(250);
+
     /** How far one tenant's log is known to reach. Each field has one writer. */
     static final class Positions {
         volatile long acknowledged;
@@ -33,6 +40,22 @@ record Run(
 
     Positions positionsOf(String tenant) {
         return Objects.requireNonNull(positions.get(tenant));
+    }
+
+    /** A node that gives no answer, within the writes' timeout if they have one, is avoided until it answers again. */
+    void send(AsyncApi api, URI node, Request request, Consumer<Response> answer) {
+        Consumer<Response> watched = response -> {
+            if (response.isMissing()) {
+                router.avoid(node);
+            }
+            answer.accept(response);
+        };
+        Duration timeout = load.writes().timeout();
+        if (timeout == null) {
+            api.send(node, request, watched);
+        } else {
+            api.send(node, request, timeout.plus(TRAVEL_TIME), watched);
+        }
     }
 
     /** Staggers the drivers within a period. */

@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslHandler;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -46,10 +47,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AsyncApi implements AutoCloseable {
     private static final int ANSWER_BYTES_MAX = 64 << 20;
+    private static final int EXPIRY_PERIOD_MILLIS = 100;
 
-    private record Exchange(Request request, long sentNanos, Consumer<Response> answer) {
+    private record Exchange(Request request, long deadlineNanos, Consumer<Response> answer) {
         boolean isOverdue() {
-            return System.nanoTime() - sentNanos > Api.ANSWER_TIME.toNanos();
+            return System.nanoTime() - deadlineNanos > 0;
         }
     }
 
@@ -67,7 +69,10 @@ public final class AsyncApi implements AutoCloseable {
         this.tls = tls;
         this.connectionsPerNode = connectionsPerNode;
         var _ = loop.scheduleAtFixedRate(
-                () -> List.copyOf(pools.values()).forEach(Pool::expire), 1, 1, TimeUnit.SECONDS);
+                () -> List.copyOf(pools.values()).forEach(Pool::expire),
+                EXPIRY_PERIOD_MILLIS,
+                EXPIRY_PERIOD_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
     public EventLoop loop() {
@@ -76,8 +81,12 @@ public final class AsyncApi implements AutoCloseable {
 
     /** Silence or a broken connection gives a response that asks for a retry. */
     public void send(URI node, Request request, Consumer<Response> answer) {
+        send(node, request, Api.ANSWER_TIME, answer);
+    }
+
+    public void send(URI node, Request request, Duration patience, Consumer<Response> answer) {
         Pool pool = pools.computeIfAbsent(node, Pool::new);
-        pool.waiting.add(new Exchange(request, System.nanoTime(), answer));
+        pool.waiting.add(new Exchange(request, System.nanoTime() + patience.toNanos(), answer));
         pool.dispatch();
     }
 

@@ -28,6 +28,10 @@ public record Response(int status, byte[] body) {
         return isOk() || (status == NOT_FOUND && count("\"as_of\"") > 0);
     }
 
+    public boolean isMissing() {
+        return status == NO_ANSWER;
+    }
+
     public boolean asksForRetry() {
         return status == OVERLOADED || status == UNAVAILABLE || status == NO_ANSWER;
     }
