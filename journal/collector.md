@@ -76,3 +76,5 @@ The compiler's share then rose from 3 to 10% of a core. `SweeperThreshold` is no
 A whole cluster with ZGC in 1,286 MiB had a lookup p99 of 39.9, 11.2 and 6.7 ms, beside Serial's 145, 8.6 and 6.9. The drivers had only two cores, and probably set these figures. We kept Serial.
 
 A node with several loops gets 1 GiB of ZGC's heap and one compiler thread for each. That is reckoned from one loop's 170 MB of garbage a second, and was not timed.
+
+The roomy heap is now touched at the start. A node's first two pauses were 324 to 348 and 63 to 255 ms, and with all these changes 110 to 115 and 51 to 83. That run had fewer people and an AOT cache, so the touching was not timed alone.

@@ -37,3 +37,22 @@ Its parser took half a core, probably because hot methods were interpreted while
 We did not build a rehearsal on a scratch cluster inside the process. It would need the compiler's 15 or more CPU-seconds at every start, and the traffic's too.
 
 Training now has a minute of traffic in three shapes, and a failover. A checkout still has no cache until `idgraph train` is run, and gains nothing from all this until then.
+
+## A cold cluster
+
+All three nodes were restarted, and six seconds later a load began that climbed to 110,000 events a second in five. That is about half of their warm rate.
+No event was refused in any run that finished. Without a cache the slowest write took 4.2 and 1.5 seconds, and a third run's driver ended without figures, for a reason that we did not see.
+With the table's last row it took 409, 297 and 413 ms. The options that we kept were not timed in this way.
+
+## Restarts
+
+Two waits had nothing to do with the compiler. Large appends were passed through a stopping follower until it exited, and each such group then waited 250 ms. Writes took up to 678.
+And a stopping leader gave all its groups to one peer. Both are fixed and have simulated tests. They were not timed apart.
+
+[The aim is still missed](../docs/failures.md#a-rolling-restart). With the cache, a new leader still optimised for four seconds: code with lambdas, and code whose type profiles differed from the training's.
+That cache was trained on a crowded machine, which may matter.
+
+The longest wait began when `Pacer` slowed one shard for the restarted node, 16 seconds after that had started and six before it was ready. The next thing to try is to
+judge no voter's speed until it has replayed its log. Eager compiling takes a core from the replay for its first 13 seconds, so it may make this more likely.
+
+In many runs with the Java client, writes took 2 to 3 seconds in the first half minute, with idle nodes. Runs without it had no such stall, and nor did two on a quieter machine. So we suspect the cold driver more than the disk.
