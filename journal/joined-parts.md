@@ -39,8 +39,6 @@ So the leader now gathers more, in three ways.
   The leader now counts the most calls that were lately under way at once, and stops waiting when that many linger. Senders that wait for answers reach that number at once, and others keep raising it.
   One fast sender that waits is still slowed by others that do not.
 
-@@REAL@@
-
 ## What failed
 
 Three patches are in `experiments/cache-misses`.

@@ -336,7 +336,7 @@ public class Slice implements AutoCloseable {
     }
 
     /** This and the next two load the objects that a repeat goes through. See {@link Prefetch}. */
-    public final long prefetch() {
+    public final int prefetch() {
         return Prefetch.of(store) + Prefetch.of(candidates);
     }
 

@@ -125,7 +125,7 @@ public final class Home implements AutoCloseable {
 
     /** See {@link Prefetch}. */
     public long prefetch() {
-        return pairsUsed + Prefetch.of(paused) + Prefetch.of(lookupCoverage) + Prefetch.of(edition);
+        return (long) pairsUsed + Prefetch.of(paused) + Prefetch.of(lookupCoverage) + Prefetch.of(edition);
     }
 
     /** The same for a new link. */
