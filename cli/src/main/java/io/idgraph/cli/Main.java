@@ -2,6 +2,7 @@ package io.idgraph.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.idgraph.cli.data.ChangesAcrossCommand;
 import io.idgraph.cli.data.ExportCommand;
 import io.idgraph.cli.data.FeedCommands;
 import io.idgraph.cli.data.ImportCommand;
@@ -83,6 +84,7 @@ import picocli.CommandLine.ScopeType;
             KafkaCommand.class,
             ExportCommand.class,
             FeedCommands.Changes.class,
+            ChangesAcrossCommand.class,
             FeedCommands.Log.class,
             CredentialsCommand.class,
             InitCommand.class,

@@ -55,6 +55,28 @@ public final class IdgraphClient {
         return routes;
     }
 
+    /** In order. It needs a read key for every tenant. */
+    public List<String> tenantNames() {
+        return List.of(Json.read(call(Request.get("v1", "tenants")).path("tenants"), String[].class));
+    }
+
+    /**
+     * The next changes of up to 100,000 tenants. If none has any, waits for some as {@link Request#waiting} says.
+     *
+     * @param after for each tenant a cursor, or a position in digits
+     * @param limit about how many changes a page may have
+     */
+    public ChangePages changes(Map<String, String> after, int limit, Duration wait) {
+        ChangePages found = caller.call(ChangePages.request(after, limit, wait), ChangePages.Answer.class)
+                .sorted();
+        found.pages().forEach((name, page) -> {
+            if (!page.changes().isEmpty()) {
+                tenant(name).observe(page.asOf());
+            }
+        });
+        return found;
+    }
+
     /** The keys for every tenant. They are managed with the cluster's admin key. */
     public Keys keys() {
         return new Keys(request -> call(request.under(Request.get("v1"))));

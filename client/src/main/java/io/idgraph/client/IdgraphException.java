@@ -27,6 +27,7 @@ public final class IdgraphException extends RuntimeException {
             case "forbidden" -> 403;
             case "unknown_tenant" -> 404;
             case Session.POSITION_AHEAD -> 409;
+            case "gone" -> 410;
             case "too_large" -> 413;
             case "overloaded" -> 429;
             default -> 503;

@@ -196,7 +196,8 @@ final class LookupQueue {
             lookup.answered(
                     this,
                     Optional.ofNullable(found)
-                            .map(it -> new Profile(it.profileId(), it.version(), asOf, it.size(), List.of(), null)),
+                            .map(it -> new Profile(
+                                    it.profileId(), it.version(), asOf, it.size(), List.of(), null, List.of())),
                     asOf,
                     asked.atLeast());
         }

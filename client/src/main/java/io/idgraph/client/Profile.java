@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the position of the last event that changed its members
  * @param identifiers its members; empty unless they were asked for
  * @param redirectedFrom the merged-away ID that was asked for
+ * @param formerIds the IDs that redirect to it; empty except in an export
  */
 public record Profile(
         String profileId,
@@ -16,4 +17,5 @@ public record Profile(
         long asOf,
         int size,
         List<String> identifiers,
-        @Nullable String redirectedFrom) {}
+        @Nullable String redirectedFrom,
+        List<String> formerIds) {}

@@ -25,6 +25,7 @@ import io.idgraph.cluster.logarchive.LogArchiver;
 import io.idgraph.cluster.purge.FileRewriter;
 import io.idgraph.cluster.purge.Purger;
 import io.idgraph.cluster.purge.ShardPurges;
+import io.idgraph.cluster.read.ChangeSurveys;
 import io.idgraph.cluster.read.ExportPins;
 import io.idgraph.cluster.read.FloorReads;
 import io.idgraph.cluster.read.HistoryReads;
@@ -153,6 +154,7 @@ public final class Node {
 
         new FloorReads(shards).serve(calls);
         new HistoryReads(shards, meter).serve(calls);
+        new ChangeSurveys(loop, shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
         var taker = new SnapshotTaker(homes, archives);
         backups = new Backups(

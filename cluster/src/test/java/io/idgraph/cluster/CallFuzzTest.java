@@ -7,6 +7,7 @@ import static io.idgraph.cluster.api.IdentityService.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.idgraph.cluster.api.ChangeSurvey;
 import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
@@ -358,6 +359,9 @@ class CallFuzzTest {
             await(() -> service.log(tenant, 0, 10));
             await(() -> service.changes(tenant, 0, 10));
             await(() -> service.awaitChange(tenant, 0, 10));
+            var survey = new ChangeSurvey(tenant.home(), List.of(new ChangeSurvey.Place(tenant.id(), 0)), 10, 1000);
+            await(() -> service.survey(survey)
+                    .thenCompose(reply -> service.awaitNews(survey, reply.mark(), 100, new CompletableFuture<>())));
             await(() -> service.export(tenant)
                     .thenCompose(export ->
                             export.next().thenCompose(_ -> export.next()).whenComplete((_, _) -> export.close())));

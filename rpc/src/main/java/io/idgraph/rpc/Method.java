@@ -72,7 +72,9 @@ public enum Method {
     WAVE_ENDED,
     ARCHIVE_PRUNED,
     /** As {@link #CONTROL}, for a change that an operator has asked for. */
-    CONTROL_CHANGE;
+    CONTROL_CHANGE,
+    SURVEY_CHANGES,
+    AWAIT_FEED_NEWS;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {

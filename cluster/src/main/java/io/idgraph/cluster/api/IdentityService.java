@@ -1,5 +1,6 @@
 package io.idgraph.cluster.api;
 
+import io.idgraph.cluster.history.FeedNews;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
@@ -90,6 +91,17 @@ public interface IdentityService {
      * {@code seen} if the time is over. If the caller then finds none again, it waits for that later position.
      */
     CompletableFuture<Long> awaitChange(TenantEntry tenant, long seen, long waitMillis);
+
+    /** Reads the changes of many tenants of one shard in one call. */
+    CompletableFuture<ChangeSurvey.Reply> survey(ChangeSurvey survey);
+
+    /**
+     * For a survey that found nothing. Gives true once it is worth repeating, and false if the time is over or the node stops.
+     *
+     * @param unwanted ends the wait, if it is completed on the loop
+     */
+    CompletableFuture<Boolean> awaitNews(
+            ChangeSurvey survey, FeedNews.Mark seen, long waitMillis, CompletableFuture<?> unwanted);
 
     CompletableFuture<Export> export(TenantEntry tenant);
 

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.api.ChangeSurvey;
 import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
@@ -16,6 +17,7 @@ import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.cluster.comparison.Comparisons;
+import io.idgraph.cluster.history.FeedNews;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.recovery.Recoveries;
 import io.idgraph.cluster.recovery.RemainingEvents;
@@ -77,6 +79,7 @@ public final class Gateway {
     private final PolicyWriter policies;
     private final HistoryReader history;
     private final ChangeWatch changeWatch;
+    private final ShardWatch shardWatch;
     private final Refusals refusals;
     private final Restores restores;
     private final Readers readers;
@@ -108,6 +111,7 @@ public final class Gateway {
         readers = new Readers(loop, beat, calls, directory, router, questions, shards);
         history = new HistoryReader(router, groups);
         changeWatch = new ChangeWatch(loop, router);
+        shardWatch = new ShardWatch(loop, groups);
         refusals = new Refusals(loop, calls, directory);
     }
 
@@ -132,6 +136,7 @@ public final class Gateway {
 
     public void endWaits() {
         changeWatch.close();
+        shardWatch.close();
     }
 
     public boolean servesExports() {
@@ -260,12 +265,23 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<HistoryPage<Change>> changes(TenantEntry tenant, long after, int changes) {
-            return history.changes(tenant, readers.of(tenant).keys(), after, changes, readDeadline());
+            return history.changes(tenant, after, changes, readDeadline());
         }
 
         @Override
         public CompletableFuture<Long> awaitChange(TenantEntry tenant, long seen, long waitMillis) {
             return changeWatch.await(tenant, seen, waitMillis);
+        }
+
+        @Override
+        public CompletableFuture<ChangeSurvey.Reply> survey(ChangeSurvey survey) {
+            return history.survey(survey, readDeadline());
+        }
+
+        @Override
+        public CompletableFuture<Boolean> awaitNews(
+                ChangeSurvey survey, FeedNews.Mark seen, long waitMillis, CompletableFuture<?> unwanted) {
+            return shardWatch.await(survey, seen, waitMillis, unwanted);
         }
 
         @Override

@@ -1,8 +1,8 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.api.ChangeSurvey;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.history.FeedPage;
-import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.Histories;
@@ -10,11 +10,8 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.result.Change;
-import io.idgraph.graph.result.Changes;
-import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,43 +28,38 @@ record HistoryReader(HomeRouter router, GroupCalls groups) {
                                         .limit(limit)
                                         .map(concealment::shown)
                                         .toList(),
-                                position -> page.digestAt(HistoryRequest.Feed.LOG, position))));
+                                position -> page.digestAt(HistoryRequest.Feed.LOG, position),
+                                page::asOf)));
     }
 
-    CompletableFuture<HistoryPage<Change>> changes(
-            TenantEntry tenant, Keys keys, long after, int limit, long deadline) {
+    CompletableFuture<HistoryPage<Change>> changes(TenantEntry tenant, long after, int limit, long deadline) {
         var request = new HistoryRequest(HistoryRequest.Feed.CHANGES, after, (long) limit * Histories.BYTES_PER_CHANGE);
-        return changes(tenant, keys, request, limit, deadline);
+        return changes(tenant, request, limit, deadline);
     }
 
     private CompletableFuture<HistoryPage<Change>> changes(
-            TenantEntry tenant, Keys keys, HistoryRequest request, int limit, long deadline) {
+            TenantEntry tenant, HistoryRequest request, int limit, long deadline) {
         return page(tenant, request, deadline).thenCompose(page -> {
-            var packed = new ByteWriter(page.contentBytes());
-            for (HistoryRecord record : page.records()) {
-                ByteReader content = record.content();
-                packed.raw(content.array(), content.position(), content.remaining());
-            }
-            byte[] selected = Changes.select(packed.array(), request.after(), limit);
-            // A record can reach past the position asked for and yet hold no later change.
-            return selected.length == 0 && !page.records().isEmpty()
-                    ? changes(
-                            tenant, keys, request.from(page.records().getLast().lastPosition()), limit, deadline)
-                    : CompletableFuture.completedFuture(new HistoryPage<>(
-                            selected.length,
-                            () -> Changes.decode(keys, selected),
-                            position -> page.digestAt(HistoryRequest.Feed.CHANGES, position)));
+            var changes = HistoryPage.ofChanges(page, tenant.seed(), request.after(), limit);
+            return changes.isEmpty() && !page.records().isEmpty()
+                    ? changes(tenant, request.from(page.records().getLast().lastPosition()), limit, deadline)
+                    : CompletableFuture.completedFuture(changes);
         });
+    }
+
+    CompletableFuture<ChangeSurvey.Reply> survey(ChangeSurvey survey, long deadline) {
+        return groups.toLeader(survey.shard(), Method.SURVEY_CHANGES, survey.writeTo(new ByteWriter()), deadline)
+                .thenApply(ChangeSurvey.Reply::read);
     }
 
     CompletableFuture<FeedPage> page(TenantEntry tenant, HistoryRequest request, long deadline) {
         return router.toLeader(tenant, Method.READ_HISTORY, (out, _) -> request.writeTo(out), deadline)
                 .thenCompose(reply -> {
-                    long endDigest = reply.i64();
+                    var end = FeedPage.End.read(reply);
                     FormerHome former = reply.optional(FormerHome::read);
                     return former != null
                             ? formerPage(tenant, request, former, deadline)
-                            : CompletableFuture.completedFuture(FeedPage.read(endDigest, reply));
+                            : CompletableFuture.completedFuture(FeedPage.read(end, reply));
                 });
     }
 
@@ -77,7 +69,7 @@ record HistoryReader(HomeRouter router, GroupCalls groups) {
                 .varint(former.throughPosition());
         return groups.toLeader(former.shard(), Method.READ_FORMER_HISTORY, body, deadline)
                 .thenCompose(reply -> reply.hasMore()
-                        ? CompletableFuture.completedFuture(FeedPage.read(0, reply))
+                        ? CompletableFuture.completedFuture(FeedPage.read(FeedPage.End.UNKNOWN, reply))
                         : page(tenant, request.from(former.throughPosition()), deadline));
     }
 }

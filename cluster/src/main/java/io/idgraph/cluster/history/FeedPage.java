@@ -2,22 +2,45 @@ package io.idgraph.cluster.history;
 
 import io.idgraph.graph.result.Changes;
 import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Consecutive records of a tenant's log or changes.
- *
- * @param endDigest that of the whole feed. It says something of the page only if that is empty
  */
-public record FeedPage(List<HistoryRecord> records, long endDigest) {
+public record FeedPage(List<HistoryRecord> records, End end) {
+    /**
+     * How the whole feed stood when the page was begun.
+     *
+     * @param lastEntry no entry lay beyond this position
+     * @param position the tenant's
+     */
+    public record End(long digest, long lastEntry, long position) {
+        /** A former home knows only its own part. */
+        public static final End UNKNOWN = new End(0, Long.MAX_VALUE, 0);
+
+        public static End read(ByteReader in) {
+            return new End(in.i64(), in.varint(), in.varint());
+        }
+
+        public ByteWriter writeTo(ByteWriter out) {
+            return out.i64(digest).varint(lastEntry).varint(position);
+        }
+    }
+
     /** Takes the rest of the reader. */
-    public static FeedPage read(long endDigest, ByteReader in) {
+    public static FeedPage read(End end, ByteReader in) {
         List<HistoryRecord> records = new ArrayList<>();
         while (in.hasMore()) {
             records.add(HistoryRecord.read(in));
         }
-        return new FeedPage(records, endDigest);
+        return new FeedPage(records, end);
+    }
+
+    /** The position up to which a reader lacks nothing, once it has the page's entries through this one. */
+    public long asOf(long reached) {
+        return records.isEmpty() || reached >= end.lastEntry() ? Math.max(reached, end.position()) : reached;
     }
 
     public int contentBytes() {
@@ -27,7 +50,7 @@ public record FeedPage(List<HistoryRecord> records, long endDigest) {
     /** The feed's digest at the position that the page follows, or at one of its own. */
     public long digestAt(HistoryRequest.Feed feed, long position) {
         if (records.isEmpty()) {
-            return endDigest;
+            return end.digest();
         }
         for (HistoryRecord record : records) {
             if (record.lastPosition() > position) {

@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -130,12 +131,19 @@ public final class History {
      */
     public CompletableFuture<Void> visitUnarchived(
             IntToLongFunction positionOfTenant, BooleanSupplier wantsMore, Consumer<ByteReader> visitor) {
+        return visitEach(
+                allBlocks().filter(block -> !hold.hasAllOf(block)).toList(),
+                block -> wantsMore.getAsBoolean() && block.hasRecordPast(positionOfTenant),
+                visitor);
+    }
+
+    /** Shows those that are wanted when their turn comes, even if they have been dropped by then. */
+    CompletableFuture<Void> visitEach(List<Block> blocks, Predicate<Block> isWanted, Consumer<ByteReader> visitor) {
         CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-        for (Block block : allBlocks().filter(block -> !hold.hasAllOf(block)).toList()) {
+        for (Block block : blocks) {
             block.retain();
-            done = done.thenCompose(_ -> wantsMore.getAsBoolean() && block.hasRecordPast(positionOfTenant)
-                            ? visit(block, visitor)
-                            : CompletableFuture.completedFuture(null))
+            done = done.thenCompose(
+                            _ -> isWanted.test(block) ? visit(block, visitor) : CompletableFuture.completedFuture(null))
                     .whenComplete((_, _) -> block.release());
         }
         return done;
@@ -198,7 +206,7 @@ public final class History {
         List.of(sifted, spared, newest).forEach(BlockRow::clear);
     }
 
-    private Stream<Block> allBlocks() {
+    Stream<Block> allBlocks() {
         return Stream.of(sifted, spared, newest).flatMap(BlockRow::blocks);
     }
 

@@ -44,7 +44,7 @@ final class PageWriter {
         blocksLeft--;
     }
 
-    private void add(RecordCursor record) {
+    void add(RecordCursor record) {
         if (record.lastPosition() > through) {
             isFull = true;
             return;

@@ -31,7 +31,9 @@ record Piece(
     }
 
     CompletableFuture<FeedPage> read() {
-        return content.get().thenApply(records -> FeedPage.read(end.digest(), records));
+        return content.get()
+                .thenApply(records ->
+                        FeedPage.read(new FeedPage.End(end.digest(), end.position(), end.position()), records));
     }
 
     boolean spans(long position) {

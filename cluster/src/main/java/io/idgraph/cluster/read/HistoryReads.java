@@ -1,6 +1,7 @@
 package io.idgraph.cluster.read;
 
 import io.idgraph.cluster.admission.ReadMeter;
+import io.idgraph.cluster.history.FeedPage;
 import io.idgraph.cluster.history.History;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.shard.Shard;
@@ -65,9 +66,11 @@ public final class HistoryReads {
                     .findFirst()
                     .orElse(null);
             LogChain chain = home.chain();
-            var reply = new ByteWriter()
-                    .i64(request.feed() == HistoryRequest.Feed.LOG ? chain.digest() : chain.changesDigest())
-                    .optional(former, FormerHome::writeTo);
+            long position = home.rules().position();
+            var end = request.feed() == HistoryRequest.Feed.LOG
+                    ? new FeedPage.End(chain.digest(), position, position)
+                    : new FeedPage.End(chain.changesDigest(), endOfChanges(shard, tenant), position);
+            var reply = end.writeTo(new ByteWriter()).optional(former, FormerHome::writeTo);
             return former != null
                     ? CompletableFuture.completedFuture(reply)
                     : page(shard, address, request, Long.MAX_VALUE, reply);

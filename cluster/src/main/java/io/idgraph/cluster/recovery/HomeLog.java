@@ -72,7 +72,7 @@ record HomeLog(LeaderContext context, int tenant, HomeRemains home) implements L
                     if (!reply.hasMore()) {
                         throw gone(after);
                     }
-                    return FeedPage.read(0, reply).records();
+                    return FeedPage.read(FeedPage.End.UNKNOWN, reply).records();
                 });
     }
 

@@ -183,7 +183,10 @@ final class CommandRunner {
             case CONCEALED -> ownership.require().rules().erasures().noteConcealed(body.varint());
             case MOVE_GIANT_LINE -> ownership.require().rules().giantLine().moveTo(body.smallVarint());
             case REFILL_LARGEST -> ownership.require().rules().refillLargest(TopListRefill.Page.read(body));
-            case HAND_OVER -> ownership.handOver(EpochHeader.read(body), slice);
+            case HAND_OVER -> {
+                ownership.handOver(EpochHeader.read(body), slice);
+                histories.news().add(tenant);
+            }
             case ADOPT -> ownership.adopt(Chunk.read(body), slice);
             case ADOPT_AT -> {
                 var nowSeconds = OptionalLong.of(body.varint());

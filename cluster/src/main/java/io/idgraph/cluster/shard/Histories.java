@@ -4,6 +4,7 @@ import io.idgraph.cluster.history.ArchiveHold;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.history.ChainLink;
 import io.idgraph.cluster.history.Cut;
+import io.idgraph.cluster.history.FeedNews;
 import io.idgraph.cluster.history.History;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
@@ -29,6 +30,7 @@ public final class Histories {
     private static final int RECORD_BYTES_WANTED = 128 << 10;
 
     private final ArchiveMarks archived = new ArchiveMarks();
+    private final FeedNews news = new FeedNews();
     private final History log;
     private final History changes;
     private long work;
@@ -54,6 +56,10 @@ public final class Histories {
 
     public History log() {
         return log;
+    }
+
+    public FeedNews news() {
+        return news;
     }
 
     public ArchiveMarks archived() {
@@ -91,6 +97,7 @@ public final class Histories {
     }
 
     void dropThrough(int tenant, long position) {
+        news.add(tenant);
         log.dropThrough(tenant, position);
         changes.dropThrough(tenant, position);
     }
@@ -117,6 +124,7 @@ public final class Histories {
 
     /** They go under the position of their last change, which is all that a reader who has them knows. */
     private void changed(int tenant, byte[] packed, long lastPosition, LogChain chain) {
+        news.add(tenant);
         Changes.forEachRun(packed, lastPosition, RECORD_BYTES_WANTED, (run, position) -> {
             ChainLink link = chain.linkOfChanges();
             if (run.remaining() > Changes.AT_ONCE_BYTES_MAX) {

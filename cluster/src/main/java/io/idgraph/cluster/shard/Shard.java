@@ -454,6 +454,7 @@ public final class Shard implements StateMachine {
 
     void noteSetAside(TenantReplica tenant) {
         setAside.put(tenant.ref().id(), tenant);
+        histories.news().add(tenant.ref().id());
     }
 
     private Proposer leading() {

@@ -210,8 +210,13 @@ public final class TenantReplica extends WorkScheduler.Worker {
 
     /** Completes, between epochs, once every command accepted so far has run. */
     public CompletableFuture<Void> untilCaughtUp() {
+        return orTryElsewhere(catchesUpWithin(WAIT_MILLIS_MAX));
+    }
+
+    /** The same, with whether that came in time. */
+    public CompletableFuture<Boolean> catchesUpWithin(long millis) {
         long accepted = jobs.accepted();
-        return orTryElsewhere(until(() -> jobs.done() >= accepted, WAIT_MILLIS_MAX));
+        return until(() -> jobs.done() >= accepted, millis);
     }
 
     /** Completes once every command accepted so far has at least begun, which may be in the middle of an epoch. */

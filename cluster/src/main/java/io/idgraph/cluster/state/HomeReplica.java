@@ -278,9 +278,20 @@ public final class HomeReplica {
         }
     }
 
+    /** Whether this is a position of its log, and no former home has any later one. */
+    public boolean hasOrderedAllAfter(long position) {
+        return position <= rules.position()
+                && !hasLost(position)
+                && (formerHomes.isEmpty() || formerHomes.getLast().throughPosition() <= position);
+    }
+
+    public boolean hasLost(long position) {
+        return lost.contains(position) || (position > rules.position() && position <= positionAfter(0));
+    }
+
     /** Whoever has followed the log to a lost position holds changes that the tenant no longer has. */
     public void requireNotLost(long position) {
-        if (lost.contains(position) || (position > rules.position() && position <= positionAfter(0))) {
+        if (hasLost(position)) {
             throw new ServiceException(
                     Failure.GONE,
                     "position " + position + " was lost when the tenant went back to an earlier state; "

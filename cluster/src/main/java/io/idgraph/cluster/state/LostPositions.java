@@ -22,7 +22,8 @@ final class LostPositions {
     }
 
     boolean contains(long position) {
-        return ranges.stream().anyMatch(range -> range.lastKept() < position && position < range.leapEnd());
+        return !ranges.isEmpty()
+                && ranges.stream().anyMatch(range -> range.lastKept() < position && position < range.leapEnd());
     }
 
     void writeTo(ByteWriter out) {

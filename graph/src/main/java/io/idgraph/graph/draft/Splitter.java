@@ -85,7 +85,9 @@ public final class Splitter {
     /** Takes an end that has lost all its edges out of its profile. */
     public void remove(End end) {
         removed.computeIfAbsent(end.draft(), _ -> new Changes.Removed())
-                .add(end.profile().members().get(end.member));
+                .add(
+                        end.profile().members().get(end.member),
+                        end.profile().formerIds().of(end.member));
         profiles.remove(end);
     }
 

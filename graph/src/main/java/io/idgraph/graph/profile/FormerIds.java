@@ -2,6 +2,8 @@ package io.idgraph.graph.profile;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
@@ -24,6 +26,21 @@ public final class FormerIds {
 
     public long[] of(int member) {
         return member < slots ? byMember[member] : NONE;
+    }
+
+    /** Twins share one table, so this takes the profile whose members are meant. */
+    public LongList ofAll(Profile profile) {
+        return ofRange(profile, 0, slots);
+    }
+
+    LongList ofRange(Profile profile, int firstMember, int endMember) {
+        var ids = new LongArrayList(0);
+        for (int member = firstMember; member < Math.min(endMember, slots); member++) {
+            if (byMember[member].length > 0 && profile.has(member)) {
+                ids.addElements(ids.size(), byMember[member]);
+            }
+        }
+        return ids;
     }
 
     public void add(int member, long id) {

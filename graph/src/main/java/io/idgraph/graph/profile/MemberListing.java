@@ -36,6 +36,7 @@ public final class MemberListing {
         var out = new ByteWriter(bytesWanted + bytesWanted / 16);
         int start = PackedMembers.begin(ProfileView.writeHead(ids, profile, out).bool(true));
         int count = 0;
+        int firstSlot = nextSlot;
         for (; count < left && out.size() < bytesWanted; nextSlot++) {
             if (profile.has(nextSlot)) {
                 out.raw(members.array(), members.offset(nextSlot), members.length(nextSlot));
@@ -44,6 +45,7 @@ public final class MemberListing {
         }
         left -= count;
         PackedMembers.end(out, start, count);
+        ProfileView.writeFormerIds(ids, profile.formerIds().ofRange(profile, firstSlot, nextSlot), out);
         return out.toBytes();
     }
 }

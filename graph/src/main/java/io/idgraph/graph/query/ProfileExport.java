@@ -77,7 +77,7 @@ public final class ProfileExport implements Scan, WriteWatcher {
     public static List<ProfileView> decode(byte[] page) {
         List<ProfileView> profiles = new ArrayList<>();
         for (ByteReader in = new ByteReader(page); in.hasMore(); ) {
-            profiles.add(ProfileView.read(in));
+            profiles.add(ProfileView.readExported(in));
         }
         return profiles;
     }
@@ -169,7 +169,7 @@ public final class ProfileExport implements Scan, WriteWatcher {
             if (each.members().byteSize() > WHOLE_PROFILE_BYTES_MAX) {
                 giants.add(new MemberListing(ids, each));
             } else {
-                ProfileView.write(ids, each, true, page);
+                ProfileView.writeExported(ids, each, page);
             }
         }
         if (page.size() >= PAGE_BYTES) {

@@ -4,6 +4,7 @@ import io.idgraph.graph.identifier.Identifier;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event's net effect on one group of profiles. It travels and is stored in the form that {@link Changes} gives it.
@@ -12,6 +13,7 @@ import java.util.Map;
  * @param to the profile IDs after it
  * @param moved each identifier that is new or has another ID now, with that ID
  * @param removed the identifiers that have expired or been erased, or the hashes whose addresses have become known and are under {@code moved}
+ * @param redirects where each ID leads that a split or removal has led elsewhere, or null if it has ended
  */
 public record Change(
         long position,
@@ -19,7 +21,8 @@ public record Change(
         List<String> from,
         List<String> to,
         Map<Identifier, String> moved,
-        List<Identifier> removed) {
+        List<Identifier> removed,
+        Map<String, @Nullable String> redirects) {
     /** How many profiles became how many. */
     public enum Kind {
         CREATED,
@@ -32,6 +35,10 @@ public record Change(
         ENDED;
 
         private final String text = name().toLowerCase(Locale.ROOT);
+
+        public boolean takesMembers() {
+            return this == SPLIT || this == SHRUNK || this == ENDED;
+        }
 
         /** The name that users see. */
         public String text() {

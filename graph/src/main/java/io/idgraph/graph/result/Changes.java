@@ -7,6 +7,7 @@ import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,14 +15,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of {@link Change}s, which lie end to end. Numbers are varints, and IDs are their counters.
  *
  * <pre>
- * change   the position; the number of IDs before, and those IDs; a group for each ID after; perhaps the removed; 0
+ * change   the position; the number of IDs before, and those IDs; a group for each ID after; perhaps the removed and
+ *          redirects; 0
  * group    the ID; the number of identifiers that moved to it, and those identifiers
  * removed  a group whose ID is REMOVED, for hashes that gave way to addresses, or else GONE
+ * redirect REDIRECTED, or ENDED; the number of former IDs that now lead to the last group's, or nowhere; those IDs
  * </pre>
  */
 public final class Changes {
@@ -34,8 +38,11 @@ public final class Changes {
     /** No counter has this value. */
     private static final long REMOVED = 1L << 48;
 
-    /** Nor this. */
+    /** Nor these. */
     private static final long GONE = 2L << 48;
+
+    private static final long REDIRECTED = 3L << 48;
+    private static final long ENDED = 4L << 48;
 
     private Changes() {}
 
@@ -105,17 +112,28 @@ public final class Changes {
         Map<Identifier, String> moved = new LinkedHashMap<>();
         List<Identifier> removed = List.of();
         boolean lostMembers = false;
+        Map<String, @Nullable String> redirects = new LinkedHashMap<>();
         for (long counter = in.varint(); counter != ProfileIds.NONE; counter = in.varint()) {
             if (counter == REMOVED || counter == GONE) {
                 lostMembers = counter == GONE;
                 removed = in.list(Identifier::read);
                 continue;
             }
+            if (counter == REDIRECTED || counter == ENDED) {
+                for (int left = in.count(); left > 0; left--) {
+                    redirects.put(ids.text(in.varint()), counter == ENDED ? null : to.getLast());
+                }
+                continue;
+            }
             String id = ids.text(counter);
             to.add(id);
             in.list(Identifier::read).forEach(identifier -> moved.put(identifier, id));
         }
-        return new Change(position, lostMembers ? kindOfRemoval(from, to) : kind(from, to), from, to, moved, removed);
+        if (lostMembers && !to.contains(from.getFirst())) {
+            redirects.put(from.getFirst(), null);
+        }
+        Change.Kind kind = lostMembers ? kindOfRemoval(from, to) : kind(from, to);
+        return new Change(position, kind, from, to, moved, removed, redirects);
     }
 
     private static Change.Kind kindOfRemoval(List<String> from, List<String> to) {
@@ -136,9 +154,13 @@ public final class Changes {
         for (int left = in.count(); left > 0; left--) {
             in.varint();
         }
-        while (in.varint() != ProfileIds.NONE) {
+        for (long counter = in.varint(); counter != ProfileIds.NONE; counter = in.varint()) {
             for (int left = in.count(); left > 0; left--) {
-                in.skip(PackedIdentifier.length(in.array(), in.position()));
+                if (counter == REDIRECTED || counter == ENDED) {
+                    in.varint();
+                } else {
+                    in.skip(PackedIdentifier.length(in.array(), in.position()));
+                }
             }
         }
         return position;
@@ -147,11 +169,13 @@ public final class Changes {
     /** The members that one profile loses, as far as a change can list them. */
     public static final class Removed {
         private final ByteWriter packed = new ByteWriter();
+        private final LongArrayList formerIds = new LongArrayList(0);
         private int count;
 
-        public void add(Identifier member) {
+        public void add(Identifier member, long[] idsLedToIt) {
             if (packed.size() <= AT_ONCE_BYTES_MAX) {
                 member.writeTo(packed);
+                formerIds.addElements(formerIds.size(), idsLedToIt);
                 count++;
             }
         }
@@ -205,6 +229,7 @@ public final class Changes {
             if (out.size() - startOfLastPosition <= AT_ONCE_BYTES_MAX) {
                 out.varint(removed.count).reserve(removed.packed.size() + TAIL_BYTES);
                 out.raw(removed.packed.array(), 0, removed.packed.size());
+                writeIds(ENDED, removed.formerIds);
             } else {
                 out.varint(0);
             }
@@ -217,6 +242,7 @@ public final class Changes {
         public void splitOff(Profile piece) {
             if (out.size() - startOfLastPosition <= AT_ONCE_BYTES_MAX) {
                 writeWhole(piece);
+                writeIds(REDIRECTED, piece.formerIds().ofAll(piece));
             }
         }
 
@@ -244,6 +270,13 @@ public final class Changes {
 
         public byte[] toBytes() {
             return out.size() == 0 ? NONE : out.toBytes();
+        }
+
+        private void writeIds(long fate, LongList ids) {
+            if (!ids.isEmpty()) {
+                out.varint(fate).varint(ids.size());
+                ids.forEach((long id) -> out.varint(id));
+            }
         }
 
         private void writeWhole(Profile profile) {

@@ -30,6 +30,9 @@ final class ExportLines implements BodyStream {
     /** Used by one page's writer after another. */
     private int membersToCome;
 
+    /** Those of the members so far, as JSON. They follow the last. */
+    private StringBuilder formerIds = new StringBuilder();
+
     private long profileCount;
     private boolean hasEnded;
 
@@ -103,7 +106,17 @@ final class ExportLines implements BodyStream {
                 }
                 for (Identifier member : Objects.requireNonNull(profile.members())) {
                     json.writeString(member.toString());
-                    json.writeRaw(--membersToCome > 0 ? "," : "]}\n");
+                    json.writeRaw(--membersToCome > 0 ? "," : "]");
+                }
+                for (String id : profile.formerIds()) {
+                    formerIds
+                            .append(formerIds.isEmpty() ? "\"" : ",\"")
+                            .append(id)
+                            .append("\"");
+                }
+                if (membersToCome == 0) {
+                    json.writeRaw(",\"former_ids\":[" + formerIds + "]}\n");
+                    formerIds = new StringBuilder();
                 }
             }
         }

@@ -14,19 +14,20 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Change;
 import io.idgraph.server.http.JsonFields;
+import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.wire.ByteWriter;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 
 /** The calls with which a consumer keeps a copy: the log, the changes and the export. */
 record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator) {
-    private static final int DEFAULT_PAGE = 1000;
-    private static final int PAGE_MAX = 10_000;
-    private static final long WAIT_SECONDS_MAX = 30;
+    static final int DEFAULT_PAGE = 1000;
+    static final int PAGE_MAX = 10_000;
+    static final long WAIT_SECONDS_MAX = 30;
 
     /** A page of this size is unpacked in a fraction of a millisecond. */
     private static final int SHORT_PAGE_BYTES = 16 << 10;
@@ -42,6 +43,7 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
         return List.of(
                 Route.get(Route.TENANT + "/log", Access.READ, this::log),
                 Route.get(Route.TENANT + "/changes", Access.READ, this::changes).as(Route.Kind.OTHER),
+                Route.post("/v1/changes", Access.READ, this::changesOfMany).withBodyUpTo(FollowRequest.BYTES_MAX),
                 Route.get(Route.TENANT + "/export", Access.READ, this::export));
     }
 
@@ -53,11 +55,17 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
                         call,
                         (service, tenant) -> service.log(tenant, after.position(), limit)
                                 .thenApply(entries -> new TenantPage<>(tenant, after, after.requireLeadsTo(entries))))
-                .thenApply(page -> answer(
-                        page,
-                        floors,
-                        LogEntry::position,
-                        json -> JsonParts.objects(json, "events", page.entries(), entry -> write(json, entry))));
+                .thenApply(page -> answer(page.entries().packedBytes(), json -> {
+                    long reached = page.after().position();
+                    if (!page.entries().isEmpty()) {
+                        reached = page.entries().getLast().position();
+                        floors.raise(page.tenant(), reached);
+                    }
+                    JsonParts.objects(json, "events", page.entries(), entry -> write(json, entry));
+                    json.writeStringField(
+                            "cursor",
+                            new FeedCursor(Feed.LOG, reached, page.entries().digestAt(reached)).text());
+                }));
     }
 
     private CompletableFuture<Response> changes(Call call) {
@@ -69,12 +77,22 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
                 call.request(),
                 poll(call, after, limit, after.position(), waitMillis)
                         .thenCompose(page -> authenticator.ifKeyStands(call, () -> completedFuture(page)))
-                        .thenApply(page -> answer(
-                                page,
-                                floors,
-                                Change::position,
-                                json -> JsonParts.objects(
-                                        json, "changes", page.entries(), change -> write(json, change)))));
+                        .thenApply(page -> answer(page.entries().packedBytes(), json -> {
+                            floors.raise(page.tenant(), asOf(page.after(), page.entries()));
+                            write(json, page.after(), page.entries());
+                        })));
+    }
+
+    private CompletableFuture<Response> changesOfMany(Call call) {
+        ReadFloors floors = tenants.floors().of(call);
+        RequestBody body = call.request().body();
+        byte[] bytes = Arrays.copyOf(body.array(), body.length()); // The request may end while they are parsed.
+        return ReadShares.ifRoom(
+                call.request(),
+                shares.step(call, () -> call.aside(() -> new MixedChanges(tenants, call, FollowRequest.parse(bytes))))
+                        .thenCompose(changes -> changes.gather()
+                                .thenCompose(_ -> authenticator.ifKeyStands(
+                                        call, () -> completedFuture(changes.answer(floors))))));
     }
 
     /** A poll holds no turn while it waits, and takes a new one when it is woken. */
@@ -100,21 +118,19 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
                 });
     }
 
-    /** The floor is raised as the answer is written, since only then are the entries unpacked. */
-    private static <T> Response answer(
-            TenantPage<T> page, ReadFloors floors, ToLongFunction<T> position, JsonFields entries) {
-        JsonFields fields = json -> {
-            long reached = page.after().position();
-            if (!page.entries().isEmpty()) {
-                reached = position.applyAsLong(page.entries().getLast());
-                floors.raise(page.tenant(), reached);
-            }
-            entries.write(json);
-            var next =
-                    new FeedCursor(page.after().feed(), reached, page.entries().digestAt(reached));
-            json.writeStringField("cursor", next.text());
-        };
-        long packed = page.entries().packedBytes();
+    static long asOf(FeedCursor after, HistoryPage<Change> page) {
+        return page.asOf(page.isEmpty() ? after.position() : page.getLast().position());
+    }
+
+    static void write(JsonGenerator json, FeedCursor after, HistoryPage<Change> page) throws IOException {
+        long asOf = asOf(after, page);
+        JsonParts.objects(json, "changes", page, change -> write(json, change));
+        json.writeNumberField("as_of", asOf);
+        json.writeStringField("cursor", new FeedCursor(Feed.CHANGES, asOf, page.digestAt(asOf)).text());
+    }
+
+    /** Entries are unpacked only as the answer is written, so that is when floors are raised. */
+    static Response answer(long packed, JsonFields fields) {
         long heldBytes = 2 * packed + Math.min(UNPACKED_PER_BYTE * packed, UNPACKED_BYTES_MAX);
         return packed <= SHORT_PAGE_BYTES
                 ? Response.json(heldBytes, fields)
@@ -201,6 +217,13 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
         json.writeEndObject();
         if (!change.removed().isEmpty()) {
             JsonParts.texts(json, "removed", change.removed());
+        }
+        if (change.kind().takesMembers()) {
+            json.writeObjectFieldStart("redirects");
+            for (var redirect : change.redirects().entrySet()) {
+                json.writeStringField(redirect.getKey(), redirect.getValue());
+            }
+            json.writeEndObject();
         }
     }
 }

@@ -27,6 +27,10 @@ record FeedCursor(Feed feed, long position, OptionalLong digest) {
             return new FeedCursor(feed, call.number("after", 0, 0), OptionalLong.empty());
         }
         JsonBody.require(call.text("after") == null, "give after or cursor, but not both");
+        return parse(text, feed);
+    }
+
+    static FeedCursor parse(String text, Feed feed) {
         Matcher parts = FORM.matcher(text);
         JsonBody.require(
                 parts.matches() && parts.group(1).equals(letterOf(feed)),

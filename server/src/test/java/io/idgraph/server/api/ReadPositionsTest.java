@@ -78,11 +78,11 @@ class ReadPositionsTest {
     }
 
     static Stream<Arguments> otherReads() {
-        var change = new Change(SEEN, Change.Kind.CREATED, List.of(), List.of("p"), Map.of(), List.of());
+        var change = new Change(SEEN, Change.Kind.CREATED, List.of(), List.of("p"), Map.of(), List.of(), Map.of());
         var entry = new LogEntry.OfPolicy(SEEN, Policy.DEFAULT, false);
         return Stream.of(
-                arguments("/changes", "changes", new HistoryPage<>(1, () -> List.of(change), _ -> 0)),
-                arguments("/log", "log", new HistoryPage<>(1, () -> List.of(entry), _ -> 0)),
+                arguments("/changes", "changes", new HistoryPage<>(1, () -> List.of(change), _ -> 0, at -> at)),
+                arguments("/log", "log", new HistoryPage<>(1, () -> List.of(entry), _ -> 0, at -> at)),
                 arguments("/blocked", "read", new BlockedPage(SEEN, List.of(), null)),
                 arguments("/held", "read", new HeldPage(List.of(), null, null, false, SEEN)),
                 arguments(
