@@ -104,6 +104,7 @@ class SpreadWritesTest {
         assertThat(placements).hasSizeGreaterThan(1);
         assertThat(total(EpochCounts::gathered)).isPositive();
         assertThat(total(EpochCounts::early)).isPositive();
+        assertThat(total(EpochCounts::caughtUp)).isPositive();
         assertThat(total(EpochCounts::settledRepeats)).isGreaterThan(eventsMade / 10);
     }
 

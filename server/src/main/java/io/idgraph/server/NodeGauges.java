@@ -95,6 +95,7 @@ final class NodeGauges {
         metrics.counter("idgraph.epochs", "Epochs of events that this node has drafted", epochs::epochs);
         metrics.counter("idgraph.epochs.gathered", "Those whose writes waited for a tick", epochs::gathered);
         metrics.counter("idgraph.epochs.early", "Those drafted before the last had been delivered", epochs::early);
+        metrics.counter("idgraph.epochs.caught.up", "Those that the leader caught up for all", epochs::caughtUp);
         metrics.counter("idgraph.epochs.events", "Events in the epochs that it has proposed", epochs::events);
         metrics.counter("idgraph.epochs.repeats", "Those events that a slice settled", epochs::settledRepeats);
     }

@@ -8,6 +8,7 @@ public final class EpochCounts {
     private final AtomicLong epochs = new AtomicLong();
     private final AtomicLong gathered = new AtomicLong();
     private final AtomicLong early = new AtomicLong();
+    private final AtomicLong caughtUp = new AtomicLong();
     private final AtomicLong events = new AtomicLong();
     private final AtomicLong settledRepeats = new AtomicLong();
 
@@ -25,6 +26,11 @@ public final class EpochCounts {
         return early.get();
     }
 
+    /** Those that the leader caught up for all replicas. */
+    public long caughtUp() {
+        return caughtUp.get();
+    }
+
     public long events() {
         return events.get();
     }
@@ -37,6 +43,10 @@ public final class EpochCounts {
         epochs.incrementAndGet();
         gathered.addAndGet(wasGathered ? 1 : 0);
         early.addAndGet(isEarly ? 1 : 0);
+    }
+
+    void caughtUpByLeader() {
+        caughtUp.incrementAndGet();
     }
 
     void proposed(EpochPlan plan) {

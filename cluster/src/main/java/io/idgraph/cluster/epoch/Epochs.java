@@ -12,6 +12,7 @@ import io.idgraph.cluster.state.Overlap;
 import io.idgraph.cluster.state.RecentEpochs;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.epoch.EpochDraft;
+import io.idgraph.graph.epoch.EpochPlan;
 import io.idgraph.graph.epoch.ErasurePlanner;
 import io.idgraph.graph.epoch.Lifts;
 import io.idgraph.graph.event.EventBatch;
@@ -276,7 +277,7 @@ public final class Epochs {
         int events = found.plan().events();
         EpochHeader header = proposed.isEmpty() ? EpochHeader.after(home.view()) : proposed.getLast();
         proposed.add(header.next(proposed.isEmpty() ? home.positionAfter(events) : header.afterPosition() + events));
-        Command command = command(header, draftedAfter, found).carrying(Write.requests(parts));
+        Command command = command(home, header, draftedAfter, found).carrying(Write.requests(parts));
         context.counts().proposed(found.plan());
         var committed = Futures.attempt(() -> shard.propose(command));
         Write.answer(parts, committed);
@@ -291,17 +292,26 @@ public final class Epochs {
         });
     }
 
-    private Command command(EpochHeader header, long draftedAfter, EpochDraft found) {
-        var overlap = new Overlap(
-                Math.clamp(header.afterEpoch() - draftedAfter, 0, Integer.MAX_VALUE),
-                Math.min(draftedAfter, sender.deliveredEpoch()),
-                found.footprint());
+    /** If every epoch that the draft has missed has run here, catching it up now spares the other replicas that work. */
+    private Command command(HomeReplica home, EpochHeader header, long draftedAfter, EpochDraft found) {
+        RecentEpochs recent = home.recent();
+        EpochPlan plan = found.plan();
+        int missed = Math.clamp(header.afterEpoch() - draftedAfter, 0, Integer.MAX_VALUE);
+        boolean haveRun = header.afterEpoch() == home.view().epoch()
+                && recent.viewAfter(draftedAfter) != null
+                && missed <= recent.size();
+        if (haveRun && plan.byteSize() + recent.bytes() <= BYTES_MAX && !recent.hasOverflows()) {
+            plan = found.finish(tenant.keys(), recent.last(missed));
+            missed = 0;
+            context.counts().caughtUpByLeader();
+        }
+        var overlap = new Overlap(missed, Math.min(draftedAfter, sender.deliveredEpoch()), found.footprint());
         ByteWriter body = header.writeTo(new ByteWriter());
-        body.reserve(found.plan().byteSize() + overlap.byteSize());
+        body.reserve(plan.byteSize() + overlap.byteSize());
         return Command.of(
                 Command.Kind.EPOCH,
                 tenant.ref(),
-                body.add(found.plan().inFewBatches()::writeTo).add(overlap::writeTo));
+                body.add(plan.inFewBatches()::writeTo).add(overlap::writeTo));
     }
 
     /** The slices answer with at least the epoch named. The result is empty if it would be too large. */

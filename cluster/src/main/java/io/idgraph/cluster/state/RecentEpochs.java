@@ -113,12 +113,12 @@ public final class RecentEpochs {
         return outboxes.stream().anyMatch(outbox -> !outbox.overflows().isEmpty());
     }
 
-    int size() {
+    public int size() {
         return outboxes.size();
     }
 
     /** Oldest first. */
-    List<WriteSetIndex> last(int epochs) {
+    public List<WriteSetIndex> last(int epochs) {
         return outboxes.subList(outboxes.size() - epochs, outboxes.size()).stream()
                 .map(outbox -> writtenByEpoch.computeIfAbsent(
                         outbox.epoch(),

@@ -337,6 +337,7 @@ public final class SimulatedNode {
             observer.count("epochs", counts.epochs());
             observer.count("epochs gathered for a tick", counts.gathered());
             observer.count("epochs drafted before a delivery", counts.early());
+            observer.count("epochs caught up by their leader", counts.caughtUp());
             observer.count("repeats settled by slices", counts.settledRepeats());
         });
         peek(Node::sweeps).ifPresent(pace -> observer.count("hurried steps of sweeps", pace.hurriedSteps()));
