@@ -38,7 +38,7 @@ public final class WorkScheduler {
     /** As long as a round of the loop's other tasks, so that many tenants' epochs get half of a saturated loop. */
     private static final int UNFINISHED_TURNS_AT_ONCE = 5;
 
-    /** Since a tenant last had no work. Enough for a busy tenant's epoch, and nothing to long work. */
+    /** Enough for a busy tenant's epoch. After so many, a tenant gets one for every two turns in line. */
     private static final int HURRIED_TURNS_MAX = 32;
 
     private static final int ROW_MAX = 32;
@@ -95,7 +95,7 @@ public final class WorkScheduler {
     void wake(Worker worker) {
         if (!worker.isAwake) {
             worker.isAwake = true;
-            worker.hurriedTurns = 0;
+
             arrived.add(worker);
         }
         // A replica that falls this far behind must slow its Raft groups down, or it would run out of memory.
@@ -110,9 +110,9 @@ public final class WorkScheduler {
 
     /** A reader waits for the tenant's work, which may be far back in a burst of all tenants'. */
     void hurry(Worker worker) {
-        if (worker.isAwake && !worker.isHurried && worker.hurriedTurns < HURRIED_TURNS_MAX) {
+        if (worker.isAwake && !worker.isHurried && worker.turnsOwed < 2 * HURRIED_TURNS_MAX) {
             worker.isHurried = true;
-            worker.hurriedTurns++;
+
             loop.executeFirst(() -> runOutOfLine(worker));
         }
     }
@@ -122,6 +122,7 @@ public final class WorkScheduler {
         if (worker.isAwaited()
                 && scratch.caughtUp().isDone()
                 && (unfinished.workers.remove(worker) || arrived.workers.remove(worker))) {
+            worker.turnsOwed += 3; // The turn itself pays one back.
             hurried.workers.add(worker);
             hurried.takeTurn();
             hurry(worker);
@@ -220,6 +221,7 @@ public final class WorkScheduler {
     }
 
     private long run(Worker worker) {
+        worker.turnsOwed = Math.max(0, worker.turnsOwed - 1);
         long work = worker.work(budget);
         long restMillis = work / workPerTurn >= TURNS_IN_AN_OVERRUN ? chargeOverrun(worker, work) : 0;
         if (restMillis > 0) {
@@ -306,7 +308,7 @@ public final class WorkScheduler {
         private boolean isAwake;
 
         private boolean isHurried;
-        private byte hurriedTurns;
+        private int turnsOwed;
 
         /** Tells the {@link #lookAhead} of the events that it will run next. Says whether the row can go on after it. */
         abstract boolean announce();

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class WorkSchedulerTest {
     private final World world = new World(1);
     private final List<String> turns = new ArrayList<>();
+    private final List<Tenant> awaited = new ArrayList<>();
     private final WorkScheduler scheduler;
 
     WorkSchedulerTest() throws IOException {
@@ -34,7 +35,7 @@ class WorkSchedulerTest {
     }
 
     @Test
-    void readersWinLongWorkNoMoreThanAFewTurns() {
+    void aFloodOfReadersWinsLongWorkFewMoreTurns() {
         scheduler.wake(new Tenant("rival", 1_000));
         await(new Tenant("awaited", 1_000));
 
@@ -44,7 +45,7 @@ class WorkSchedulerTest {
 
     private void await(Tenant tenant) {
         scheduler.wake(tenant);
-        scheduler.hurry(tenant);
+        awaited.add(tenant);
         world.runFor(1_000);
     }
 
@@ -65,6 +66,7 @@ class WorkSchedulerTest {
         @Override
         long work(long budget) {
             turns.add(name);
+            awaited.forEach(scheduler::hurry);
             turnsLeft--;
             return 1;
         }
