@@ -26,3 +26,5 @@ A machine that is too slow cannot both keep its replica and leave the others the
 `andWhileTheyComeTwiceAsFast` asked for the pacing in the first case too, which would let one machine slow all its shards. It is replaced by
 `andWhileTheyComeTwiceAsFastIfNoOtherFollowerCouldTakeOver`, with the same rates and 90 seconds from the other follower's death,
 `otherwiseItsLeaderNamesItForReplacementUntilItRecovers`, and `PlannerTest.aLaggardLosesOneReplicaAtATimeAndGetsNoneBack`. Neither case has been run on real nodes.
+
+In one rolling restart on real nodes, `Pacer` slowed a shard for a node 14 seconds after its start, and writes waited 5 seconds. It now leaves out nodes that are still loading. That restart was not run again.

@@ -84,6 +84,9 @@ At first the fetcher found a draft only at its next heartbeat, and 30 simulator 
 The host withheld CPU in the first three of the six runs. **The waits were not kept.** The ack's p99 fits the driver, which goes on sending a quarter of its writes to the dead node, and pauses
 for 50, 100 and 200 ms. The lookups' is not explained. The streaming, the higher rate and the paces were not timed apart, and this size is too small for the root to act.
 
+With no fault, one run of 80 seconds on 10 million identifiers took in a checkpoint on each of three nodes. They lasted 18 to 19 seconds. The ack's p99 was 154 ms. The lookups' was 291,
+on a shared machine and with a driver 92 ms late. It has no counterpart on the old code.
+
 Extrapolated to 300 million identifiers at 225,000 events a second, with enough disk:
 
 | | Before | After |

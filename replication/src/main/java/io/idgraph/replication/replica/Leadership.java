@@ -317,8 +317,10 @@ final class Leadership {
                 follower.lag.reset();
             }
         }
+        // A starting node runs cold code, so its rate says little of what it will soon do.
         pacer.heartbeat(
                 applyingVoters()
+                        .filter(voter -> !rounds.follower(voter).fitness.isLoading())
                         .mapToLong(voter -> rounds.follower(voter).appliedIndex)
                         .summaryStatistics(),
                 context.now());
