@@ -344,6 +344,7 @@ public final class SimulatedNode {
     }
 
     void dropCalls() {
+called = null;
         countEpochs();
         running = List.of();
         List.copyOf(openCalls.keySet()).forEach(this::hangUp);
