@@ -9,13 +9,22 @@ A script started three real nodes with `--memory 4g` on eight cores of a shared 
 idle CPU from `/proc`, holds from `idgraph_loop_holds_seconds`, and the live heap from `jcmd GC.class_histogram`, less the collector's fillers.
 Last it killed all three nodes and started them again. Each column is one run.
 
-| | Before, 40,000 tenants | 100,000, after the memory changes | After the planner's and the walks' |
-|---|---|---|---|
-| Making them | 21 s | 62 s | 32 s |
-| Heap for each | 11.8 to 12.2 KB | 4.4 to 4.7 KB | 4.0 to 4.1 KB |
-| Idle CPU of a node | 3.3 to 4.5% of a core | 5 to 12% | 2.4 to 2.9% |
-| Longest hold while idle, without the collector | About 11 ms | 55 ms | 6 ms |
-| Restart | 9.6 s | 40 s | 28 s |
+| | Before, 40,000 tenants | 100,000, after the memory changes | After the planner's and the walks' | After the backlog's |
+|---|---|---|---|---|
+| Making them | 21 s | 62 s | 32 s | 30 s |
+| Heap for each, in bytes | 11,800 to 12,200 | 4,360 to 4,670 | 4,030 to 4,120 | 3,970 to 4,060 |
+| Idle CPU of a node | 3.3 to 4.5% of a core | 5 to 12% | 2.4 to 2.9% | 3.1 to 3.5% |
+| Longest hold while idle, without the collector | About 11 ms | 55 ms | 6 ms | 4.4 ms |
+| Restart | 9.6 s | 40 s | 28 s | 7.1 s |
+
+Idle CPU is the whole process's, in the first half minute after the load. In a profile of it no walk over tenants showed. While the tenants were made, the
+longest hold was about 26 ms, apart from the collector.
+
+Two more runs shared overloaded cores, and also deleted eight tenants, which brings on checkpoints. With `--memory 4g` those held the loop for up to 114 ms, and
+the restart took 40 s. With `--memory 16g` it took 9 s, but a tenant took 5,200 bytes, since ZGC has no compressed pointers.
+
+The case that began this now ends in 429s. Of 40,000 tenants with 70 customers each, 1.95 million events were saved and the rest refused, and no call timed out.
+Nodes of 1 GiB with 20,000 tenants peaked at 580 MiB, where they had passed 1,090.
 
 ## What was done
 
@@ -61,6 +70,7 @@ gives up a zone now, neither of a replica nor of a tenant. Only a rebuild or a d
 - The first index had buckets that were copied at each write. With 1,000 copies in one JVM each search missed the cache several times, and took a quarter of the run. It is open addressing now.
 - `LargeDirectoryTest` failed on a message of 419 KB: the changes of a burst still travelled in one reply. They now go 1,024 at a time.
 - The new draws flipped [a test that had passed by luck](bug-restore-of-two-histories.md).
+- The first full simulation ran out of heap after the power loss, since the simulator kept each stopped node through its last call.
 
 ## What still walks every tenant
 

@@ -344,7 +344,7 @@ public final class SimulatedNode {
     }
 
     void dropCalls() {
-called = null;
+        called = null;
         countEpochs();
         running = List.of();
         List.copyOf(openCalls.keySet()).forEach(this::hangUp);
