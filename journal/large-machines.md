@@ -38,3 +38,29 @@ The seeds are those of the code at the time.
 
 ## Figures
 
+Field traffic on 400,000 people, on one AMD EPYC of 32 cores, without TLS. Each layout is **one run**: about 30 seconds of warm-up, 10 timed, and then the higher rate on the
+same nodes. All answers were right. Nodes of eight cores had 32 GiB and ZGC, and the others 8 GiB and the serial collector.
+
+| Nodes × cores | Loops, lookup threads | Offered, thousands a second | Saved | CPU, µs an event | Of that, loops | Busiest loop | Ack p99, ms | Lookup p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| 6 × 2 | 1, 1 | 400 | 400 | 14.3 | 6.3 | 48% | 178 | 5.5 |
+| 6 × 2 | 2, 1 | 400 | 399 | 14.2 | 6.7 | 27% | 164 | 5.5 |
+| 6 × 2 | 1, 1 | 700 | 518 | 17.4 | 7.4 | 78% | 10,209 | 213 |
+| 6 × 2 | 2, 1 | 700 | 641 | 15.7 | 6.6 | 47% | 8,238 | 197 |
+| 3 × 2 | 1, 1 | 250 | 250 | 15.7 | 7.2 | 66% | 281 | 15 |
+| 3 × 2 | 1, 1 | 350 | 330 | 13.5 | 6.4 | 77% | 846 | 114 |
+| 3 × 8 | 6, 3 | 800 | 780 | 17.8 | 9.1 | 50% | 10,008 | 6,522 |
+| 3 × 8 | 6, 3 | 1,200 | 985 | 15.7 | 8.7 | 70% | 7,084 | 7,663 |
+| 3 × 8 | 4, 1 | 1,000 | 789 | 20.1 | 10.5 | 86% | 10,352 | 10,645 |
+
+**The target is missed.** Four times the cores saved 3.0 times as much, where the aim was 3.5, and no run on large nodes kept the waits. Their four drivers were 2.5 to 7.7 seconds
+late, so those waits are partly the drivers'. The last row also lost CPU to its host. A run with four loops and two lookup threads was lost, since its drivers started late.
+
+- A second loop on two cores left the cost at 400,000 level, although messages rose by half, and saved a quarter more under overload. So a node gets three loops for every four
+  cores. Our first guess was one for every two.
+- We guessed that one lookup thread would serve four loops. It was 93% busy at 28,000 lookups a second, so there is now one for every two.
+- With six loops, the loops' cost of an event was a third above that of one loop. ZGC, refusals and fan-out all differ between those runs, and were not told apart.
+  On a busy machine, four loops on five cores with the serial collector cost 7.2 µs at 500,000, and answered 99.2% of lookups in place.
+
+The next limit is not the loops. With several loops, millions of events were refused as `overloaded` while the busiest loop was half idle. Those refusals come from
+the shards' leaders and not from the gateways' windows. The largest tenant's queue is the first suspect, and was not traced.

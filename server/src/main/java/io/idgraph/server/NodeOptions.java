@@ -46,8 +46,8 @@ public record NodeOptions(
     private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
     private static final long MEMORY_BYTES_MIN = 128 << 20;
 
-    /** Parsing, lookups and the kernel take about as much as the loops do. */
-    private static final int CORES_PER_LOOP = 2;
+    /** Loops take half of a node's CPU, but are not equally busy. See journal/large-machines.md. */
+    private static final double LOOPS_PER_CORE = 0.75;
 
     private static final long MEMORY_BYTES_PER_LOOP = 3L << 29;
     private static final int USUAL_LOOPS_MAX = 8;
@@ -70,7 +70,8 @@ public record NodeOptions(
     }
 
     static int loopsFor(int cores, long memoryBytes) {
-        return Math.clamp(Math.min(cores / CORES_PER_LOOP, memoryBytes / MEMORY_BYTES_PER_LOOP), 1, USUAL_LOOPS_MAX);
+        return Math.clamp(
+                Math.min(Math.round(cores * LOOPS_PER_CORE), memoryBytes / MEMORY_BYTES_PER_LOOP), 1, USUAL_LOOPS_MAX);
     }
 
     private static void checkNode(String id, String address) {

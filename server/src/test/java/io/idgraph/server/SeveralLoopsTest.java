@@ -22,7 +22,7 @@ class SeveralLoopsTest {
     private static final String ANSWERED = "idgraph_lookups_local_total{outcome=\"answered\"}";
 
     @ParameterizedTest
-    @CsvSource({"1, 8, 1", "3, 8, 1", "4, 16, 2", "8, 32, 4", "8, 2, 1", "64, 256, 8"})
+    @CsvSource({"1, 8, 1", "2, 8, 2", "4, 16, 3", "8, 32, 6", "8, 2, 1", "64, 256, 8"})
     void theUsualNumberFollowsTheMachine(int cores, long gibibytes, int loops) {
         assertThat(NodeOptions.loopsFor(cores, gibibytes << 30)).isEqualTo(loops);
     }

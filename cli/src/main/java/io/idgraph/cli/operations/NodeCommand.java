@@ -77,8 +77,8 @@ public final class NodeCommand implements Callable<Integer> {
             names = "--loops",
             paramLabel = "N",
             description =
-                    "How many threads run its shards. It can be raised, but not lowered. Default: one for every two"
-                            + " cores and 1.5 GiB, up to 8; on loopback, 1.")
+                    "How many threads run its shards. It can be raised, but not lowered. Default: three for every four"
+                            + " cores, up to 8, with 1.5 GiB for each; on loopback, 1.")
     private @Nullable Integer loops;
 
     @Option(

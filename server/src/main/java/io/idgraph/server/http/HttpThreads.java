@@ -34,8 +34,8 @@ final class HttpThreads implements AutoCloseable {
     /** Parsing is about a third of an event's cost, and one loop does the rest, so more threads would only idle. */
     private static final int THREADS_FOR_ONE_LOOP = 2;
 
-    /** A lookup costs less the busier its thread is. */
-    private static final int LOOPS_PER_LOOKUP_THREAD = 4;
+    /** A lookup costs less the busier its thread is, but one thread could not keep up with four loops. */
+    private static final int LOOPS_PER_LOOKUP_THREAD = 2;
 
     private static final long PULSE_MILLIS = 100;
 
