@@ -26,6 +26,17 @@ the restart took 40 s. With `--memory 16g` it took 9 s, but a tenant took 5,200 
 The case that began this now ends in 429s. Of 40,000 tenants with 70 customers each, 1.95 million events were saved and the rest refused, and no call timed out.
 Nodes of 1 GiB with 20,000 tenants peaked at 580 MiB, where they had passed 1,090.
 
+## A thousand nodes
+
+`simulate large` passed once at full size, on seed 1. The simulator charges every task the same time, so these figures say nothing of the control leader's CPU or its link.
+
+| Stage | Simulated seconds |
+|---|---|
+| 1,000 nodes form | 59.5 |
+| They take 100,000 tenants, each with a key and a link | 13 |
+| After the power loss, all but the missing node's 3 groups have leaders | 13.5 |
+| That node returns, and its tenants answer | 4.5 |
+
 ## What was done
 
 | Cause | Change | Gain |
@@ -42,7 +53,7 @@ Nodes of 1 GiB with 20,000 tenants peaked at 580 MiB, where they had passed 1,09
 
 The memory changes were measured together, and so were the next four. Their single gains are read from the histogram's classes and from the holds by task.
 
-A node now counts 3.5 KB for each home, up to 7 KB more for a tenant with records, and its two top lists by their arrays.
+A node now counts 3.5 KB for each home, up to 7 KB more for a tenant with records, and its two top lists by their arrays. A new tenant that gets 429 keeps its name in the catalog, as after any failed `PUT`.
 
 The limits are part of what a log entry does. A tenant that 0.4.0 refused would have been made by a replay, and would have shifted later IDs. So old entries keep their
 tags and their limits.
@@ -70,7 +81,8 @@ gives up a zone now, neither of a replica nor of a tenant. Only a rebuild or a d
 - The first index had buckets that were copied at each write. With 1,000 copies in one JVM each search missed the cache several times, and took a quarter of the run. It is open addressing now.
 - `LargeDirectoryTest` failed on a message of 419 KB: the changes of a burst still travelled in one reply. They now go 1,024 at a time.
 - The new draws flipped [a test that had passed by luck](bug-restore-of-two-histories.md).
-- The first full simulation ran out of heap after the power loss, since the simulator kept each stopped node through its last call.
+- The first full simulation nearly ran out of heap after the power loss, since the simulator kept each stopped node through its last call. That field was cleared in the
+  running JVM, and the run went on to pass. The run reads it nowhere. The fix in the code has not had a full run of its own.
 
 ## What still walks every tenant
 
