@@ -1,5 +1,6 @@
 package io.idgraph.server;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.platform.LoopIds;
@@ -190,9 +191,12 @@ public record NodeOptions(
                     settings);
         }
 
-        /** A node on loopback shares its machine with its peers. */
+        /** A node on loopback shares its machine's cores with its peers, unless it has been told how many are its own. */
         private int usualLoops() {
-            return peer.getAddress().isLoopbackAddress()
+            String statedCores = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                    .getVMOption("ActiveProcessorCount")
+                    .getValue();
+            return peer.getAddress().isLoopbackAddress() && Integer.parseInt(statedCores) <= 0
                     ? 1
                     : loopsFor(Runtime.getRuntime().availableProcessors(), memoryBytes);
         }

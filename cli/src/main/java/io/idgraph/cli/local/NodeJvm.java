@@ -22,6 +22,7 @@ public final class NodeJvm {
     private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
     private static final Pattern MEMORY = Pattern.compile(" --memory[ =](\\d{1,9})([mMgG])(?= )");
     private static final Pattern LOOPS = Pattern.compile(" --loops[ =](\\d{1,3})(?= )");
+    private static final Pattern STATED_CORES = Pattern.compile(" -XX:ActiveProcessorCount=(\\d{1,4})(?= )");
     private static final Pattern HOST_BEYOND_LOOPBACK = Pattern.compile(" --host[ =](?!127\\.|localhost |::1 )");
 
     /** One for each of the two compilers. */
@@ -64,7 +65,7 @@ public final class NodeJvm {
 
     private static List<String> options(List<String> nodeArguments, List<String> overrides) throws IOException {
         List<String> options = new ArrayList<>(standardOptions());
-        int busyCores = busyCores(nodeArguments);
+        int busyCores = busyCores(nodeArguments, overrides);
         options.add("-XX:CICompilerCount=" + Math.max(busyCores / 2, COMPILER_THREADS_MIN));
         options.addAll(NodeHeap.options(memoryMebibytes(nodeArguments), busyCores, overrides));
         if (Files.isReadable(HUGE_PAGES) && !Files.readString(HUGE_PAGES).contains("[never]")) {
@@ -82,12 +83,16 @@ public final class NodeJvm {
                 .orElseGet(NodeJvm::machineMemoryMebibytes);
     }
 
-    /** A loop keeps about two cores busy. A node on loopback has one loop, since it shares its machine with its peers. */
-    private static int busyCores(List<String> nodeArguments) {
-        boolean hasOwnMachine = find(HOST_BEYOND_LOOPBACK, nodeArguments).isPresent();
-        return find(LOOPS, nodeArguments)
-                .map(loops -> 2 * Integer.parseInt(loops.group(1)))
-                .orElse(hasOwnMachine ? Math.min(Runtime.getRuntime().availableProcessors(), BUSY_CORES_MAX) : 2);
+    /** A node on loopback shares its machine with its peers, so it is taken to have two cores for each loop. */
+    private static int busyCores(List<String> nodeArguments, List<String> overrides) {
+        int usual = find(HOST_BEYOND_LOOPBACK, nodeArguments).isPresent()
+                ? Runtime.getRuntime().availableProcessors()
+                : 2;
+        int cores = find(STATED_CORES, overrides)
+                .map(stated -> Integer.parseInt(stated.group(1)))
+                .or(() -> find(LOOPS, nodeArguments).map(loops -> 2 * Integer.parseInt(loops.group(1))))
+                .orElse(usual);
+        return Math.min(cores, BUSY_CORES_MAX);
     }
 
     /** The last one counts. The node itself reports one that is malformed. */
