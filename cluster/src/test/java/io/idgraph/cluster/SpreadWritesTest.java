@@ -25,6 +25,7 @@ import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Futures;
 import io.idgraph.simulated.Machine;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -140,6 +141,41 @@ class SpreadWritesTest {
         keepWriting(tenant, 20);
         keepWriting(neighbour, 100);
         assertThat(total(EpochCounts::gathered)).isPositive();
+    }
+
+    @Test
+    void aBacklogIsWorkedOffInLargerEpochs() {
+        TenantEntry tenant = cluster.put("t", 2);
+        cluster.world.runFor(10_000);
+        keepWriting(tenant, 500);
+        long epochsBefore = total(EpochCounts::epochs);
+
+        var saved = Stream.generate(() -> writeMany(tenant, 1_000)).limit(60).toList();
+        cluster.world.await(Futures.all(saved), TestCluster.CALL_MILLIS);
+
+        assertThat(total(EpochCounts::epochs) - epochsBefore).isLessThan(10);
+    }
+
+    @Test
+    void aTenantWithPlentyTakesEveryTick() {
+        TenantEntry tenant = cluster.put("t", 3);
+        cluster.world.runFor(10_000);
+        keepWriting(tenant, 500);
+        long atFirst = total(EpochCounts::gathered);
+        keepWriting(tenant, 500);
+        long withFew = total(EpochCounts::gathered) - atFirst;
+
+        for (int i = 0; i < 50; i++) {
+            Futures.detach(writeMany(tenant, 1_000));
+            keepWriting(tenant, 10);
+        }
+
+        assertThat(total(EpochCounts::gathered) - atFirst - withFew).isGreaterThan(withFew * 3 / 2);
+    }
+
+    private CompletableFuture<Outcomes> writeMany(TenantEntry tenant, int events) {
+        Event repeat = link(1, "cookie:Visitor-" + "Ab1".repeat(40));
+        return cluster.service("n0").write(tenant, "", EventBatch.of(Collections.nCopies(events, repeat)));
     }
 
     private void disturb(int round, String leader, TenantEntry tenant, int nextHome) {

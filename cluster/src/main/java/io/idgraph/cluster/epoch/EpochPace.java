@@ -4,11 +4,13 @@ import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Says when a tenant's waiting writes get their epoch. An epoch's messages and syncs cost the same however few events it
  * has. So on a busy node all tenants' epochs are drafted together, shortly before every second tick, and proposed on it.
+ * A tenant that has plenty by then takes the tick between too, since one long epoch would keep the others waiting.
  */
 final class EpochPace {
 
@@ -19,15 +21,17 @@ final class EpochPace {
 
     private final Loop loop;
     private final Beat beat;
+    private final BooleanSupplier hasPlenty;
     private final Runnable onDue;
     private long lastBegunAt = Long.MIN_VALUE / 2;
     private Loop.@Nullable Timer wait;
     private boolean hasWaited;
     private long tickAt;
 
-    EpochPace(Loop loop, Beat beat, Runnable onDue) {
+    EpochPace(Loop loop, Beat beat, BooleanSupplier hasPlenty, Runnable onDue) {
         this.loop = loop;
         this.beat = beat;
+        this.hasPlenty = hasPlenty;
         this.onDue = onDue;
     }
 
@@ -36,13 +40,11 @@ final class EpochPace {
         long now = loop.millis();
         long period = periodMillis();
         if (wait == null && now - lastBegunAt < 2 * period) {
-            long lead = beat.tickMillis() / DRAFT_ONE_IN;
+            long tick = period / TICKS_PER_EPOCH;
+            long lead = tick / DRAFT_ONE_IN;
             long delay = period - Math.floorMod(loop.wallMillis() + lead, period);
-            tickAt = now + delay + lead;
-            wait = loop.schedule(delay, () -> {
-                hasWaited = true;
-                onDue.run();
-            });
+            long latestTickAt = now + delay + lead;
+            waitFor(delay > tick ? latestTickAt - tick : latestTickAt, latestTickAt, lead);
         }
         return wait == null || hasWaited;
     }
@@ -71,6 +73,18 @@ final class EpochPace {
             wait.cancel();
             wait = null;
         }
+    }
+
+    private void waitFor(long nextTickAt, long latestTickAt, long lead) {
+        tickAt = nextTickAt;
+        wait = loop.schedule(Math.max(0, tickAt - lead - loop.millis()), () -> {
+            if (tickAt == latestTickAt || hasPlenty.getAsBoolean()) {
+                hasWaited = true;
+                onDue.run();
+            } else {
+                waitFor(latestTickAt, latestTickAt, lead);
+            }
+        });
     }
 
     private long periodMillis() {

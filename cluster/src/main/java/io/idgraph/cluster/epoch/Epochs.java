@@ -44,6 +44,10 @@ public final class Epochs {
     /** Enough to pay for a slice's messages. Other tenants' writes wait behind an epoch's entry, so no more. */
     private static final int EVENTS_PER_SLICE = 1_500;
 
+    /** Some 1,500 events, beside which an epoch's own cost is under a tenth. */
+    private static final int PLENTY_BYTES = 96 << 10;
+
+    private static final int GROWTH_MAX = 3;
     private static final int DRAFTS_MAX = 3;
 
     /** One is committed while another runs. */
@@ -84,7 +88,8 @@ public final class Epochs {
         this.queue = queue;
         this.sender = sender;
         this.onProgress = onProgress;
-        pace = new EpochPace(context.loop(), context.beat(), () -> onProgress.accept(null));
+        pace = new EpochPace(
+                context.loop(), context.beat(), () -> queue.bytes() >= PLENTY_BYTES, () -> onProgress.accept(null));
         eventsMax = context.settings().epochEventsMax();
     }
 
@@ -98,22 +103,23 @@ public final class Epochs {
         while (!queue.isEmpty() && isDue()) {
             boolean isRushed = isRushed();
             if (!queue.hasErasures()) {
-                draft(home, take(home, isRushed), isRushed);
+                draft(home, take(home), isRushed);
             } else if (isBusy()) {
                 return; // No catching up finds what an erasure reads, so it waits for the epochs ahead.
             } else {
-                draft(
-                        home,
-                        queue.among(write -> write.erases() || write.isUnrequested(), () -> take(home, isRushed)),
-                        isRushed);
-                draft(home, queue.among(write -> !write.erases(), () -> take(home, isRushed)), isRushed);
+                draft(home, queue.among(write -> write.erases() || write.isUnrequested(), () -> take(home)), isRushed);
+                draft(home, queue.among(write -> !write.erases(), () -> take(home)), isRushed);
             }
         }
     }
 
-    /** What has gathered for a tick had best go in one epoch, but no round of its draft may hold the loop for long. */
-    private List<Write.Part> take(HomeReplica home, boolean isRushed) {
-        int events = (pace.gathers() && !isRushed ? 2 : 1)
+    /**
+     * What has gathered for a tick had best go in one epoch, but no round of its draft should hold the loop for long.
+     * Deliveries go one at a time and take a busy node several beats, so only larger epochs can work off a backlog.
+     */
+    private List<Write.Part> take(HomeReplica home) {
+        int growth = Math.clamp(1 + queue.bytes() / Math.max(1, rushBytes()), 1, GROWTH_MAX);
+        int events = (pace.gathers() ? 2 * growth : 1)
                 * EVENTS_PER_SLICE
                 * home.view().placement().shards().size();
         return queue.take(Math.min(eventsMax, events), BYTES_MAX, WEIGHT_MAX, home.spelling());
@@ -180,7 +186,11 @@ public final class Epochs {
 
     /** Whether so many writes wait that gathering more would save nothing. */
     private boolean isRushed() {
-        return queue.bytes() >= (pace.gathers() ? 2L : 1L) * context.settings().busyEpochBytes();
+        return queue.bytes() >= rushBytes();
+    }
+
+    private long rushBytes() {
+        return (pace.gathers() ? 2L : 1L) * context.settings().busyEpochBytes();
     }
 
     /** Not if a draft is already waiting for its turn: another would only grow stale behind it. */
