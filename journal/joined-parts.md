@@ -39,7 +39,18 @@ So the leader now gathers more, in three ways.
   The leader now counts the most calls that were lately under way at once, and stops waiting when that many linger. Senders that wait for answers reach that number at once, and others keep raising it.
   One fast sender that waits is still slowed by others that do not.
 
-## What failed
+These variants took turns of 3 seconds in three running nodes of two cores, at 200,000 events a second, and all had the changes of the first table. CPU is in µs an event, without the compiler.
+Each figure is the median of nine turns in one run. The first row imitates the former rule at this rate.
+
+| Variant | CPU, whole tenants' writes alone | Ack p99, ms | CPU, with 24 spread and lookups | Ack p99 | Lookup p99 |
+|---|---|---|---|---|---|
+| Up to 8 ms, and riding on any entry | 8.0 (7.7 to 9.0) | 50 | 15.7 (12.0 to 16.5) | 116 | 8.0 |
+| **Up to 48 ms** | 6.8 (6.3 to 7.7) | 77 | 15.1 (12.8 to 17.1) | 156 | 10.6 |
+| and declining a tenant's parts only once it is ten turns behind | 7.6 (5.9 to 9.3) | 81 | 15.6 (12.7 to 18.1) | 153 | 11.8 |
+| and up to 96 ms | 6.0 (5.5 to 7.6) | 134 | 14.2 (11.3 to 16.0) | 152 | 11.8 |
+
+The third showed no gain, and its range shows how much turns differ. With spread tenants the driver fell behind at times, and the gain of the second is within the noise.
+We did not take 96 ms, because longer bursts of work may lengthen the lookups' tail, and that was not measured on six nodes.
 
 Three patches are in `experiments/cache-misses`.
 

@@ -115,3 +115,5 @@ of new links. Four large tenants cost under half as much, so about half of the t
 tenant, with its position, digest and flags, was not built. On real nodes, finding and fetching tenants' objects took 0.74 µs of the loop's 9.6, and it would save only part of that.
 A repeat of a held link still goes through the whole rules, and `varied`
 costs this stage about 1.4 times as much as `field`.
+
+[Joining a tenant's parts](joined-parts.md) goes on from here.

@@ -21,6 +21,9 @@ repeats in ten, for 7 seconds and then 4 timed ones, with a profiler on one node
 - The four collectors each get one answer an epoch. On six nodes epochs are twice as far apart, so expect half that rate.
 - `import` has no one hot spot in JSON. In CSV, two fifths of its reading thread parse ISO times. That was left.
 
+After [joining parts](joined-parts.md), one more run with other senders gave these µs an event on the nodes: 4.4 for batches of 500, 9.2 for Segment, 123 for one event a request,
+3.5 for the Java client's writer, and 3.3 for `import`.
+
 ## The Kafka source was the worst
 
 It took about half of what its own writer does, though on busier cores. We guessed at its steps, each of which waits for all its results before the next is read.
