@@ -36,3 +36,16 @@ On three real nodes of 1 GiB, with identifiers of 500 bytes, links were sent unt
   since the hubs grew, or they grew under an earlier release. Holding the room against neighbours would give them 429 on nodes that the balancer sees as nearly empty. `MemorySharesTest.soDoesOneRequestThatBlocksVeryManyHubs` is expected to fail.
   So is `evenIfTheStarGrewInOneBurst`: links that come between two weighings leave no room. That was seen only on simulated nodes of 20 MiB.
   So are `aBlockFitsANodeThatNeighboursHaveFilledSince` and `andATenantThatHasSpreadSince`, whose blocks take 63 and 66 MiB on simulated nodes of 60.
+
+## Blocks are weighed
+
+No reserve covers every way in which a hub can outgrow its room, so the refusal that was rejected above is now the last defence. The reserve stays, and so a block normally fits.
+
+`BlockScales` weighs a request's blocks before any of its events is ordered. It takes a giant's member by its real links, and any other identifier as linked to its whole profile. It looks nothing up if even the worst case
+takes under a quarter of the room. Blocks under way hold their room, so many requests at once cannot pass the limit together. A part with a block no longer goes into a mixed batch, which costs it one more commit.
+
+- **Rejected:** admitting a request's blocks one at a time. One that stops halfway cannot be answered 429, which promises that nothing was saved.
+- **Wrong first try:** taking every profile of up to 1,024 members at its worst refused a block that fitted (71 MB against 50 of room). A spread tenant keeps smaller profiles as giants too, and those are now weighed by their links.
+- **Changed tests:** the four that were expected to fail asked that the block succeed, which for 300 hubs takes 29 MB on a node of 20. They keep their hubs and their limits, and now ask for a refusal that leaves the profile whole, while smaller blocks succeed:
+  `oneThatGrewPastItsRoomInOneBurstIsRefused`, `aRequestThatBlocksTooManyHubsIsRefusedWholeAndFewerAreTaken`, `aBlockIsRefusedOnANodeThatNeighboursHaveFilledSince` and `andInATenantThatHasSpreadSince`.
+- **Still open:** placement does not count the reserve. Automatic repair's blocks, and links that are in the same request or still queued, are not weighed. Leaders on different loops do not know of each other's blocks under way.

@@ -86,3 +86,5 @@ In the second the sweeps kept up with 11.3 million cookies, but the level of twi
 Both rows had a profiler attached for 10 seconds.
 
 A tenant that is refused for want of room takes in nothing, so nothing brings its next sweep forward. It can then wait six hours for room that is due. That is by reading, and is not mended.
+
+Settled: a refusal now starts a sweep, a minute after the last at the soonest, so a full tenant with nothing due does not sweep without rest. See `ShortageEndsTest.aFullTenantIsSweptSoonAfterItsCookiesFallDue`.

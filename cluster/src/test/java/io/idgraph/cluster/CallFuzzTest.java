@@ -297,11 +297,18 @@ class CallFuzzTest {
         add(
                 Method.REPORT_SHORTAGE,
                 new ByteWriter()
-                        .varint(tenant.home())
+                        .zigzag(1L << 40)
+                        .zigzag(1L << 40)
                         .zigzag(1L << 40)
                         .zigzag(1L << 40)
                         .varint(0)
-                        .bool(false));
+                        .varint(0)
+                        .bool(false)
+                        .varint(1)
+                        .varint(1)
+                        .varint(tenant.home())
+                        .varint(0)
+                        .bool(true));
         add(Method.ASK_ROOM, home.request());
         add(Method.PING, new ByteWriter().u8(0));
         add(

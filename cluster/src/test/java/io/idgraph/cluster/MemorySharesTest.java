@@ -5,6 +5,8 @@ import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.TenantEntry;
@@ -30,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a tenant sends, it is refused while its neighbour still has room, and the tables keep to their limit. */
 class MemorySharesTest {
@@ -86,20 +87,19 @@ class MemorySharesTest {
 
     @Test
     void aBlockOfALargeStarLeavesRoomForANeighbour() {
-        assertNeighbourWritesAfterBlockOfStar(300);
+        assertNeighbourWritesAfterBlockOfStar(300, null);
     }
 
     @Test
-    @ExpectedToFail(value = "a hub is weighed only four times a second", withExceptions = AssertionError.class)
-    void evenIfTheStarGrewInOneBurst() {
-        assertNeighbourWritesAfterBlockOfStar(0);
+    void oneThatGrewPastItsRoomInOneBurstIsRefused() {
+        assertNeighbourWritesAfterBlockOfStar(0, Failure.OVERLOADED);
     }
 
-    @Test
-    @ExpectedToFail(value = "links leave room for only one block", withExceptions = AssertionError.class)
-    void soDoesOneRequestThatBlocksVeryManyHubs() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aRequestThatBlocksTooManyHubsIsRefusedWholeAndFewerAreTaken(int partitions) {
         var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
-        TenantEntry greedy = cluster.put("greedy", 1);
+        TenantEntry greedy = cluster.put("greedy", partitions);
         IntFunction<String> hub = number -> "device:" + number + "~".repeat(500);
         int hubs = 300;
         int cookiesEach = 80;
@@ -112,38 +112,49 @@ class MemorySharesTest {
                             .toArray(Event[]::new));
         }
 
-        cluster.write(
-                "n0",
-                greedy,
-                IntStream.range(0, hubs)
-                        .mapToObj(number -> operator(Op.BLOCK, "b", 2, hub.apply(number)))
-                        .toArray(Event[]::new));
+        List<Event> blocks = IntStream.range(0, hubs)
+                .mapToObj(number -> operator(Op.BLOCK, "b" + number, 2, hub.apply(number)))
+                .toList();
+        assertThat(cluster.failureOf("n0", service -> service.write(greedy, "", EventBatch.of(blocks))))
+                .isEqualTo(Failure.OVERLOADED);
+        assertThat(sizeOfProfile(cluster, greedy, hub.apply(0))).isEqualTo(cookiesEach + 1);
+
+        // All at once, so that no survey comes between them.
+        List<CompletableFuture<Boolean>> saved = blocks.stream()
+                .map(block -> cluster.service("n0")
+                        .write(greedy, "", EventBatch.of(List.of(block)))
+                        .handle((_, thrown) -> thrown == null))
+                .toList();
+        cluster.world.await(Futures.all(saved), TestCluster.CALL_MILLIS);
         cluster.world.runFor(1_000);
 
+        assertThat(saved).filteredOn(CompletableFuture::join).hasSizeGreaterThan(10);
+        for (int number = 0; number < hubs; number++) {
+            assertThat(sizeOfProfile(cluster, greedy, hub.apply(number)))
+                    .isEqualTo(saved.get(number).join() ? 1 : cookiesEach + 1);
+        }
         assertThat(graphBytes(cluster)).isLessThan((20 << 20) / 5 * 4);
     }
 
     @Test
-    @ExpectedToFail(value = "only the tenant's own links leave room", withExceptions = AssertionError.class)
-    void aBlockFitsANodeThatNeighboursHaveFilledSince() {
+    void aBlockIsRefusedOnANodeThatNeighboursHaveFilledSince() {
         var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
         TenantEntry greedy = withLargestStar(cluster);
         for (String neighbour : List.of("first", "second")) {
             sendUntilRefused(cluster, cluster.put(neighbour, 1), 250, number -> link(1, cookie(number)));
         }
 
-        assertBlockOfStarFits(cluster, greedy);
+        assertOnlyTheHubsBlockIsRefused(cluster, greedy);
     }
 
     @Test
-    @ExpectedToFail(value = "a spread tenant's block needs three times the room", withExceptions = AssertionError.class)
-    void andATenantThatHasSpreadSince() {
+    void andInATenantThatHasSpreadSince() {
         var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
         TenantEntry greedy = withLargestStar(cluster);
         cluster.call("n0", service -> service.putTenant("greedy", new PolicyChange(null, null, null, null, null, 4)));
         cluster.world.runFor(30_000);
 
-        assertBlockOfStarFits(cluster, greedy);
+        assertOnlyTheHubsBlockIsRefused(cluster, greedy);
     }
 
     @Test
@@ -252,7 +263,7 @@ class MemorySharesTest {
                 .isEqualTo(30_000);
     }
 
-    private static void assertNeighbourWritesAfterBlockOfStar(long millisBetweenBatches) {
+    private static void assertNeighbourWritesAfterBlockOfStar(long millisBetweenBatches, Failure ofBlock) {
         var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
         TenantEntry greedy = cluster.put("greedy", 1);
         TenantEntry neighbour = cluster.put("neighbour", 1);
@@ -267,7 +278,7 @@ class MemorySharesTest {
             cluster.world.runFor(millisBetweenBatches);
         }
 
-        cluster.write("n0", greedy, operator(Op.BLOCK, "b", 2, hub));
+        assertThat(block(cluster, greedy, hub)).isEqualTo(ofBlock);
         cluster.world.runFor(1_000);
 
         var batch = EventBatch.of(List.of(link(1, "cookie:a", "cookie:b")));
@@ -282,8 +293,31 @@ class MemorySharesTest {
         return greedy;
     }
 
-    private static void assertBlockOfStarFits(TestCluster cluster, TenantEntry tenant) {
-        assertThat(peakWhile(cluster, tenant, operator(Op.BLOCK, "b", 2, HUB))).isLessThan(SMALL_MEMORY_BYTES / 5 * 4);
+    private static void assertOnlyTheHubsBlockIsRefused(TestCluster cluster, TenantEntry tenant) {
+        int size = sizeOfProfile(cluster, tenant, HUB);
+
+        assertThat(block(cluster, tenant, HUB)).isEqualTo(Failure.OVERLOADED);
+        assertThat(block(cluster, tenant, cookie(0))).isNull();
+
+        assertThat(sizeOfProfile(cluster, tenant, HUB)).isEqualTo(size - 1);
+        assertThat(graphBytes(cluster)).isLessThan(SMALL_MEMORY_BYTES / 5 * 4);
+    }
+
+    private static Failure block(TestCluster cluster, TenantEntry tenant, String identifier) {
+        var batch = EventBatch.of(List.of(operator(Op.BLOCK, "b", 2, identifier)));
+        return cluster.failureOf("n0", service -> service.write(tenant, "", batch));
+    }
+
+    private static int sizeOfProfile(TestCluster cluster, TenantEntry tenant, String identifier) {
+        return cluster.call(
+                        "n0",
+                        service -> service.read(
+                                tenant,
+                                Query.resolve(TestCluster.identifiers(identifier), false),
+                                IdentityService.LATEST))
+                .profiles()
+                .getFirst()
+                .size();
     }
 
     private static void liftSizeCap(TestCluster cluster, String tenant) {

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShortageEndsTest {
     private static final long MEMORY_BYTES = 20 << 20;
@@ -18,6 +23,7 @@ class ShortageEndsTest {
     private static final long MESSAGE_MILLIS = 10;
 
     private final TestCluster cluster = new TestCluster(NodeSettings.defaults(), MEMORY_BYTES);
+    private long ts = 1;
 
     @Test
     void linksAreTakenAsSoonAsTheNodesHaveRoomAgain() {
@@ -63,6 +69,25 @@ class ShortageEndsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aFullTenantIsSweptSoonAfterItsCookiesFallDue(int partitions) {
+        TenantEntry shop = cluster.put("shop", partitions);
+        cluster.call("n0", service -> service.putTenant("shop", PolicyChange.NONE.withExpiry(Map.of("cookie", 1))));
+        long dueAt = cluster.world.millis() + 200_000;
+        ts = cluster.world.machine("n0").wallMillis() - TimeUnit.DAYS.toMillis(1) + 200_000;
+        for (int round = 0; cluster.world.millis() < dueAt - 1_000; round++) {
+            writeLinks(shop, round);
+            cluster.world.runFor(500);
+        }
+        assertThat(writeLinks(shop, -1)).isEqualTo(Failure.OVERLOADED);
+
+        while (writeLinks(shop, -1) != null) {
+            assertThat(cluster.world.millis()).isLessThan(dueAt + 70_000);
+            cluster.world.runFor(1_000);
+        }
+    }
+
     private void fill(List<TenantEntry> tenants) {
         for (int round = 0, refused = 0; refused < tenants.size(); round++) {
             refused = 0;
@@ -76,7 +101,7 @@ class ShortageEndsTest {
     private Failure writeLinks(TenantEntry tenant, int round) {
         var batch = EventBatch.of(IntStream.range(0, 100)
                 .mapToObj(i -> "cookie:" + round + "-" + i + "~".repeat(470))
-                .map(cookie -> link(1, cookie + "a", cookie + "b"))
+                .map(cookie -> link(ts, cookie + "a", cookie + "b"))
                 .toList());
         return cluster.failureOf("n0", service -> service.write(tenant, "", batch));
     }

@@ -45,6 +45,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -56,7 +57,7 @@ public final class TestCluster {
 
     final World world = new World(1);
     private final NodeSettings settings;
-    private final long memoryBytes;
+    private final ToLongFunction<String> memoryOf;
     private final ToIntFunction<String> loopsOf;
     private final Map<String, Node> nodes = new TreeMap<>();
     private final List<Machine> joiners = new ArrayList<>();
@@ -75,9 +76,13 @@ public final class TestCluster {
     }
 
     TestCluster(NodeSettings settings, long memoryBytes, int nodeCount, ToIntFunction<String> loopsOf) {
+        this(settings, _ -> memoryBytes, nodeCount, loopsOf);
+    }
+
+    TestCluster(NodeSettings settings, ToLongFunction<String> memoryOf, int nodeCount, ToIntFunction<String> loopsOf) {
         this.loopsOf = loopsOf;
         this.settings = settings;
-        this.memoryBytes = memoryBytes;
+        this.memoryOf = memoryOf;
         for (int i = 0; i < 3; i++) {
             Machine machine = world.addMachine("n" + i);
             world.await(Control.format(machine.start().disk()), CALL_MILLIS);
@@ -137,7 +142,7 @@ public final class TestCluster {
 
     void start(String node) {
         Machine machine = world.machine(node);
-        var self = new NodeInfo(node, machine.address(), "http://" + node, "", 1, memoryBytes);
+        var self = new NodeInfo(node, machine.address(), "http://" + node, "", 1, memoryOf.applyAsLong(node));
         var siblings = new Siblings();
         int loops = loopsOf.applyAsInt(node);
         try {

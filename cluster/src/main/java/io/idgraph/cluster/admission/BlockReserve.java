@@ -5,11 +5,12 @@ import io.idgraph.graph.profile.PartingWeight;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.Weighing;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory that a tenant's worst block would take. A block is never refused for what it cuts, since it is the cure for
- * a hub. So the links that make the hub must leave this much free.
+ * The memory that a tenant's worst block would take. A block is the cure for a hub, and is refused if it does not fit,
+ * so the links that make the hub must leave this much free.
  */
 record BlockReserve(long bytes, long heapBytes) {
     static final BlockReserve NONE = new BlockReserve(0, 0);
@@ -23,14 +24,22 @@ record BlockReserve(long bytes, long heapBytes) {
             return NONE;
         }
         var worst = new PartingWeight();
-        home.rules().giants().liveProfiles().forEach(giant -> {
-            Weighing weighing = ((Profile) giant).weighing();
+        giantsOf(home).forEach(giant -> {
+            Weighing weighing = giant.weighing();
             worst.include(weighing.weight());
             if (weighing.isDue()) {
                 outdated.accept(weighing);
             }
         });
-        return new BlockReserve((home.isWhole() ? 1 : COPIES_IN_AN_EPOCH) * worst.bytes(), worst.heapBytes());
+        return new BlockReserve(copies(home) * worst.bytes(), worst.heapBytes());
+    }
+
+    static int copies(HomeReplica home) {
+        return home.isWhole() ? 1 : COPIES_IN_AN_EPOCH;
+    }
+
+    static Stream<Profile> giantsOf(HomeReplica home) {
+        return home.rules().giants().liveProfiles().map(Profile.class::cast);
     }
 
     BlockReserve plus(BlockReserve other) {

@@ -1,6 +1,6 @@
 package io.idgraph.cluster.admission;
 
-import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.admission.PeerRooms.Shortage;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.Siblings;
@@ -14,7 +14,6 @@ import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
-import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
@@ -23,24 +22,20 @@ import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Knows how much room each tenant has on the shards that this node leads. Every replica has to hold whatever is
- * committed, so a node that runs low sends its {@link MemorySurvey} to the leaders of all its shards, while there is
- * still room for what is on its way.
+ * committed, so this is the least that its own {@link MemorySurvey} and its {@link PeerRooms} allow.
  *
  * <p>A node that is short of disk says so too. The shard can do without one disk, so it takes two to stop its links.
  */
 public final class Capacity {
     private static final long CHECK_MILLIS = 250;
-    private static final long REPORT_LASTS_MILLIS = 2_000;
     private static final int DISKS_TO_STOP = 2;
 
     private final String self;
@@ -56,19 +51,15 @@ public final class Capacity {
     /** Below this much room others are told of it. */
     private final long lowBytes;
 
-    /** By shard, and then by node. */
-    private final Int2ObjectMap<Map<String, Report>> reports = new Int2ObjectOpenHashMap<>();
-
+    private final PeerRooms peers;
     private final Int2LongMap ceilings = new Int2LongOpenHashMap();
+    private Int2ObjectMap<MemorySurvey.Use> largeTenants = Int2ObjectMaps.emptyMap();
     private MemorySurvey survey = MemorySurvey.AMPLE;
     private MemorySurvey.@Nullable Use surveyed;
     private long leastForLinks = Long.MAX_VALUE;
     private long usedAtSurvey;
     private long heapWritesSurveyed;
     private double heapShare;
-    private boolean wasShort;
-
-    private record Report(MemorySurvey survey, boolean shortOfDisk, long until) {}
 
     /** A fifth of the memory is left for the heap, buffers and writes under way. */
     public Capacity(
@@ -91,12 +82,7 @@ public final class Capacity {
         lowBytes = Math.min(3 * EventWeight.REQUEST_MAX, tableBytesMax / 3);
         shards.setLargeAbove(
                 MemorySurvey.largeAbove(tableBytesMax, context.settings().heapBytesMax()));
-        calls.serve(Method.REPORT_SHORTAGE, (from, in) -> {
-            int shard = shards.leader(in.smallVarint()).id();
-            var report = new Report(MemorySurvey.read(in), in.bool(), loop.millis() + REPORT_LASTS_MILLIS);
-            reports.computeIfAbsent(shard, _ -> new HashMap<>()).put(from, report);
-            return CompletableFuture.completedFuture(new ByteWriter());
-        });
+        peers = new PeerRooms(loop, shards, calls, siblings, lowBytes);
         calls.serve(Method.ASK_ROOM, (_, in) -> {
             int shard = shards.leader(in.smallVarint()).id();
             int tenant = in.smallVarint();
@@ -108,7 +94,7 @@ public final class Capacity {
         loop.every(CHECK_MILLIS, this::check);
         shards.onReplicaClosed(() -> {
             // Its memory comes free all at once, which may end the shortage.
-            if (wasShort) {
+            if (peers.hasReportedShortage()) {
                 loop.execute(this::check);
             }
         });
@@ -125,8 +111,8 @@ public final class Capacity {
             return 0;
         }
         long least = leastForLinks - grownSinceSurvey();
-        for (Report report : reports.getOrDefault(shard, Map.of()).values()) {
-            least = Math.min(least, report.survey.leastForLinks());
+        for (Shortage shortage : shortagesOf(shard)) {
+            least = Math.min(least, shortage.survey().leastForLinks());
         }
         return least;
     }
@@ -134,6 +120,11 @@ public final class Capacity {
     /** A tenant's {@link Room#forCopies}. */
     public long roomForCopies(int shard, int tenant) {
         return room(shard, tenant, List.of()).forCopies();
+    }
+
+    /** A tenant's {@link Room#forBlocks}. */
+    public long roomForBlocks(int shard, int tenant) {
+        return Math.min(room(shard, tenant, List.of()).forBlocks(), peers.leastForBlocks(membersOf(shard)));
     }
 
     public NodeMemory memory() {
@@ -153,9 +144,9 @@ public final class Capacity {
     }
 
     public boolean isShortOfDisk(int shard) {
-        Map<String, Report> ofReplicas = reportsOfMembers(shard);
-        return ofReplicas != null
-                && ofReplicas.values().stream().filter(Report::shortOfDisk).count() >= DISKS_TO_STOP;
+        List<Shortage> shortages = shortagesOf(shard);
+        return shortages.size() >= DISKS_TO_STOP
+                && shortages.stream().filter(Shortage::ofDisk).count() >= DISKS_TO_STOP;
     }
 
     /** How much of the heap that large profiles may take is taken, from 0 to about 1. */
@@ -185,29 +176,25 @@ public final class Capacity {
         }
         Room room =
                 ignoredNodes.contains(self) ? Room.AMPLE : survey.roomOf(tenant).less(grownSinceSurvey());
-        Map<String, Report> ofReplicas = reportsOfMembers(shard);
-        if (ofReplicas != null) {
-            for (var report : ofReplicas.entrySet()) {
-                if (!ignoredNodes.contains(report.getKey())) {
-                    room = room.least(report.getValue().survey.roomOf(tenant));
-                }
+        for (Shortage shortage : shortagesOf(shard)) {
+            if (!ignoredNodes.contains(shortage.node())) {
+                room = room.least(shortage.survey().roomOf(tenant));
             }
         }
-        return isShortOfDisk(shard) ? new Room(0, 0, room.forRetractions()) : room;
+        return isShortOfDisk(shard) ? new Room(0, 0, room.forRetractions(), room.forBlocks()) : room;
     }
 
     private long grownSinceSurvey() {
         return Math.max(0, context.memory().usedBytes() - usedAtSurvey);
     }
 
-    /** A node that has left the shard will hold no more of it, and stops reporting without a last word. */
-    private @Nullable Map<String, Report> reportsOfMembers(int shard) {
-        Map<String, Report> ofReplicas = reports.get(shard);
-        Group group = ofReplicas == null ? null : replicas.group(shard);
-        if (ofReplicas != null && group != null) {
-            ofReplicas.keySet().retainAll(group.members());
-        }
-        return ofReplicas;
+    private List<Shortage> shortagesOf(int shard) {
+        return peers.hasShortages() ? peers.shortagesOf(membersOf(shard)) : List.of();
+    }
+
+    private List<String> membersOf(int shard) {
+        Group group = replicas.group(shard);
+        return group == null ? List.of() : group.members();
     }
 
     private boolean majorityTakesWrites(int shard) {
@@ -231,13 +218,11 @@ public final class Capacity {
     }
 
     private void check() {
-        reports.values().forEach(ofReplicas -> ofReplicas.values().removeIf(report -> report.until <= loop.millis()));
-        reports.values().removeIf(Map::isEmpty);
-
+        peers.update(largeTenants);
         if (!usedOnNode().equals(surveyed) || context.memory().heapWrites() != heapWritesSurveyed) {
             takeSurvey(scales::add);
         }
-        reportShortage();
+        report();
     }
 
     private MemorySurvey.Use usedOnNode() {
@@ -248,7 +233,7 @@ public final class Capacity {
     /** A giant that has changed meanwhile waits for the next check. */
     private void giantsWeighed() {
         takeSurvey(_ -> surveyed = null);
-        reportShortage();
+        report();
     }
 
     private void takeSurvey(Consumer<Weighing> outdated) {
@@ -256,25 +241,14 @@ public final class Capacity {
         MemorySurvey.Use used = usedOnNode();
         surveyed = used;
         heapWritesSurveyed = context.memory().heapWrites();
-        survey = MemorySurvey.take(
-                MemorySurvey.measureLargeTenants(shards, outdated), used, tableBytesMax, heapBytesMax, ceilings);
+        largeTenants = MemorySurvey.measureLargeTenants(shards, outdated);
+        survey = MemorySurvey.take(largeTenants, used, tableBytesMax, heapBytesMax, ceilings);
         leastForLinks = survey.leastForLinks();
         usedAtSurvey = context.memory().usedBytes();
         heapShare = (double) used.heapBytes() / heapBytesMax;
     }
 
-    private void reportShortage() {
-        boolean shortOfDisk = replicas.isShortOfSpace();
-        boolean isShort = leastForLinks < lowBytes || shortOfDisk;
-        // One report more ends a shortage at once.
-        if (isShort || wasShort) {
-            wasShort = isShort;
-            for (int shard : shards.all().stream().map(Shard::id).toList()) {
-                ByteWriter report =
-                        survey.writeTo(new ByteWriter().varint(shard)).bool(shortOfDisk);
-                // A report that is lost is made good by the next.
-                Futures.detach(groups.toLeader(shard, Method.REPORT_SHORTAGE, report, loop.millis() + CHECK_MILLIS));
-            }
-        }
+    private void report() {
+        peers.report(survey, replicas.isShortOfSpace());
     }
 }

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * The room that one node has left, for each tenant. A tenant must leave an eighth or more of its own size free, both of the
@@ -17,9 +18,10 @@ import java.util.function.Consumer;
  * also leave its {@link BlockReserve}.
  *
  * @param ofSmall the room of a tenant too small to be listed
+ * @param beyondHeap by how much its free memory exceeds its free heap
  */
-record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
-    static final MemorySurvey AMPLE = new MemorySurvey(Room.AMPLE, new Int2ObjectAVLTreeMap<>());
+record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge, long beyondHeap) {
+    static final MemorySurvey AMPLE = new MemorySurvey(Room.AMPLE, new Int2ObjectAVLTreeMap<>(), 0);
 
     private static final int LEAVE_ONE_IN = 8;
     private static final long LEAVE_BYTES_WANTED = 128 << 20;
@@ -49,7 +51,9 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
         long reserve = Math.max(RESERVE_BYTES_MIN, Math.min(bytesMax, heapBytesMax) / RESERVE_ONE_IN);
         long free = bytesMax - used.cost();
         long heapFree = heapBytesMax - used.heapBytes;
-        Room ofSmall = withReserve(Math.min(free, heapFree), reserve);
+        long least = Math.min(free, heapFree);
+        long forBlocks = free + bytesMax / RESERVE_ONE_IN;
+        var ofSmall = new Room(least, least, Math.min(least, Long.MAX_VALUE - reserve) + reserve, forBlocks);
         var large = new Int2ObjectAVLTreeMap<Room>();
         for (var tenant : byTenant.int2ObjectEntrySet()) {
             Use own = tenant.getValue();
@@ -65,11 +69,15 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
                 long forLinks = Math.min(tableRoom - block.cost(), heapRoom - block.heapBytes);
                 large.put(
                         tenant.getIntKey(),
-                        new Room(forLinks, room, Math.min(ofSmall.forRetractions(), ceiling - size + reserve)));
+                        new Room(
+                                forLinks,
+                                room,
+                                Math.min(ofSmall.forRetractions(), ceiling - size + reserve),
+                                forBlocks));
             }
         }
         ceilings.keySet().retainAll(large.keySet());
-        return new MemorySurvey(ofSmall, large);
+        return new MemorySurvey(ofSmall, large, free - least);
     }
 
     /** The tables count their own large records. What else tenants hold is on the heap too. */
@@ -94,7 +102,7 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
     }
 
     static MemorySurvey read(ByteReader in) {
-        var survey = new MemorySurvey(Room.read(in), new Int2ObjectAVLTreeMap<>());
+        var survey = new MemorySurvey(Room.read(in), new Int2ObjectAVLTreeMap<>(), in.varint());
         for (int left = in.count(); left > 0; left--) {
             survey.ofLarge.put(in.smallVarint(), Room.read(in));
         }
@@ -103,9 +111,34 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
 
     ByteWriter writeTo(ByteWriter out) {
         return ofSmall.writeTo(out)
+                .varint(beyondHeap)
                 .list(
                         ofLarge.int2ObjectEntrySet(),
                         (tenant, _) -> tenant.getValue().writeTo(out.varint(tenant.getIntKey())));
+    }
+
+    /** Once the node's tables have gained these bytes, or lost them. What is only likely counts against links alone. */
+    MemorySurvey afterGrowth(long sure, long likely) {
+        UnaryOperator<Room> after = room -> new Room(
+                room.forLinks() - roomTakenBy(sure + likely),
+                room.forCopies() - roomTakenBy(sure),
+                room.forRetractions() - roomTakenBy(sure),
+                room.forBlocks() - sure);
+        var large = new Int2ObjectAVLTreeMap<Room>();
+        ofLarge.int2ObjectEntrySet().forEach(tenant -> large.put(tenant.getIntKey(), after.apply(tenant.getValue())));
+        return new MemorySurvey(after.apply(ofSmall), large, beyondHeap - Math.clamp(sure + likely, 0, beyondHeap));
+    }
+
+    /** With what these tenants must leave to their neighbours, since they may have grown after the survey. */
+    MemorySurvey sharedAmong(Int2ObjectMap<Use> byTenant) {
+        var large = new Int2ObjectAVLTreeMap<>(ofLarge);
+        for (var tenant : byTenant.int2ObjectEntrySet()) {
+            long forLinks =
+                    ofSmall.forLinks() + beyondHeap - toLeave(tenant.getValue().cost());
+            var bound = new Room(forLinks, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+            large.put(tenant.getIntKey(), roomOf(tenant.getIntKey()).least(bound));
+        }
+        return new MemorySurvey(ofSmall, large, beyondHeap);
     }
 
     Room roomOf(int tenant) {
@@ -121,7 +154,7 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
         return Math.clamp(LEAVE_BYTES_WANTED, ownBytes / LEAVE_ONE_IN, 2 * ownBytes / LEAVE_ONE_IN);
     }
 
-    private static Room withReserve(long room, long reserve) {
-        return new Room(room, room, Math.min(room, Long.MAX_VALUE - reserve) + reserve);
+    private long roomTakenBy(long growth) {
+        return growth - Math.clamp(growth, 0, beyondHeap);
     }
 }

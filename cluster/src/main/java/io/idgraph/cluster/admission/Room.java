@@ -7,17 +7,18 @@ import io.idgraph.wire.ByteWriter;
  * How many more bytes a tenant may take somewhere. Batches without links cure what links do, so they get more.
  *
  * @param forCopies for what the tenant has already, when that is moved or recovered. It may use the {@link BlockReserve}
+ * @param forBlocks for the pairs that blocks cut, which lie outside the heap
  */
-public record Room(long forLinks, long forCopies, long forRetractions) {
-    public static final Room AMPLE = new Room(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
-    static final Room NONE = new Room(0, 0, 0);
+public record Room(long forLinks, long forCopies, long forRetractions, long forBlocks) {
+    public static final Room AMPLE = new Room(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+    static final Room NONE = new Room(0, 0, 0, 0);
 
     static Room read(ByteReader in) {
-        return new Room(in.zigzag(), in.zigzag(), in.zigzag());
+        return new Room(in.zigzag(), in.zigzag(), in.zigzag(), in.zigzag());
     }
 
     ByteWriter writeTo(ByteWriter out) {
-        return out.zigzag(forLinks).zigzag(forCopies).zigzag(forRetractions);
+        return out.zigzag(forLinks).zigzag(forCopies).zigzag(forRetractions).zigzag(forBlocks);
     }
 
     public long of(boolean links) {
@@ -25,13 +26,14 @@ public record Room(long forLinks, long forCopies, long forRetractions) {
     }
 
     Room less(long bytes) {
-        return new Room(forLinks - bytes, forCopies - bytes, forRetractions - bytes);
+        return new Room(forLinks - bytes, forCopies - bytes, forRetractions - bytes, forBlocks - bytes);
     }
 
     Room least(Room other) {
         return new Room(
                 Math.min(forLinks, other.forLinks),
                 Math.min(forCopies, other.forCopies),
-                Math.min(forRetractions, other.forRetractions));
+                Math.min(forRetractions, other.forRetractions),
+                Math.min(forBlocks, other.forBlocks));
     }
 }

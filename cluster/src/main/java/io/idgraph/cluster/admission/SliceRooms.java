@@ -33,11 +33,11 @@ public final class SliceRooms {
     }
 
     /** The least room on any of the tenant's shards. */
-    public long least(HomeReplica home, boolean forLinks) {
-        long least = Long.MAX_VALUE;
+    public Room least(HomeReplica home) {
+        Room least = Room.AMPLE;
         if (!low.isEmpty()) {
             for (int shard : home.view().placement().shards()) {
-                least = Math.min(least, low.getOrDefault(shard, Room.AMPLE).of(forLinks));
+                least = least.least(low.getOrDefault(shard, Room.AMPLE));
             }
         }
         return least;

@@ -4,6 +4,7 @@ import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.EventWeight;
+import io.idgraph.graph.event.Op;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -23,6 +24,7 @@ public final class Write {
     private final TimeLimit limit;
     private final long weight;
     private final long growth;
+    private final int blockedIdentifiers;
     private @Nullable Boolean erases;
     private final List<Outcomes> outcomes = new ArrayList<>();
     private final CompletableFuture<Outcomes> result = new CompletableFuture<>();
@@ -39,7 +41,14 @@ public final class Write {
         this.batch = batch;
         this.spelling = spelling;
         this.arrivedAt = arrivedAt;
-        weight = EventWeight.of(batch);
+        long sum = 0;
+        int blocked = 0;
+        for (EventCursor event = batch.cursor(); event.next(); ) {
+            sum += EventWeight.of(event);
+            blocked += event.op() == Op.BLOCK ? event.identifierCount() : 0;
+        }
+        weight = sum;
+        blockedIdentifiers = blocked;
         growth = weight == 0 ? 0 : EventWeight.withoutRepeats(batch);
     }
 
@@ -114,6 +123,10 @@ public final class Write {
     /** The part of its weight that can stay in the tables. */
     public long growth() {
         return growth;
+    }
+
+    public int blockedIdentifiers() {
+        return blockedIdentifiers;
     }
 
     Part take(int eventsMax, long weightMax) {

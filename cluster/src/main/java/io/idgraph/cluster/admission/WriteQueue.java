@@ -41,14 +41,13 @@ public final class WriteQueue {
 
     /**
      * Throws unless the batch may wait here, and the worst that it and the writes before it can take fits in the room.
-     * A tenant may reserve no more than it leaves.
      */
     public void requireRoomFor(EventBatch batch, long weight, long growth, long room) {
         if (room <= 0) {
             throw Capacity.outOfRoom();
         }
         Lane lane = laneOf(batch);
-        if (growth > 0 && room - budget.weight - growth < lane.growth + growth) {
+        if (!fitsIn(room, batch, growth)) {
             throw new ServiceException(
                     Failure.OVERLOADED,
                     "a shard of this tenant has no room for so many pairs; send fewer at a time, or add nodes");
@@ -63,6 +62,11 @@ public final class WriteQueue {
         if (backedUp || weighedDown || !budget.hasRoom(bytes, oldest == null)) {
             throw new ServiceException(Failure.OVERLOADED, "the tenant is sending more than can be saved just now");
         }
+    }
+
+    /** A tenant may reserve no more than it leaves. */
+    public boolean fitsIn(long room, EventBatch batch, long growth) {
+        return growth == 0 ? room > 0 : room - budget.weight - growth >= laneOf(batch).growth + growth;
     }
 
     public void add(Write write) {
@@ -172,6 +176,9 @@ public final class WriteQueue {
 
     /** The bytes of all tenants' unfinished writes on a node. */
     public static final class NodeBudget {
+        /** What {@link BlockScales} have promised to unfinished writes. */
+        long blockBytes;
+
         private long used;
         private long weight;
 

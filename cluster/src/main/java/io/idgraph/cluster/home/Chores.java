@@ -109,6 +109,10 @@ final class Chores {
         lastWritesAt = context.loop().millis();
     }
 
+    void noteShortage() {
+        sweeper.noteShortage();
+    }
+
     boolean needPause() {
         return !exclusiveTasks.isEmpty() || repairer.isDue() || mayRelocate();
     }

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.cluster.admission.BlockScales;
 import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.EpochSender;
@@ -16,7 +17,9 @@ import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.View;
+import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
@@ -52,6 +55,7 @@ public final class Sequencer {
     private final TenantReplica tenant;
     private final Runnable askForTick;
     private final Executor turns;
+    private final WriteQueue.NodeBudget budget;
     private final WriteQueue queue;
     private final EpochSender sender;
     private final Epochs epochs;
@@ -81,6 +85,7 @@ public final class Sequencer {
         this.context = context;
         this.shard = shard;
         this.tenant = tenant;
+        this.budget = budget;
         turns = task -> context.loop().execute(() -> supervise(task));
         queue = new WriteQueue(context.loop(), budget);
         sender = new EpochSender(context, shard, tenant.ref());
@@ -97,7 +102,11 @@ public final class Sequencer {
         context.capacity().requireDiskFor(shard.id());
         long room = Math.min(
                 context.capacity().room(shard.id(), tenant.ref().id(), batch.hasLinks()),
-                sender.rooms().least(tenant.ownership().require(), batch.hasLinks()));
+                sender.rooms().least(tenant.ownership().require()).of(batch.hasLinks()));
+        if (!queue.fitsIn(room, batch, growth)) {
+            chores.noteShortage();
+            askForTick.run();
+        }
         queue.requireRoomFor(batch, weight, growth, room);
     }
 
@@ -123,11 +132,38 @@ public final class Sequencer {
 
     CompletableFuture<Outcomes> write(EventBatch batch, RequestPart request, String spelling, TimeLimit limit) {
         var write = new Write(batch, request, spelling, context.loop().millis(), limit);
-        requireRoomFor(batch, write.weight(), write.growth());
+        if (write.blockedIdentifiers() == 0) {
+            enqueue(write);
+        } else {
+            Futures.whenDone(admitBlocks(write).thenRun(() -> enqueue(write)), (_, refusal) -> {
+                if (refusal != null) {
+                    write.result().completeExceptionally(refusal);
+                }
+            });
+        }
+        return write.result();
+    }
+
+    private void enqueue(Write write) {
+        requireRoomFor(write.batch(), write.weight(), write.growth());
         queue.add(write);
         eagerTicks = EAGER_TICKS;
         advance();
-        return write.result();
+    }
+
+    private CompletableFuture<Void> admitBlocks(Write write) {
+        HomeReplica home = tenant.ownership().require();
+        Function<List<Identifier>, CompletableFuture<Resolution>> lookUp =
+                blocked -> readExclusively(now -> inquire(now, planner -> planner.resolve(blocked, false)));
+        return new BlockScales(context.loop(), home, write, budget, () -> roomForBlocks(home), lookUp).admit();
+    }
+
+    /** Each slice gets only its share of the pairs. */
+    private long roomForBlocks(HomeReplica home) {
+        double onSlices = (double) sender.rooms().least(home).forBlocks()
+                * home.view().placement().shards().size();
+        return Math.min(
+                context.capacity().roomForBlocks(shard.id(), tenant.ref().id()), (long) onSlices);
     }
 
     /** For a sweep's entries, which give room back and so need none. */

@@ -27,6 +27,9 @@ final class Sweeper {
 
     private static final int GROWTH_MIN = 10_000;
 
+    /** A full tenant does not grow, so its refusals bring the next sweep forward. This is its rest if none is due. */
+    private static final long REST_WHEN_FULL_MILLIS = 60_000;
+
     private final LeaderContext context;
     private final TenantReplica tenant;
     private final Sequencer sequencer;
@@ -38,6 +41,7 @@ final class Sweeper {
     private CompletableFuture<?> barring = CompletableFuture.completedFuture(null);
     private long nextAtMillis;
     private long nextAtCreated;
+    private long endedAtMillis;
 
     Sweeper(LeaderContext context, TenantReplica tenant, Sequencer sequencer, SweepPace pace) {
         this.context = context;
@@ -82,6 +86,13 @@ final class Sweeper {
         }
     }
 
+    /** A write has been refused for want of room, which a sweep may make. */
+    void noteShortage() {
+        if (sweep == null) {
+            nextAtMillis = Math.min(nextAtMillis, endedAtMillis + REST_WHEN_FULL_MILLIS);
+        }
+    }
+
     void close() {
         concealer.close();
         dropSweep();
@@ -122,9 +133,14 @@ final class Sweeper {
         long createdBefore = everCreated(home);
         long growth = Math.max(GROWTH_MIN, home.rules().counts().identifiers() / GROWTH_DIVISOR);
         Predicate<HomeReplica> isBehind = now -> everCreated(now) - createdBefore > search.progress() * growth;
-        sweep = new PacedSearch(tenant, sequencer, pace, search::nextStep, search::isDone, isBehind, _ -> sweep = null);
+        sweep = new PacedSearch(tenant, sequencer, pace, search::nextStep, search::isDone, isBehind, _ -> ended());
         nextAtCreated = createdBefore + growth;
         nextAtMillis = context.loop().millis() + INTERVAL_MILLIS;
+    }
+
+    private void ended() {
+        sweep = null;
+        endedAtMillis = context.loop().millis();
     }
 
     private static long everCreated(HomeReplica home) {

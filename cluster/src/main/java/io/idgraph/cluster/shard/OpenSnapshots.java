@@ -28,6 +28,7 @@ final class OpenSnapshots {
     private void freeDropped() {
         if (count == 0) {
             dropped.forEach(TenantReplica::close);
+            dropped.forEach(TenantReplica::uncount);
             dropped.clear();
         }
     }

@@ -16,9 +16,9 @@ class MemorySurveyTest {
     @Test
     void aFullTenantKeepsItsReserveWhateverItsNeighbourTakesAndGetsNoMore() {
         assertThat(roomOfFirst(319, 0).forLinks()).isPositive();
-        assertThat(roomOfFirst(320, 0)).isEqualTo(new Room(0, 0, 16 * MIB));
+        assertThat(roomOfFirst(320, 0)).isEqualTo(new Room(0, 0, 16 * MIB, 185 * MIB / 2));
 
-        assertThat(roomOfFirst(320, 60)).isEqualTo(new Room(-60 * MIB, -60 * MIB, 16 * MIB));
+        assertThat(roomOfFirst(320, 60)).isEqualTo(new Room(-60 * MIB, -60 * MIB, 16 * MIB, 65 * MIB / 2));
         assertThat(roomOfFirst(336, 60).forRetractions()).isZero();
     }
 

@@ -60,7 +60,7 @@ final class BatchCheck {
         require(identifiers >= op.fewestIdentifiers(), "an event has too few identifiers");
         int start = in.position();
         skipIdentifiers(identifiers, in);
-        return EventWeight.of(identifiers, in.position() - start);
+        return op == Op.BLOCK ? EventWeight.REQUEST_MAX : EventWeight.of(identifiers, in.position() - start);
     }
 
     private static void skipIdentifiers(int count, ByteReader in) {

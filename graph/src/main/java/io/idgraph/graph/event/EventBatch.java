@@ -105,7 +105,10 @@ public final class EventBatch {
         return Arrays.copyOfRange(bytes, offset, offset + length);
     }
 
-    /** Throws a {@code MalformedException} unless the rules can run this batch. Returns its {@link EventWeight}. */
+    /**
+     * Throws a {@code MalformedException} unless the rules can run this batch. Returns its {@link EventWeight}, with the
+     * most that a request may have for each block, since only the graph tells what that will cut.
+     */
     public long check() {
         return BatchCheck.run(new ByteReader(bytes, offset, length));
     }

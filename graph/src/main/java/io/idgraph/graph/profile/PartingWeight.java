@@ -1,6 +1,8 @@
 package io.idgraph.graph.profile;
 
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.PackedText;
 import io.idgraph.graph.table.RecordTable;
 import java.util.Arrays;
 
@@ -13,14 +15,46 @@ public final class PartingWeight {
     private static final int BYTES_PER_CUT = 192;
 
     private static final int COPIES_OF_AN_END = 2;
+    private static final int PARTNERS_SAMPLED = 4_096;
 
     /** What cutting each of the heaviest members would add, lightest first. One block names no more than these. */
     private final long[] hubs = new long[Event.IDENTIFIERS_MAX];
 
     private long piecesOnHeapBytes;
 
+    /** What so many cuts add if all their ends are as long as can be. */
+    public static long atWorst(long cuts) {
+        return ofCuts(cuts, PackedText.BYTES_MAX, cuts * PackedText.BYTES_MAX);
+    }
+
+    /** The same if one end of each is known. */
+    public static long atWorst(Identifier blocked, long cuts) {
+        return ofCuts(cuts, blocked.packed().length, cuts * PackedText.BYTES_MAX);
+    }
+
+    /** What a block adds to this profile and its twin, if it is in either. A hub's partners are sampled. */
+    public static long of(Identifier blocked, Profile profile) {
+        IdentifierList members = profile.members();
+        int member = members.indexOf(blocked);
+        if (member == IdentifierList.ABSENT) {
+            return 0;
+        }
+        Neighbours neighbours = profile.edges().neighbours();
+        int degree = neighbours.degree(member);
+        int stride = 1 + degree / PARTNERS_SAMPLED;
+        long partnerBytes = 0;
+        for (int i = 0; i < degree; i += stride) {
+            partnerBytes += (long) stride * members.length(neighbours.neighbour(member, i));
+        }
+        return ofCuts(degree, members.length(member), partnerBytes);
+    }
+
+    private static long ofCuts(long cuts, int length, long partnerBytes) {
+        return cuts * BYTES_PER_CUT + COPIES_OF_AN_END * (cuts * length + partnerBytes);
+    }
+
     void addMember(int length, long degree, long partnerBytes) {
-        offer(degree * BYTES_PER_CUT + COPIES_OF_AN_END * (degree * length + partnerBytes));
+        offer(ofCuts(degree, length, partnerBytes));
         long piece = BYTES_PER_CUT + (long) length + Math.min(partnerBytes, Partners.LIST_BYTES_MAX);
         piecesOnHeapBytes += RecordTable.keepsOnHeap(piece) ? piece : 0;
     }
