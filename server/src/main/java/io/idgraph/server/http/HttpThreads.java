@@ -96,8 +96,8 @@ final class HttpThreads implements AutoCloseable {
                 thread -> new PacedSockets(Transport.BEST.ioHandlers().newHandler(thread), pace));
         lookupThreads.add(lookups);
         lookups.execute(TimeSlice::shorten);
-        // On a core that it shared with a loop, a flood of lookups would stop the writes.
-        if (Runtime.getRuntime().availableProcessors() > loops.size()) {
+        // On a single core, a flood of lookups would stop the writes.
+        if (Runtime.getRuntime().availableProcessors() > 1) {
             lookups.execute(TimeSlice::raisePriority);
         }
         return new HttpWorker(lookups.next(), loops, limits, pace);
