@@ -24,3 +24,4 @@ Three nodes had not shown the cause, so measure in the target's layout early.
 
 At 700,000 a second the cluster still collapses. Offered 1.4 million with only 30,000 lookups a second, it saved 511,000. So we suspect the lookups: each that finds its replica behind asks the home by itself,
 and messages between nodes rose three to six times in the collapses that were counted. They should share one question.
+They now do, and [that was not the main cause](shared-questions.md#the-flood).

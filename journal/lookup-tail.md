@@ -18,7 +18,21 @@ The thread already had a short time slice, yet it waited for a core 2 to 6% of t
 and otherwise looks again at the next tick, of 4 ms here. With more weight it waits 1%. The price is that the loop waits more, about 8% of its time in place of 6.
 Lowering all other threads would need no privilege, but would lose the node its share beside other processes. So the thread raises itself where it may.
 
+In overload it costs writes, perhaps because Linux balances cores by weight, and so leaves the other threads on one. These are turns of two later runs, the second on a machine of its own with two loops a node:
+
+| Offered, thousands a second | Saved with the priority; without | Lookup p99 with, ms; without |
+|---|---|---|
+| 400 | All; all | 2.2; 3.7 |
+| 850 | 556, 372; 588, 490 | 22, 28; 87, 92 |
+| 1,400 | 337; 394 | 130; 914 |
+| 900, second run | 586; 665 | 46; 390 |
+| 1,400, second run | 534, 695; 668 | 336, 58; 184 |
+
+We kept it, since a write can be sent again and a late lookup is useless. Five steps, or six for the loop as well, were no better.
+
 A short slice for the loop changed nothing: 5.6 and 5.0 ms against 5.0 and 5.0. Nor did a core each for the loop and the lookup thread. Keeping all other threads off the loop's core gave 8.3 and 11.8.
+
+`idgraph bench` has not confirmed these tails. In its one run the host withheld 380 CPU-seconds. It had 5.1 ms at 240,000 with its drivers 2.8 ms late, and new nodes saved only 298,000 of 400,000.
 
 ## The cost
 

@@ -39,7 +39,8 @@ At 300,000 events a second, in two passes. The first pass's first three rows wer
 Running out of line showed only beside the backlog, where the p90 fell from 22 ms to 9 while the backlog shrank too. That is weak evidence. It gives a tenant at most half as many turns again.
 
 With [the lookup thread's priority](lookup-tail.md) and shorter pauses, the p99 was 9.2 and 9.7 ms at 240,000. At 400,000 it was 23 to 65, so the aim of 10 is missed there.
-Default lookups add 3.9 µs an event to the loop, which is then 70 to 78% busy. Of that, 0.8 is sockets, 0.6 reading the tables, 0.8 writes that run slower in between, and the rest calls and futures.
+On a machine of its own, with two loops a node and the host withholding some CPU, `idgraph bench` had 20 ms at 240,000 on new nodes and then 18 at 400,000, with all events saved.
+With one loop they add 3.9 µs an event to the loop, which is then 70 to 78% busy. Of that, 0.8 is sockets, 0.6 reading the tables, 0.8 writes that run slower in between, and the rest calls and futures.
 Not tried: reading the tables on the lookup thread, and letting a follower's question count as its vote for the leader.
 
 ## The flood
@@ -47,6 +48,9 @@ Not tried: reading the tables on the lookup thread, and letting a follower's que
 **Our suspicion explained little of it.** Offered 1.4 million, the cluster saved 345,000 with shared questions and 339,000 without, against a best rate of about 550,000 on that machine.
 That traffic has 187,000 lookups a second. At 26 µs each, 16 of them in the kernel, they take 0.55 to 1 of each node's two cores, and the busiest lookup threads cannot keep up.
 Refusing bodies takes 0.1 of a core. The writes get what is left.
+
+On a machine of its own, with two loops a node, the cluster saved 624,000 of 700,000, and 534,000 and 695,000 of 1.4 million, with a lookup p99 of 336 and 58 ms. The aim of 25 is missed.
+Another run there, with `idgraph bench`, saved only 253,000 while the host withheld CPU and the drivers were 16 seconds late. Its answers were right.
 
 A follower now tells its leader when it is behind, so a node that leads nothing slows the write window too.
 The window also swung between its limits, since it regrew eightfold in about a second. It now grows by 5% a period for two seconds.

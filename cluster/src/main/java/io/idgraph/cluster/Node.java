@@ -274,6 +274,10 @@ public final class Node {
         return sequencers.count();
     }
 
+    public long sharedQuestions() {
+        return gateway.sharedQuestions();
+    }
+
     public long lookupsWaited() {
         return gateway.lookupsWaited();
     }

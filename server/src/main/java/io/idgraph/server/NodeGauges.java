@@ -69,6 +69,8 @@ final class NodeGauges {
                 "Lookups with at_least that needed another node or a wait",
                 node::lookupsWaited);
         metrics.counter(
+                "idgraph.lookups.questions", "Questions to homes that reads have shared", node::sharedQuestions);
+        metrics.counter(
                 "idgraph.sweeps.finished",
                 "Sweeps for expiry or after erasures that this node has led to their end",
                 node.sweeps()::sweepsFinished);

@@ -124,6 +124,11 @@ public final class Gateway {
         return lookupsWaited;
     }
 
+    /** How many questions to spread tenants' homes this node's reads have shared. */
+    public long sharedQuestions() {
+        return readers.sharedQuestions();
+    }
+
     /** How many parts of collectors' requests this node has sent in calls for a whole shard. */
     public long partsSentTogether() {
         return events.partsTogether();

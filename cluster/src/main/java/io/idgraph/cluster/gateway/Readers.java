@@ -49,6 +49,10 @@ final class Readers {
                 new LookupBatch());
     }
 
+    long sharedQuestions() {
+        return context.pace().questions();
+    }
+
     TenantReader of(TenantEntry tenant) {
         return byTenant.computeIfAbsent(tenant.id(), _ -> new TenantReader(context, tenant));
     }

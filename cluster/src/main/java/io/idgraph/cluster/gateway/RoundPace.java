@@ -21,12 +21,23 @@ final class RoundPace {
 
     private List<Runnable> waiting = new ArrayList<>();
     private int readers;
+    private long questions;
     private int lastReaders;
     private long lastDepartureMillis = Long.MIN_VALUE;
 
     RoundPace(Loop loop, Beat beat) {
         this.loop = loop;
         this.beat = beat;
+    }
+
+    long questions() {
+        return questions;
+    }
+
+    /** For one that goes to a spread tenant's home. */
+    void askSoon(Runnable question) {
+        questions++;
+        soon(question);
     }
 
     void countReader() {
@@ -41,7 +52,7 @@ final class RoundPace {
         return departure;
     }
 
-    void soon(Runnable round) {
+    private void soon(Runnable round) {
         waiting.add(round);
         if (waiting.size() > 1) {
             return;

@@ -112,7 +112,7 @@ final class SharedViews {
             if (question != null && !question.isDue && open < OPEN_MAX) {
                 question.isDue = true;
                 open++;
-                context.pace().soon(() -> send(question));
+                context.pace().askSoon(() -> send(question));
             }
         }
 
