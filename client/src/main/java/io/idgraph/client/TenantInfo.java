@@ -11,6 +11,8 @@ import java.util.Map;
  * @param horizons by type, the time in epoch milliseconds below which links leave that type out
  * @param purgedTo the values of every erasure up to this position have left all replicas' files
  * @param archivePurgedTo the same for the archive
+ * @param logFrom the first position from which the log is kept whole. It is 0 in the answer to a change of policy
+ * @param changesFrom the same for the changes
  */
 public record TenantInfo(
         long position,
@@ -25,7 +27,9 @@ public record TenantInfo(
         Map<String, Long> horizons,
         int purgeAfterHours,
         long purgedTo,
-        long archivePurgedTo) {
+        long archivePurgedTo,
+        long logFrom,
+        long changesFrom) {
     /** A sign that the policy does not suit the events of some type. The message gives the remedy. */
     public record Notice(String kind, String type, String message) {}
 }

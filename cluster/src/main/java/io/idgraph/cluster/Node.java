@@ -9,6 +9,7 @@ import io.idgraph.cluster.backup.BackupContext;
 import io.idgraph.cluster.backup.Backups;
 import io.idgraph.cluster.census.CensusTaker;
 import io.idgraph.cluster.census.ShardCensus;
+import io.idgraph.cluster.cold.ColdStore;
 import io.idgraph.cluster.comparison.Comparisons;
 import io.idgraph.cluster.epoch.Delivery;
 import io.idgraph.cluster.epoch.Drafting;
@@ -153,7 +154,10 @@ public final class Node {
         new SnapshotLoads(homes, shards, archives).serve(calls);
 
         new FloorReads(shards).serve(calls);
-        new HistoryReads(shards, meter).serve(calls);
+        var cold = new ColdStore(
+                platform, calls, replicas, shards, siblings, settings.shards(), control.directory()::roughMillis);
+        cold.start();
+        new HistoryReads(shards, meter, cold).serve(calls);
         new ChangeSurveys(loop, shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
         var taker = new SnapshotTaker(homes, archives);
@@ -178,7 +182,7 @@ public final class Node {
         purger.start(calls);
         control.reportProblems(purger::problems);
         new ShardPurges(shards, calls, homes).serve();
-        new FileRewriter(platform, replicas, shards, scratch).start(calls);
+        new FileRewriter(platform, replicas, shards, scratch, cold).start(calls);
         new Freeing(homes, shards, purger::rewriteAllNodes).start();
         var comparisons = new Comparisons(loop, calls, shards);
         comparisons.start();

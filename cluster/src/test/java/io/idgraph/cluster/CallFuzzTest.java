@@ -193,6 +193,15 @@ class CallFuzzTest {
         }
         var different = new Comparison(tenant.home(), Comparison.State.DIFFERENT, List.of("n0"));
         add(Method.NOTE_DIFFERENCE, different.writeTo(new ByteWriter().i64(1)));
+        add(Method.LIST_COLD_FILES, new ByteWriter().varint(tenant.home()).constant(HistoryRequest.Feed.CHANGES));
+        add(
+                Method.READ_COLD_FILE,
+                new ByteWriter()
+                        .varint(tenant.home())
+                        .constant(HistoryRequest.Feed.CHANGES)
+                        .varint(1)
+                        .varint(0)
+                        .varint(100));
         add(Method.NAME_LEADER, new ByteWriter().varint(tenant.home()));
         add(Method.READ_EXCLUSIVELY, home.request().add(resolve::writeTo));
         add(
@@ -366,6 +375,7 @@ class CallFuzzTest {
             await(() -> service.log(tenant, 0, 10));
             await(() -> service.changes(tenant, 0, 10));
             await(() -> service.awaitChange(tenant, 0, 10));
+            await(() -> service.historyStarts(tenant));
             var survey = new ChangeSurvey(tenant.home(), List.of(new ChangeSurvey.Place(tenant.id(), 0)), 10, 1000);
             await(() -> service.survey(survey)
                     .thenCompose(reply -> service.awaitNews(survey, reply.mark(), 100, new CompletableFuture<>())));

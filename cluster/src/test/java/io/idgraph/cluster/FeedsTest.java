@@ -81,7 +81,7 @@ class FeedsTest {
     void smallChangesAreKeptHoweverManyOneTurnMakes() {
         var usual = ShardSettings.defaults();
         var longTurns = new ShardSettings(
-                usual.eventsKept(), Integer.MAX_VALUE, 1, usual.chunkBytes(), Long.MAX_VALUE, 0, 0, 64, 64);
+                usual.eventsKept(), 0, Integer.MAX_VALUE, 1, usual.chunkBytes(), Long.MAX_VALUE, 0, 0, 64, 64);
         var cluster = new TestCluster(new NodeSettings(
                 ReplicationSettings.defaults(), ControlSettings.defaults(), longTurns, Beat.Settings.DEFAULT));
         TenantEntry tenant = cluster.put("t", 1);

@@ -45,6 +45,9 @@ public interface Disk {
 
     long freeBytes();
 
+    /** Of the file system, which others may share. */
+    long totalBytes();
+
     /**
      * Differs between a file and a copy of it, and is the same across restarts. It creates the file if there is none.
      * On a file system that keeps no time of birth it also differs after any change, so ask it of a file that has no

@@ -74,7 +74,10 @@ public enum Method {
     /** As {@link #CONTROL}, for a change that an operator has asked for. */
     CONTROL_CHANGE,
     SURVEY_CHANGES,
-    AWAIT_FEED_NEWS;
+    AWAIT_FEED_NEWS,
+    LIST_COLD_FILES,
+    READ_COLD_FILE,
+    ASK_HISTORY_STARTS;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {

@@ -213,6 +213,10 @@ public final class Drive {
         }
     }
 
+    long totalBytes() {
+        return capacityBytes;
+    }
+
     long freeBytes() {
         return Math.max(0, capacityBytes - usedBytes());
     }

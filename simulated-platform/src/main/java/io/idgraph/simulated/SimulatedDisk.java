@@ -97,6 +97,11 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public long totalBytes() {
+        return drive.totalBytes();
+    }
+
+    @Override
     public long identity(String name) throws IOException {
         open(name).close();
         return existing(name).identity();

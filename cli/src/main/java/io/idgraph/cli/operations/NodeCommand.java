@@ -90,7 +90,8 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--events-kept",
             paramLabel = "N",
-            description = "How many of a shard's newest events stay readable as log and changes. Default: 1000000")
+            description =
+                    "How many of a shard's newest events stay readable as log and changes. Default: 1000000, and changes for 24 hours.")
     private @Nullable Long eventsKept;
 
     @Option(

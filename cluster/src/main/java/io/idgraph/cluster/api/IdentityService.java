@@ -92,6 +92,9 @@ public interface IdentityService {
      */
     CompletableFuture<Long> awaitChange(TenantEntry tenant, long seen, long waitMillis);
 
+    /** It leaves out what lies with a former home that does not answer. */
+    CompletableFuture<HistoryStarts> historyStarts(TenantEntry tenant);
+
     /** Reads the changes of many tenants of one shard in one call. */
     CompletableFuture<ChangeSurvey.Reply> survey(ChangeSurvey survey);
 

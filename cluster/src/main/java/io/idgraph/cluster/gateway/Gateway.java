@@ -3,6 +3,7 @@ package io.idgraph.cluster.gateway;
 import io.idgraph.cluster.api.ChangeSurvey;
 import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.HistoryPage;
+import io.idgraph.cluster.api.HistoryStarts;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.api.LocalReader;
@@ -58,6 +59,7 @@ public final class Gateway {
     static final long CALL_MILLIS_MAX = 6_500;
 
     private static final long ROUNDING_MILLIS = 2;
+    private static final long FORMER_HOME_MILLIS = 1_000;
 
     /**
      * Longer than a busy cluster takes, since a part that is asked for by itself costs a call. Shorter than the write
@@ -276,6 +278,11 @@ public final class Gateway {
         @Override
         public CompletableFuture<Long> awaitChange(TenantEntry tenant, long seen, long waitMillis) {
             return changeWatch.await(tenant, seen, waitMillis);
+        }
+
+        @Override
+        public CompletableFuture<HistoryStarts> historyStarts(TenantEntry tenant) {
+            return history.starts(tenant, loop.millis() + FORMER_HOME_MILLIS, readDeadline());
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.ChangeSurvey;
 import io.idgraph.cluster.api.HistoryPage;
+import io.idgraph.cluster.api.HistoryStarts;
 import io.idgraph.cluster.history.FeedPage;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
@@ -10,9 +11,11 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.result.Change;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteWriter;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads a tenant's log and changes. They travel packed, and stay so until they are looked at. */
@@ -45,6 +48,37 @@ record HistoryReader(HomeRouter router, GroupCalls groups) {
                     ? changes(tenant, request.from(page.records().getLast().lastPosition()), limit, deadline)
                     : CompletableFuture.completedFuture(changes);
         });
+    }
+
+    CompletableFuture<HistoryStarts> starts(TenantEntry tenant, long formerDeadline, long deadline) {
+        return router.toLeader(tenant, Method.ASK_HISTORY_STARTS, (out, _) -> out.bool(true), deadline)
+                .thenCompose(reply -> {
+                    var starts = CompletableFuture.completedFuture(HistoryStarts.read(reply));
+                    List<FormerHome> formers = reply.list(FormerHome::read);
+                    boolean beganAsCopy = reply.bool();
+                    for (int i = formers.size() - 1; i >= 0; i--) {
+                        long end = formers.get(i).throughPosition();
+                        int shard = formers.get(i).shard();
+                        HistoryStarts nothing = HistoryStarts.of(_ -> end);
+                        CompletableFuture<HistoryStarts> ofFormer = i == 0 && beganAsCopy
+                                ? CompletableFuture.completedFuture(nothing)
+                                : groups.toLeader(
+                                                shard,
+                                                Method.ASK_HISTORY_STARTS,
+                                                new Address(shard, tenant.id())
+                                                        .request()
+                                                        .bool(false),
+                                                formerDeadline)
+                                        .thenApply(HistoryStarts::read)
+                                        .exceptionally(Futures.fallingBackTo(() -> nothing));
+                        starts = starts.thenCombine(
+                                ofFormer,
+                                (later, earlier) -> HistoryStarts.of(feed -> later.after(feed) > end
+                                        ? later.after(feed)
+                                        : Math.min(end, earlier.after(feed))));
+                    }
+                    return starts;
+                });
     }
 
     CompletableFuture<ChangeSurvey.Reply> survey(ChangeSurvey survey, long deadline) {

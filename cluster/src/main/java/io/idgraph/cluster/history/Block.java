@@ -32,6 +32,9 @@ final class Block {
     /** See {@link ArchiveHold#hasAllOf}. */
     int archivedSinceReset = -1;
 
+    /** Whether a cold file has its records. */
+    boolean isFiled;
+
     /** Its history, and each read or snapshot under way. */
     private int users = 1;
 

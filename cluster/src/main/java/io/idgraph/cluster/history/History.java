@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 public final class History {
     private static final int SMALL_ROW_BYTES = 4 << 20;
     private static final int SIFTED_PER_DROPPED_BLOCK = 3;
+    private static final int BLOCKS_PER_FILE = 64;
 
     private final ScratchFile scratch;
     private final long weightKept;
@@ -39,6 +41,13 @@ public final class History {
     private BlockRow sifted;
 
     private final Int2LongMap droppedThrough = new Int2LongOpenHashMap();
+    private final Int2LongMap barredThrough = new Int2LongOpenHashMap();
+    private boolean holdsUntilFiled;
+    private boolean isFiling;
+
+    /** Whether spared records may have left their block before that was filed. */
+    private boolean hasSparedUnfiled;
+
     private long weightSinceSifting;
     private int sparedBlocksToSift;
     private boolean awaitsBlockToSift;
@@ -82,6 +91,66 @@ public final class History {
     /** Stops serving what the tenant has up to this position. */
     public void dropThrough(int tenant, long position) {
         droppedThrough.put(tenant, Math.max(position, droppedThrough.get(tenant)));
+    }
+
+    /** What the tenant had up to this position must leave the cold files too, unlike what was dropped for its age. */
+    public void bar(int tenant, long position) {
+        barredThrough.put(tenant, Math.max(position, barredThrough.get(tenant)));
+    }
+
+    public long barredThrough(int tenant) {
+        return barredThrough.get(tenant);
+    }
+
+    public void writeBars(ByteWriter out) {
+        write(barredThrough, out);
+    }
+
+    public void restoreBars(ByteReader in) {
+        read(in, barredThrough);
+    }
+
+    /** From now on a block stays until it is {@linkplain #fileOldest filed}, up to twice the limit. */
+    public void holdUntilFiled() {
+        holdsUntilFiled = true;
+    }
+
+    /** Blocks are filed long before they are dropped, so that no checkpoint has to wait for a cold file. */
+    public boolean isDueForFiling() {
+        return holdsUntilFiled
+                && newest.weight() > weightKept / 2
+                && unfiled().mapToLong(Block::weight).sum() > weightKept / 2;
+    }
+
+    /**
+     * Shows some of the oldest records that are not filed, and perhaps others before them. They count as filed once they
+     * are saved. The visitor must copy what it keeps. One call at a time.
+     */
+    public CompletableFuture<Void> fileOldest(Consumer<HistoryRecord> visitor, Supplier<CompletableFuture<?>> save) {
+        List<Block> blocks = new ArrayList<>();
+        if (hasSparedUnfiled) {
+            Stream.of(sifted, spared).flatMap(BlockRow::blocks).forEach(blocks::add);
+        }
+        unfiled().limit(BLOCKS_PER_FILE).forEach(blocks::add);
+        isFiling = true;
+        return visitEach(blocks, _ -> true, records -> {
+                    while (records.hasMore()) {
+                        visitor.accept(HistoryRecord.read(records));
+                    }
+                })
+                .thenCompose(_ -> save.get())
+                .thenRun(() -> {
+                    hasSparedUnfiled = false;
+                    blocks.forEach(block -> block.isFiled = true);
+                })
+                .whenComplete((_, _) -> {
+                    isFiling = false;
+                    dropOldBlocks();
+                });
+    }
+
+    private Stream<Block> unfiled() {
+        return newest.blocks().filter(block -> !block.isFiled && !block.takesRecords());
     }
 
     /** Where the tenant's newest record ends, or 0. */
@@ -185,17 +254,25 @@ public final class History {
 
     /** The history goes on changing meanwhile. */
     public Snapshot snapshot() {
-        var dropped = new ByteWriter()
-                .list(
-                        droppedThrough.int2LongEntrySet(),
-                        (entry, out) -> out.varint(entry.getIntKey()).varint(entry.getLongValue()));
+        var dropped = new ByteWriter();
+        write(droppedThrough, dropped);
         return new HistorySnapshot(dropped.toBytes(), allBlocks().toList(), this::visit);
     }
 
-    public void restore(ByteReader chunk) {
-        for (int tenants = chunk.count(); tenants > 0; tenants--) {
-            droppedThrough.put(chunk.smallVarint(), chunk.varint());
+    private static void write(Int2LongMap positions, ByteWriter to) {
+        to.list(
+                positions.int2LongEntrySet(),
+                (entry, out) -> out.varint(entry.getIntKey()).varint(entry.getLongValue()));
+    }
+
+    private static void read(ByteReader in, Int2LongMap positions) {
+        for (int tenants = in.count(); tenants > 0; tenants--) {
+            positions.put(in.smallVarint(), in.varint());
         }
+    }
+
+    public void restore(ByteReader chunk) {
+        read(chunk, droppedThrough);
         while (chunk.hasMore()) {
             append(HistoryRecord.read(chunk));
         }
@@ -246,11 +323,13 @@ public final class History {
     }
 
     private boolean mayDropFirst() {
-        return newest.canSpareFirst(weightKept) && !hold.keepsFirstOf(newest, keepsAllOf, scratch);
+        return newest.canSpareFirst(weightKept)
+                && (!holdsUntilFiled || newest.first().isFiled || newest.canSpareFirst(2 * weightKept))
+                && !hold.keepsFirstOf(newest, keepsAllOf, scratch);
     }
 
     private boolean maySift() {
-        return !isClosed && !isCompacting;
+        return !isClosed && !isCompacting && !isFiling;
     }
 
     private long share() {
@@ -276,6 +355,7 @@ public final class History {
     private void siftFirst(BlockRow row, ByteReader records) {
         boolean wasSpared = row.equals(spared);
         Block block = row.first();
+        hasSparedUnfiled |= !wasSpared && !block.isFiled;
         TenantTotals own = block.totals();
         long[] sharesLeft = new long[own.size()];
         long[] dropped = new long[own.size()];

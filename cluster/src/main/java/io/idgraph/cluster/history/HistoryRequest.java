@@ -2,13 +2,27 @@ package io.idgraph.cluster.history;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.List;
 
 /** Asks for records of about this weight after a position. */
 public record HistoryRequest(Feed feed, long after, long weight) {
     /** The ordinal is sent. */
     public enum Feed {
         LOG,
-        CHANGES
+        CHANGES;
+
+        /** Those whose older records go to cold files. */
+        public static List<Feed> keptCold() {
+            return List.of(CHANGES);
+        }
+
+        /** See {@link Cut.Trimmer}. */
+        public HistoryRecord after(HistoryRecord record, long position) {
+            return switch (this) {
+                case LOG -> Cut.eventsAfter(record, position);
+                case CHANGES -> Cut.changesAfter(record, position);
+            };
+        }
     }
 
     public static HistoryRequest read(ByteReader in) {

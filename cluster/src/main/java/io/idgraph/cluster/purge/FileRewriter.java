@@ -1,6 +1,7 @@
 package io.idgraph.cluster.purge;
 
 import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.cold.ColdStore;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -46,6 +47,7 @@ public final class FileRewriter {
     private final Replicas replicas;
     private final Shards shards;
     private final ScratchFile scratch;
+    private final ColdStore cold;
     private final WholeFile file;
     /** By shard. */
     private final SortedMap<Integer, Long> done = new TreeMap<>();
@@ -61,7 +63,8 @@ public final class FileRewriter {
     private long dueTicks;
     private long nextAt = Long.MIN_VALUE;
 
-    public FileRewriter(Platform platform, Replicas replicas, Shards shards, ScratchFile scratch) {
+    public FileRewriter(Platform platform, Replicas replicas, Shards shards, ScratchFile scratch, ColdStore cold) {
+        this.cold = cold;
         loop = platform.loop();
         file = new WholeFile(platform.disk(), "rewrites");
         this.replicas = replicas;
@@ -124,6 +127,7 @@ public final class FileRewriter {
         shards.all().forEach(shard -> asked.put(shard, shard.rewrites()));
         return Sweep.over(asked.keySet(), 1, shard -> caughtUp(shard).thenCompose(_ -> shard.prepareRewrite()))
                 .thenCompose(_ -> replicas.rewriteFiles())
+                .thenCompose(_ -> cold.wipe())
                 .thenCompose(_ -> scratch.wipe())
                 .thenRun(() -> {
                     hasLostLastShard &= !hadLostLastShard;

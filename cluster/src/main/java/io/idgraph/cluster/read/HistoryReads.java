@@ -1,6 +1,8 @@
 package io.idgraph.cluster.read;
 
 import io.idgraph.cluster.admission.ReadMeter;
+import io.idgraph.cluster.api.HistoryStarts;
+import io.idgraph.cluster.cold.ColdStore;
 import io.idgraph.cluster.history.FeedPage;
 import io.idgraph.cluster.history.History;
 import io.idgraph.cluster.history.HistoryRequest;
@@ -26,18 +28,33 @@ public final class HistoryReads {
 
     private final Shards shards;
     private final ReadMeter meter;
+    private final ColdStore cold;
 
-    public HistoryReads(Shards shards, ReadMeter meter) {
+    public HistoryReads(Shards shards, ReadMeter meter, ColdStore cold) {
+        this.cold = cold;
         this.shards = shards;
         this.meter = meter;
     }
 
     public void serve(Calls calls) {
         calls.serve(Method.READ_HISTORY, (_, in) -> fromHome(Address.read(in), HistoryRequest.read(in)));
+        calls.serve(Method.ASK_HISTORY_STARTS, (_, in) -> starts(Address.read(in), in.bool()));
         calls.serve(Method.AWAIT_CHANGE, (_, in) -> awaitChange(Address.read(in), in.varint()));
         calls.serve(
                 Method.READ_FORMER_HISTORY,
                 (_, in) -> fromFormerHome(Address.read(in), HistoryRequest.read(in), in.varint()));
+    }
+
+    /** Replies with where this shard's part begins. The home adds its former homes. */
+    private CompletableFuture<ByteWriter> starts(Address address, boolean isHome) {
+        Shard shard = shards.leader(address.shard());
+        ByteWriter reply = HistoryStarts.of(feed -> cold.start(shard, feed, address.tenant()))
+                .writeTo(new ByteWriter());
+        if (isHome) {
+            HomeReplica home = shard.requireTenant(address.tenant()).ownership().require();
+            reply.list(home.formerHomes(), FormerHome::writeTo).bool(home.hasLost(0));
+        }
+        return CompletableFuture.completedFuture(reply);
     }
 
     /** Replies with a position that no change lies beyond: at once if that is past {@code after}, and else in a while. */
@@ -109,15 +126,17 @@ public final class HistoryReads {
 
     private CompletableFuture<ByteWriter> page(
             Shard shard, Address address, HistoryRequest request, long through, ByteWriter reply) {
-        History history = request.feed() != HistoryRequest.Feed.LOG
-                ? shard.histories().changes()
-                : shard.histories().log();
-        if (!history.keeps(address.tenant(), request.after())) {
+        History history = shard.histories().of(request.feed());
+        boolean isCold = !history.keeps(address.tenant(), request.after());
+        if (isCold && !cold.keeps(shard, request.feed(), address.tenant(), request.after())) {
             throw new ServiceException(Failure.GONE, "what follows position " + request.after() + " is no longer kept");
         }
         return meter.runInSteps(
                 address.tenant(),
-                steps -> history.page(address.tenant(), request.after(), through, request.weight(), reply, steps)
+                steps -> (isCold
+                                ? cold.page(shard, address.tenant(), request, through, reply)
+                                : history.page(
+                                        address.tenant(), request.after(), through, request.weight(), reply, steps))
                         .thenApply(_ -> reply));
     }
 }

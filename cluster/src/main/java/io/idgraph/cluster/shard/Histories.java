@@ -7,6 +7,7 @@ import io.idgraph.cluster.history.Cut;
 import io.idgraph.cluster.history.FeedNews;
 import io.idgraph.cluster.history.History;
 import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.history.HistoryRequest.Feed;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.LogChain;
@@ -16,6 +17,7 @@ import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.state.Home;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.Checksum;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +54,16 @@ public final class Histories {
                 awaitsRecovery,
                 ArchiveHold.none(),
                 onDamage);
+        if (context.settings().coldHours() > 0) {
+            Feed.keptCold().forEach(feed -> of(feed).holdUntilFiled());
+        }
+    }
+
+    public History of(Feed feed) {
+        return switch (feed) {
+            case LOG -> log;
+            case CHANGES -> changes;
+        };
     }
 
     public History log() {
@@ -90,16 +102,29 @@ public final class Histories {
         long end = log.lastPosition(tenant);
         log.dropThrough(tenant, Math.min(end, reach.last()));
         changes.dropThrough(tenant, Math.min(end, reach.erasure()));
+        changes.bar(tenant, reach.erasure());
     }
 
     void dropAll(int tenant) {
         dropThrough(tenant, Math.max(log.lastPosition(tenant), changes.lastPosition(tenant)));
+        changes.bar(tenant, Long.MAX_VALUE);
     }
 
     void dropThrough(int tenant, long position) {
         news.add(tenant);
         log.dropThrough(tenant, position);
         changes.dropThrough(tenant, position);
+        changes.bar(tenant, position);
+    }
+
+    void writeBars(ByteWriter out) {
+        out.list(Feed.keptCold(), (feed, item) -> of(feed).writeBars(item.constant(feed)));
+    }
+
+    void restoreBars(ByteReader in) {
+        for (int left = in.count(); left > 0; left--) {
+            of(in.constant(Feed.values())).restoreBars(in);
+        }
     }
 
     /** A batch may be decided in several pieces. It enters the log with the last. */

@@ -13,7 +13,8 @@ enum Section {
     MIXED_RECEIPTS,
     ARCHIVED,
     CLOSURE,
-    REWRITES;
+    REWRITES,
+    BARS;
 
     ByteWriter label() {
         return new ByteWriter().u8(Shard.FORMAT_VERSION).constant(this);

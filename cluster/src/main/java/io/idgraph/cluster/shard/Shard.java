@@ -360,6 +360,7 @@ public final class Shard implements StateMachine {
         // Before the log, which would else drop what is held for the archive as it is loaded.
         parts.add(Snapshots.of(histories.archived().all().writeTo(Section.ARCHIVED.label())));
         parts.add(Snapshots.of(Section.REWRITES.label().varint(rewrites)));
+        parts.add(Snapshots.of(Section.BARS.label().add(histories::writeBars)));
         parts.add(Snapshots.labelled(Section.LOG.label(), histories.log().snapshot()));
         parts.add(
                 Snapshots.labelled(Section.CHANGES.label(), histories.changes().snapshot()));
@@ -400,6 +401,7 @@ public final class Shard implements StateMachine {
             case ARCHIVED -> histories.archived().apply(ArchiveMarks.Update.read(in));
             case LOG -> histories.log().restore(in);
             case CHANGES -> histories.changes().restore(in);
+            case BARS -> histories.restoreBars(in);
             case MIXED_RECEIPTS -> mixedBatches.restore(in);
             case REWRITES -> rewrites = in.varint();
             case CLOSURE -> losses.restoreClosure(in.i64());

@@ -6,6 +6,7 @@ import io.idgraph.graph.profile.Profile;
  * Limits of the data path. No result depends on them.
  *
  * @param eventsKept how many events each shard's log keeps; its changes get 64 bytes for each
+ * @param coldHours how long older changes stay in cold files, as far as there is room
  * @param workPerTurn how much a tenant may do before others get the loop, in units of about one repeated link
  * @param epochEventsMax the most events in one epoch of a spread tenant
  * @param chunkBytes the most of a write set or a moving home in one log entry, and of a checkpoint in one chunk;
@@ -24,6 +25,7 @@ import io.idgraph.graph.profile.Profile;
  */
 public record ShardSettings(
         long eventsKept,
+        int coldHours,
         long workPerTurn,
         int epochEventsMax,
         int chunkBytes,
@@ -43,17 +45,32 @@ public record ShardSettings(
 
     public static ShardSettings defaults() {
         return new ShardSettings(
-                1_000_000, 1_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2, 16 << 10, 400 << 10, 64, 64);
+                1_000_000,
+                24,
+                1_000,
+                30_000,
+                2 << 20,
+                Runtime.getRuntime().maxMemory() / 2,
+                16 << 10,
+                400 << 10,
+                64,
+                64);
     }
 
     /** So small that a short test meets half-run batches, split requests and moves of many steps. */
     public static ShardSettings tiny() {
-        return new ShardSettings(1_000_000, 5, 12, 400, Long.MAX_VALUE, 24, 0, 1, 3);
+        return new ShardSettings(1_000_000, 24, 5, 12, 400, Long.MAX_VALUE, 24, 0, 1, 3);
     }
 
+    /** Keeps nothing beyond them. */
     public ShardSettings withEventsKept(long events) {
+        return withHistory(events, 0);
+    }
+
+    public ShardSettings withHistory(long events, int hours) {
         return new ShardSettings(
                 events,
+                hours,
                 workPerTurn,
                 epochEventsMax,
                 chunkBytes,
@@ -67,6 +84,7 @@ public record ShardSettings(
     public ShardSettings withCopiedProfileSizeMax(int members) {
         return new ShardSettings(
                 eventsKept,
+                coldHours,
                 workPerTurn,
                 epochEventsMax,
                 chunkBytes,
@@ -80,6 +98,7 @@ public record ShardSettings(
     public ShardSettings withLocalQuestionBytes(int bytes) {
         return new ShardSettings(
                 eventsKept,
+                coldHours,
                 workPerTurn,
                 epochEventsMax,
                 chunkBytes,

@@ -47,6 +47,11 @@ public final class Siblings {
         return byLoops.values().stream().reduce(Missed::plus).orElseThrow();
     }
 
+    /** Those that have said what they hold, which each does soon after its start. */
+    public synchronized int loops() {
+        return Math.max(1, held.size());
+    }
+
     /** The loops that have a replica of the shard. There are two while it moves from the first to the second. */
     List<Shards> holdersOf(int shard) {
         return holdersByShard.computeIfAbsent(shard, _ -> new CopyOnWriteArrayList<>());

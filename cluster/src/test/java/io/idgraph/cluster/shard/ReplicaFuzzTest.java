@@ -76,7 +76,7 @@ class ReplicaFuzzTest {
     private static final int GIANT_LINE = 3;
     private static final int CHUNK_BYTES = 32;
     private static final ShardSettings SETTINGS =
-            new ShardSettings(1_000, 1, 12, CHUNK_BYTES, Long.MAX_VALUE, 0, 0, GIANT_LINE, 3);
+            new ShardSettings(1_000, 0, 1, 12, CHUNK_BYTES, Long.MAX_VALUE, 0, 0, GIANT_LINE, 3);
 
     private static final EventBatch FIRST = batch(
             link(1, "login:a", "cookie:a1", "cookie:a2", "cookie:a3"),

@@ -108,6 +108,11 @@ public final class FileDisk implements Disk, AutoCloseable {
         return directory.toFile().getUsableSpace();
     }
 
+    @Override
+    public long totalBytes() {
+        return directory.toFile().getTotalSpace();
+    }
+
     /**
      * Inode numbers are soon reused, so the time of birth counts too. Where there is none, Java gives the time of the
      * last write, which copies keep. The mark shows that, and the inode's time of change is taken, which no copy keeps.

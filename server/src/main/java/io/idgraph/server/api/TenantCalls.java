@@ -1,17 +1,21 @@
 package io.idgraph.server.api;
 
+import io.idgraph.cluster.api.HistoryStarts;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A tenant's policy and recent refusals. */
 record TenantCalls(Tenants tenants) {
@@ -54,7 +58,7 @@ record TenantCalls(Tenants tenants) {
                         .thenCompose(guard -> guard.undated() > 0 && !allowsUndated
                                 ? CompletableFuture.<Supplier<Response>>completedFuture(guard::refusal)
                                 : save.apply(service)
-                                        .thenApply(info -> () -> tenant(call, info, guard.absentTypes()))));
+                                        .thenApply(info -> () -> tenant(call, info, guard.absentTypes(), null))));
         return (mayCreate
                         ? call.inTime(limit ->
                                 put.apply(tenants.service().within(limit), it -> it.putTenant(call.tenant(), change)))
@@ -67,8 +71,10 @@ record TenantCalls(Tenants tenants) {
         ReadFloors floors = tenants.floors().of(call);
         return tenants.onLoop(
                         call,
-                        (service, tenant) -> floors.noting(tenant, service.describe(tenant), TenantInfo::position))
-                .thenApply(info -> tenant(call, info, List.of()));
+                        (service, tenant) -> floors.noting(tenant, service.describe(tenant), TenantInfo::position)
+                                .thenCompose(info ->
+                                        service.historyStarts(tenant).thenApply(starts -> Map.entry(info, starts))))
+                .thenApply(found -> tenant(call, found.getKey(), List.of(), found.getValue()));
     }
 
     private CompletableFuture<Response> refusals(Call call) {
@@ -84,7 +90,8 @@ record TenantCalls(Tenants tenants) {
                 })));
     }
 
-    private static Response tenant(Call call, TenantInfo info, List<String> absentTypes) {
+    private static Response tenant(
+            Call call, TenantInfo info, List<String> absentTypes, @Nullable HistoryStarts starts) {
         List<Notice> notices = new ArrayList<>();
         info.typesKeptApart().forEach(type -> notices.add(Notice.mostlyShared(type)));
         absentTypes.forEach(type -> notices.add(Notice.absentType(type)));
@@ -98,6 +105,10 @@ record TenantCalls(Tenants tenants) {
             JsonParts.numbers(json, "horizons", info.horizons().byType());
             json.writeNumberField("purged_to", info.purgedTo());
             json.writeNumberField("archive_purged_to", info.archivePurgedTo());
+            if (starts != null) {
+                json.writeNumberField("log_from", starts.after(HistoryRequest.Feed.LOG) + 1);
+                json.writeNumberField("changes_from", starts.after(HistoryRequest.Feed.CHANGES) + 1);
+            }
             json.writeNumberField("home", info.home());
             json.writeFieldName("shards");
             json.writeArray(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.idgraph.cluster.api.HistoryPage;
+import io.idgraph.cluster.api.HistoryStarts;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.answer.BlockedPage;
@@ -104,6 +105,7 @@ class ReadPositionsTest {
     @MethodSource("otherReads")
     void aLookupIsNoOlderThanAnyOtherReadOfItsConnection(String path, String method, Object answer) throws IOException {
         node.returns.put(method, completedFuture(answer));
+        node.returns.put("historyStarts", completedFuture(HistoryStarts.of(_ -> 0)));
         node.answer("resolve", arguments -> completedFuture(resolution((Long) arguments[3], null)));
 
         try (RawClient connection = node.connect()) {

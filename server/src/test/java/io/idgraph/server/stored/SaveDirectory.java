@@ -102,6 +102,7 @@ class SaveDirectory {
         ShardSettings usual = ShardSettings.defaults();
         var shards = new ShardSettings(
                 usual.eventsKept(),
+                0,
                 usual.workPerTurn(),
                 EPOCH_EVENTS,
                 usual.chunkBytes(),

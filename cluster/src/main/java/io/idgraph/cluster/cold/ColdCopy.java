@@ -1,0 +1,133 @@
+package io.idgraph.cluster.cold;
+
+import io.idgraph.cluster.cold.ColdFile.Slot;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Method;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches from a shard's other members the runs that one replica lacks, as it does after taking a checkpoint from them. */
+final class ColdCopy {
+    static final int CHUNK_BYTES = 512 << 10;
+    private static final long CALL_MILLIS = 3_000;
+    private static final long PAUSE_MILLIS_MAX = 30_000;
+
+    private final Loop loop;
+    private final Calls calls;
+    private final Shard shard;
+    private final ColdHistory history;
+    private final int damagesAtStart;
+    private final boolean mayLack;
+    private final Set<String> copied = new HashSet<>();
+    private final Map<String, Long> failedUntil = new HashMap<>();
+    private final Deque<Listed> unread = new ArrayDeque<>();
+    private String source = "";
+    private long pauseMillis = 500;
+
+    /** A file of another node. */
+    record Listed(long number, int indexBytes) {
+        static Listed read(ByteReader in) {
+            return new Listed(in.varint(), in.smallVarint());
+        }
+
+        static void write(ColdFile file, ByteWriter out) {
+            out.varint(file.name.number()).varint(file.indexBytes);
+        }
+    }
+
+    ColdCopy(Loop loop, Calls calls, Shard shard, ColdHistory history) {
+        this.loop = loop;
+        this.calls = calls;
+        this.shard = shard;
+        this.history = history;
+        damagesAtStart = history.damages;
+        mayLack = !shard.histories().of(history.feed).droppedThrough().isEmpty();
+    }
+
+    boolean isFor(Shard replica) {
+        return shard.equals(replica) && damagesAtStart == history.damages;
+    }
+
+    /** Whether what the replica still lacks can be called gone. A member that is down is not waited for, if another has answered. */
+    boolean isSettled() {
+        return awaited().allMatch(node -> !copied.isEmpty() && failedUntil.containsKey(node));
+    }
+
+    /** Lists a member's files or copies one. Null if there is nothing to do now. */
+    @Nullable
+    CompletableFuture<?> step() {
+        if (unread.isEmpty()) {
+            source = awaited()
+                    .filter(node -> failedUntil.getOrDefault(node, Long.MIN_VALUE) <= loop.millis())
+                    .findFirst()
+                    .orElse("");
+            if (source.isEmpty()) {
+                return null;
+            }
+        }
+        return (unread.isEmpty() ? list() : copy(unread.removeLast())).handle((_, failure) -> {
+            if (failure != null) {
+                unread.clear();
+                failedUntil.put(source, loop.millis() + pauseMillis);
+                pauseMillis = Math.min(PAUSE_MILLIS_MAX, 2 * pauseMillis);
+            } else if (unread.isEmpty()) {
+                copied.add(source);
+            }
+            return true;
+        });
+    }
+
+    private Stream<String> awaited() {
+        return shard.group().members().stream()
+                .filter(node -> mayLack && !node.equals(calls.localNode()) && !copied.contains(node));
+    }
+
+    private CompletableFuture<Void> list() {
+        return calls.call(source, Method.LIST_COLD_FILES, request(), CALL_MILLIS)
+                .thenAccept(reply -> unread.addAll(reply.list(Listed::read)));
+    }
+
+    private CompletableFuture<Void> copy(Listed listed) {
+        return fetch(listed, listed.indexBytes, new ByteWriter()).thenCompose(content -> {
+            var theirs = new ColdFile(new ColdFile.Name(shard.id(), history.feed, listed.number), content.toBytes());
+            List<Slot> wanted = theirs.slots.stream()
+                    .filter(slot -> history.lacks(shard, slot.run))
+                    .toList();
+            if (wanted.isEmpty()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            content.reserve(theirs.bytes - content.size());
+            return fetch(listed, theirs.bytes, content)
+                    .thenCompose(_ -> history.adopt(shard, theirs, wanted, content.array()));
+        });
+    }
+
+    private CompletableFuture<ByteWriter> fetch(Listed file, int end, ByteWriter content) {
+        if (content.size() >= end) {
+            return CompletableFuture.completedFuture(content);
+        }
+        ByteWriter request = request()
+                .varint(file.number)
+                .varint(content.size())
+                .varint(Math.min(CHUNK_BYTES, end - content.size()));
+        return calls.call(source, Method.READ_COLD_FILE, request, CALL_MILLIS)
+                .thenCompose(
+                        reply -> fetch(file, end, content.raw(reply.array(), reply.position(), reply.remaining())));
+    }
+
+    private ByteWriter request() {
+        return new ByteWriter().varint(shard.id()).constant(history.feed);
+    }
+}
