@@ -7,6 +7,7 @@ import io.idgraph.cli.data.ExportCommand;
 import io.idgraph.cli.data.FeedCommands;
 import io.idgraph.cli.data.ImportCommand;
 import io.idgraph.cli.data.KafkaCommand;
+import io.idgraph.cli.data.KafkaSinkCommand;
 import io.idgraph.cli.demo.DemoCommand;
 import io.idgraph.cli.graph.EraseCommand;
 import io.idgraph.cli.graph.EventCommands;
@@ -82,6 +83,7 @@ import picocli.CommandLine.ScopeType;
             ReviewCommands.Refusals.class,
             ImportCommand.class,
             KafkaCommand.class,
+            KafkaSinkCommand.class,
             ExportCommand.class,
             FeedCommands.Changes.class,
             ChangesAcrossCommand.class,

@@ -46,7 +46,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
 
-/** A real Kafka broker on loopback, in this JVM. */
+/** A real Kafka broker on loopback. */
 final class Broker implements AutoCloseable {
     static final String PLAIN_LOGIN = PlainLoginModule.class.getName() + " required";
     static final String OAUTH_LOGIN = OAuthBearerLoginModule.class.getName() + " required";
@@ -59,10 +59,17 @@ final class Broker implements AutoCloseable {
 
     private final Properties config = new Properties();
     private KafkaRaftServer server;
+    private Process process;
+    private final Path file;
     private final String address;
     private final String saslAddress;
 
     Broker(Path directory) throws IOException {
+        this(directory, false);
+    }
+
+    /** Only one in a process of its own can be killed. */
+    Broker(Path directory, boolean inOwnProcess) throws IOException {
         // The system gives these to no other socket, as it might a port that it had chosen itself.
         LocalCluster free = LocalCluster.onFreePorts(directory, 3);
         address = free.url(0).getAuthority();
@@ -94,15 +101,30 @@ final class Broker implements AutoCloseable {
         config.setProperty("transaction.state.log.min.isr", "1");
         config.setProperty("transaction.state.log.num.partitions", "1");
         config.setProperty("group.initial.rebalance.delay.ms", "0");
-        Path file = directory.resolve("broker.properties");
+        file = directory.resolve("broker.properties");
         try (Writer out = Files.newBufferedWriter(file)) {
             config.store(out, null);
         }
         String[] format = {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + file};
         assertThat(StorageTool.execute(format, new PrintStream(OutputStream.nullOutputStream())))
                 .isZero();
-        server = new KafkaRaftServer(KafkaConfig.fromProps(config), Time.SYSTEM);
-        server.startup();
+        if (inOwnProcess) {
+            startProcess();
+        } else {
+            server = new KafkaRaftServer(KafkaConfig.fromProps(config), Time.SYSTEM);
+            server.startup();
+        }
+    }
+
+    void killAndRestart() throws IOException {
+        close();
+        startProcess();
+    }
+
+    private void startProcess() throws IOException {
+        process = Run.java(List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"), "kafka.Kafka", List.of(file.toString()))
+                .redirectOutput(file.resolveSibling("broker.out").toFile())
+                .start();
     }
 
     String address() {
@@ -233,8 +255,12 @@ final class Broker implements AutoCloseable {
 
     @Override
     public void close() {
-        server.shutdown();
-        server.awaitShutdown();
+        if (process != null) {
+            process.destroyForcibly().onExit().join();
+        } else {
+            server.shutdown();
+            server.awaitShutdown();
+        }
     }
 
     /** The broker's check of OAuth tokens. */

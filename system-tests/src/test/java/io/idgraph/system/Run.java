@@ -27,10 +27,14 @@ record Run(int exitCode, String out, String err) {
 
     /** The command line as a process of its own, with its two outputs joined. */
     static ProcessBuilder process(List<String> jvmOptions, List<String> arguments) {
+        return java(jvmOptions, Main.class.getName(), arguments);
+    }
+
+    static ProcessBuilder java(List<String> jvmOptions, String mainClass, List<String> arguments) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(jvmOptions);
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
         command.addAll(arguments);
         return new ProcessBuilder(command).redirectErrorStream(true);
     }

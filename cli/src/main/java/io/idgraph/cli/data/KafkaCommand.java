@@ -11,21 +11,13 @@ import io.idgraph.connectors.kafka.KafkaSettings;
 import io.idgraph.connectors.kafka.KafkaSource;
 import io.idgraph.connectors.kafka.TenantSource;
 import java.io.IOException;
-import java.io.StringReader;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -54,9 +46,6 @@ public final class KafkaCommand implements Callable<Integer> {
             description = "Instead, where each record names its tenant: field[:PATH], header[:NAME] or topic[:PREFIX].")
     private @Nullable String tenantFrom;
 
-    @Option(names = "--brokers", required = true, paramLabel = "HOST:PORT,...", description = "Bootstrap servers.")
-    private String brokers = "";
-
     @Option(names = "--topic", split = ",", paramLabel = "TOPIC", description = "What to read.")
     private List<String> topics = List.of();
 
@@ -75,8 +64,8 @@ public final class KafkaCommand implements Callable<Integer> {
     @Option(names = "--dead-letter-topic", paramLabel = "TOPIC", description = "Default: idgraph[-TENANT]-refused")
     private @Nullable String deadLetterTopic;
 
-    @Option(names = "--config", paramLabel = "FILE", description = "Kafka client properties, as for TLS and SASL.")
-    private @Nullable Path config;
+    @Mixin
+    private KafkaOptions kafka = new KafkaOptions();
 
     @Mixin
     private Terminal terminal = new Terminal();
@@ -100,7 +89,7 @@ public final class KafkaCommand implements Callable<Integer> {
                 topicPattern,
                 Objects.requireNonNullElse(group, name),
                 Objects.requireNonNullElse(deadLetterTopic, name + "-refused"),
-                properties());
+                kafka.properties());
         KafkaSource source = new KafkaSource(settings, destination());
         CompletableFuture<Boolean> ended = new CompletableFuture<>();
         // Leaving the group in good order hands the partitions over at once, and not after a session timeout.
@@ -113,7 +102,7 @@ public final class KafkaCommand implements Callable<Integer> {
                     + "; refusals go to " + settings.deadLetterTopic());
             terminal.say(source.run(this::showProgress).toString());
         } catch (KafkaException e) {
-            throw new IOException("Kafka: " + withCauses(e));
+            throw new IOException("Kafka: " + KafkaOptions.withCauses(e));
         } finally {
             ended.complete(true);
         }
@@ -130,31 +119,10 @@ public final class KafkaCommand implements Callable<Integer> {
                 : Destination.namedBy(TenantSource.parse(tenantFrom), client.writer(format, bufferBytes));
     }
 
-    /** Kafka wraps the real cause several times over. */
-    private static String withCauses(Throwable failure) {
-        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                .map(cause -> cause.getMessage() == null || cause instanceof LinkageError
-                        ? cause.toString()
-                        : cause.getMessage())
-                .distinct()
-                .collect(Collectors.joining(": "));
-    }
-
     private void showProgress(Tally tally) {
         if (System.nanoTime() - progressAt >= PROGRESS_NANOS) {
             progressAt = System.nanoTime();
             terminal.remark(tally.toString());
         }
-    }
-
-    private Map<String, String> properties() throws IOException {
-        Properties given = new Properties();
-        if (config != null) {
-            given.load(new StringReader(Files.readString(config)));
-        }
-        Map<String, String> properties = new HashMap<>();
-        given.stringPropertyNames().forEach(name -> properties.put(name, given.getProperty(name)));
-        properties.put("bootstrap.servers", brokers);
-        return properties;
     }
 }

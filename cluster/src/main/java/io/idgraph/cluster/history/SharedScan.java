@@ -52,7 +52,7 @@ public final class SharedScan {
         pass.pages.put(tenant, new PageWriter(tenant, after, Long.MAX_VALUE, weightWanted, out));
     }
 
-    /** @param steps runs the work on each block, at once */
+    /** The executor runs the work on each block, at once */
     public CompletableFuture<Void> fill(Executor steps) {
         return CompletableFuture.allOf(near.run(steps), far.run(steps));
     }

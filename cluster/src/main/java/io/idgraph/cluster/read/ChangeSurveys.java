@@ -11,6 +11,7 @@ import io.idgraph.cluster.shard.Histories;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
@@ -80,7 +81,7 @@ public record ChangeSurveys(Loop loop, Shards shards, ReadMeter meter) {
     private static Answer look(Shard shard, @Nullable TenantReplica tenant, ChangeSurvey.Place place) {
         History changes = shard.histories().changes();
         HomeReplica home = tenant == null ? null : tenant.ownership().active();
-        if (home == null || !home.hasOrderedAllAfter(place.after()) || !changes.keeps(place.tenant(), place.after())) {
+        if (home == null || !hasOrderedAllAfter(home, place.after()) || !changes.keeps(place.tenant(), place.after())) {
             return new Answer(null, false, new ByteWriter(0));
         }
         var end = new FeedPage.End(
@@ -88,6 +89,13 @@ public record ChangeSurveys(Loop loop, Shards shards, ReadMeter meter) {
                 changes.lastPosition(place.tenant()),
                 home.rules().position());
         return new Answer(end, end.lastEntry() > place.after(), new ByteWriter(0));
+    }
+
+    private static boolean hasOrderedAllAfter(HomeReplica home, long position) {
+        List<FormerHome> formers = home.formerHomes();
+        return position <= home.rules().position()
+                && !home.hasLost(position)
+                && (formers.isEmpty() || formers.getLast().throughPosition() <= position);
     }
 
     private CompletableFuture<ByteWriter> read(

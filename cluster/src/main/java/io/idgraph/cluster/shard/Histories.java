@@ -12,14 +12,17 @@ import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.LogChain;
 import io.idgraph.cluster.state.Purges;
+import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.state.Home;
+import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.Checksum;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -117,7 +120,15 @@ public final class Histories {
         changes.bar(tenant, position);
     }
 
-    void writeBars(ByteWriter out) {
+    void saveTo(List<Snapshot> parts) {
+        // Before the log, which would else drop what is held for the archive as it is loaded.
+        parts.add(Snapshots.of(archived.all().writeTo(Section.ARCHIVED.label())));
+        parts.add(Snapshots.of(Section.BARS.label().add(this::writeBars)));
+        parts.add(Snapshots.labelled(Section.LOG.label(), log.snapshot()));
+        parts.add(Snapshots.labelled(Section.CHANGES.label(), changes.snapshot()));
+    }
+
+    private void writeBars(ByteWriter out) {
         out.list(Feed.keptCold(), (feed, item) -> of(feed).writeBars(item.constant(feed)));
     }
 

@@ -357,13 +357,9 @@ public final class Shard implements StateMachine {
         }
         parts.add(Snapshots.of(Section.MIXED_RECEIPTS.label().add(mixedBatches::writeTo)));
         losses.saveTo(parts);
-        // Before the log, which would else drop what is held for the archive as it is loaded.
-        parts.add(Snapshots.of(histories.archived().all().writeTo(Section.ARCHIVED.label())));
+
         parts.add(Snapshots.of(Section.REWRITES.label().varint(rewrites)));
-        parts.add(Snapshots.of(Section.BARS.label().add(histories::writeBars)));
-        parts.add(Snapshots.labelled(Section.LOG.label(), histories.log().snapshot()));
-        parts.add(
-                Snapshots.labelled(Section.CHANGES.label(), histories.changes().snapshot()));
+        histories.saveTo(parts);
         parts.add(openSnapshots.lastPart());
         return Snapshots.cut(Snapshots.concat(parts), context.settings().chunkBytes(), Section.FRAGMENT.label());
     }

@@ -278,13 +278,6 @@ public final class HomeReplica {
         }
     }
 
-    /** Whether this is a position of its log, and no former home has any later one. */
-    public boolean hasOrderedAllAfter(long position) {
-        return position <= rules.position()
-                && !hasLost(position)
-                && (formerHomes.isEmpty() || formerHomes.getLast().throughPosition() <= position);
-    }
-
     public boolean hasLost(long position) {
         return lost.contains(position) || (position > rules.position() && position <= positionAfter(0));
     }

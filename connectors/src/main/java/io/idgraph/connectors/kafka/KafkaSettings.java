@@ -95,7 +95,7 @@ public record KafkaSettings(
      * Kafka calls only the token endpoints that a system property lists, to protect hosts that run other people's
      * settings. These settings are the operator's own. A list that the operator has set stays as it is.
      */
-    void allowOwnOAuthEndpoint() {
+    public static void allowOAuthEndpointOf(Map<String, String> properties) {
         String endpoint = properties.get(SaslConfigs.SASL_OAUTHBEARER_TOKEN_ENDPOINT_URL);
         if (endpoint != null) {
             System.getProperties().putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed.urls", endpoint.strip());

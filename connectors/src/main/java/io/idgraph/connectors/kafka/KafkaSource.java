@@ -40,7 +40,7 @@ public final class KafkaSource {
 
     /** Runs until {@link #stop} or a failure, and tells {@code progress} after each commit. */
     public Tally run(Consumer<Tally> progress) {
-        settings.allowOwnOAuthEndpoint();
+        KafkaSettings.allowOAuthEndpointOf(settings.properties());
         try (var producer =
                         new KafkaProducer<>(settings.producer(), new ByteArraySerializer(), new ByteArraySerializer());
                 Admin admin = Admin.create(settings.admin());

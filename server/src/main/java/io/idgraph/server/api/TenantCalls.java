@@ -58,13 +58,20 @@ record TenantCalls(Tenants tenants) {
                         .thenCompose(guard -> guard.undated() > 0 && !allowsUndated
                                 ? CompletableFuture.<Supplier<Response>>completedFuture(guard::refusal)
                                 : save.apply(service)
-                                        .thenApply(info -> () -> tenant(call, info, guard.absentTypes(), null))));
+                                        .thenCompose(info -> startsIfAtHand(service, call)
+                                                .thenApply(starts ->
+                                                        () -> tenant(call, info, guard.absentTypes(), starts)))));
         return (mayCreate
                         ? call.inTime(limit ->
                                 put.apply(tenants.service().within(limit), it -> it.putTenant(call.tenant(), change)))
                         : tenants.onLoop(
                                 call, (service, tenant) -> put.apply(service, it -> it.changePolicy(tenant, change))))
                 .thenApply(Supplier::get);
+    }
+
+    /** A change that has been made must not fail for want of them. */
+    private static CompletableFuture<@Nullable HistoryStarts> startsIfAtHand(IdentityService service, Call call) {
+        return service.tenant(call.tenant()).thenCompose(service::historyStarts).handle((starts, _) -> starts);
     }
 
     private CompletableFuture<Response> describe(Call call) {

@@ -1,0 +1,113 @@
+package io.idgraph.connectors.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.client.IdgraphClient;
+import io.idgraph.connectors.kafka.KafkaSettings;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InvalidPidMappingException;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.apache.kafka.common.errors.UnknownServerException;
+
+/**
+ * Publishes every tenant's changes, and keeps a map of identifiers to profiles. Records and positions are committed
+ * together, so after any failure it starts again from what Kafka has. See journal/kafka-sink.md.
+ */
+public final class KafkaSink {
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+
+    /** What an outage can cause. A transaction that has timed out looks like one that another sink has ended. */
+    private static final List<Class<?>> PASSING = List.of(
+            RetriableException.class,
+            ProducerFencedException.class,
+            InvalidProducerEpochException.class,
+            InvalidPidMappingException.class,
+            InvalidTxnStateException.class,
+            TransactionAbortableException.class,
+            OutOfOrderSequenceException.class,
+            TopicExistsException.class,
+            UnknownServerException.class);
+
+    private final SinkSettings settings;
+    private final IdgraphClient client;
+    private final Consumer<String> onTrouble;
+    private final byte[] id = UUID.randomUUID().toString().getBytes(UTF_8);
+    private boolean hasOwned;
+    private volatile boolean isStopped;
+
+    /** @param onTrouble is told of failures that the sink waits out */
+    public KafkaSink(SinkSettings settings, IdgraphClient client, Consumer<String> onTrouble) {
+        this.settings = settings;
+        this.client = client;
+        this.onTrouble = onTrouble;
+    }
+
+    /** Runs until it is stopped, and tells how many changes each commit has published. */
+    public void run(LongConsumer onCommit) throws InterruptedException {
+        client.tenantNames(); // A sink with a wrong key or address must not displace one that works.
+        KafkaSettings.allowOAuthEndpointOf(settings.properties());
+        while (!isStopped) {
+            try (var topics = new SinkTopics(settings);
+                    var out = new Transactions(settings)) {
+                resume(topics, out, onCommit);
+            } catch (KafkaException e) {
+                if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                        .noneMatch(cause -> PASSING.stream().anyMatch(type -> type.isInstance(cause)))) {
+                    throw e;
+                }
+                onTrouble.accept("Kafka: " + e.getMessage());
+                Thread.sleep(PAUSE_AFTER_FAILURE);
+            }
+        }
+    }
+
+    /** Any thread. */
+    public void stop() {
+        isStopped = true;
+    }
+
+    private void resume(SinkTopics topics, Transactions out, LongConsumer onCommit) throws InterruptedException {
+        topics.prepare();
+        if (hasOwned
+                && !Arrays.equals(
+                        id, saved(topics, IsolationLevel.READ_UNCOMMITTED).getOrDefault(SinkRecords.OWNER_KEY, id))) {
+            throw new KafkaException("another sink has taken over the topic " + settings.topic());
+        }
+        var records = new SinkRecords(settings, topics.idOfMap());
+        out.takeOver();
+        out.send(List.of(records.owner(id)));
+        out.commit();
+        hasOwned = true;
+        Map<String, String> cursors = new HashMap<>();
+        saved(topics, IsolationLevel.READ_COMMITTED)
+                .forEach((tenant, position) -> cursors.put(tenant, records.cursorOf(position)));
+        cursors.remove(SinkRecords.OWNER_KEY);
+        new Follower(client, topics, records, out, onTrouble).run(cursors, () -> isStopped, onCommit);
+    }
+
+    private Map<String, byte[]> saved(SinkTopics topics, IsolationLevel isolation) {
+        Map<String, byte[]> latest = new HashMap<>();
+        topics.read(
+                settings.positionsTopic(),
+                isolation,
+                (key, value) -> latest.compute(new String(key, UTF_8), (_, _) -> value));
+        return latest;
+    }
+}

@@ -1,0 +1,203 @@
+package io.idgraph.connectors.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.idgraph.client.Change;
+import io.idgraph.client.ChangePage;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/** The records of the sink's three topics, as docs/kafka-sink.md describes them. Any thread. */
+record SinkRecords(SinkSettings settings, String idOfMap) {
+    /** In place of a cursor, for a tenant that must be exported. */
+    static final String LOST = "";
+
+    /** In the topic of positions. No tenant can have this name. */
+    static final String OWNER_KEY = "#owner";
+
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final int TENANT_OFFSET_IN_KEY = "{\"tenant\":\"".length();
+
+    /** Well within Kafka's usual limit of a megabyte, even if a part has only the longest identifiers. */
+    private static final int WHOLE_BYTES_MAX = 512 << 10;
+
+    private static final int ITEMS_PER_PART = 250;
+
+    private interface Fields {
+        void write(JsonGenerator json) throws IOException;
+    }
+
+    /** The page's changes, what they do to the map, and the position after them. */
+    List<ProducerRecord<byte[], byte[]>> of(String tenant, ChangePage page) {
+        List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
+        byte[] key = tenant.getBytes(UTF_8);
+        for (Change change : page.changes()) {
+            values(tenant, change).forEach(value -> records.add(new ProducerRecord<>(settings.topic(), key, value)));
+            if (settings.mapTopic() != null) {
+                change.moved()
+                        .forEach((identifier, id) ->
+                                records.add(mapping(mapKey(tenant, identifier), id, change.position())));
+                change.removed().forEach(identifier -> records.add(tombstone(mapKey(tenant, identifier))));
+            }
+        }
+        records.add(position(tenant, page.cursor()));
+        return records;
+    }
+
+    static byte[] mapKey(String tenant, String identifier) {
+        return object(json -> {
+            json.writeStringField("tenant", tenant);
+            json.writeStringField("identifier", identifier);
+        });
+    }
+
+    /** A tenant's name needs no escapes. */
+    static String tenantOf(byte[] mapKey) {
+        int start = Math.min(TENANT_OFFSET_IN_KEY, mapKey.length);
+        int end = start;
+        while (end < mapKey.length && mapKey[end] != '\"') {
+            end++;
+        }
+        return new String(mapKey, start, end - start, UTF_8);
+    }
+
+    ProducerRecord<byte[], byte[]> mapping(byte[] mapKey, String profileId, long position) {
+        return new ProducerRecord<>(settings.mapTopic(), mapKey, object(json -> {
+            json.writeStringField("profile_id", profileId);
+            json.writeNumberField("position", position);
+        }));
+    }
+
+    ProducerRecord<byte[], byte[]> tombstone(byte[] mapKey) {
+        return new ProducerRecord<>(settings.mapTopic(), mapKey, null);
+    }
+
+    List<ProducerRecord<byte[], byte[]>> ofReset(String tenant, long position, String cursor) {
+        return List.of(
+                notice(tenant, "reset", json -> json.writeNumberField("position", position)), position(tenant, cursor));
+    }
+
+    List<ProducerRecord<byte[], byte[]>> ofDeletion(String tenant) {
+        return List.of(
+                notice(tenant, "deleted", _ -> {}),
+                new ProducerRecord<>(settings.positionsTopic(), tenant.getBytes(UTF_8), null));
+    }
+
+    ProducerRecord<byte[], byte[]> position(String tenant, String cursor) {
+        return new ProducerRecord<>(settings.positionsTopic(), tenant.getBytes(UTF_8), object(json -> {
+            json.writeStringField("cursor", cursor);
+            json.writeStringField("map", idOfMap);
+        }));
+    }
+
+    /** A position says nothing of a map that was not kept up to it. */
+    String cursorOf(byte[] position) {
+        try {
+            JsonNode saved = JSON.readTree(position);
+            return idOfMap.isEmpty() || saved.path("map").asText().equals(idOfMap)
+                    ? saved.path("cursor").asText()
+                    : LOST;
+        } catch (IOException e) {
+            return LOST;
+        }
+    }
+
+    ProducerRecord<byte[], byte[]> owner(byte[] id) {
+        return new ProducerRecord<>(settings.positionsTopic(), OWNER_KEY.getBytes(UTF_8), id);
+    }
+
+    private ProducerRecord<byte[], byte[]> notice(String tenant, String kind, Fields more) {
+        return new ProducerRecord<>(settings.topic(), tenant.getBytes(UTF_8), object(json -> {
+            json.writeStringField("tenant", tenant);
+            json.writeStringField("kind", kind);
+            more.write(json);
+        }));
+    }
+
+    private static List<byte[]> values(String tenant, Change change) {
+        byte[] whole = object(json -> write(json, tenant, change));
+        if (whole.length <= WHOLE_BYTES_MAX) {
+            return List.of(whole);
+        }
+        List<Change> parts = new ArrayList<>();
+        deal(change, change.from(), parts, (part, id) -> part.from().add(id));
+        deal(change, change.to(), parts, (part, id) -> part.to().add(id));
+        deal(
+                change,
+                change.removed(),
+                parts,
+                (part, identifier) -> part.removed().add(identifier));
+        deal(
+                change,
+                change.moved().entrySet(),
+                parts,
+                (part, moved) -> part.moved().put(moved.getKey(), moved.getValue()));
+        deal(
+                change,
+                change.redirects().keySet(),
+                parts,
+                (part, id) -> part.redirects().put(id, change.redirects().get(id)));
+        return IntStream.range(0, parts.size())
+                .mapToObj(i -> object(json -> {
+                    write(json, tenant, parts.get(i));
+                    json.writeNumberField("part", i + 1);
+                    json.writeNumberField("parts", parts.size());
+                }))
+                .toList();
+    }
+
+    private static <T> void deal(Change whole, Collection<T> items, List<Change> parts, BiConsumer<Change, T> add) {
+        int dealt = 0;
+        for (T item : items) {
+            if (dealt == parts.size() * ITEMS_PER_PART) {
+                parts.add(new Change(
+                        whole.position(),
+                        whole.kind(),
+                        new ArrayList<>(),
+                        new ArrayList<>(),
+                        new LinkedHashMap<>(),
+                        new ArrayList<>(),
+                        new LinkedHashMap<>()));
+            }
+            add.accept(parts.get(dealt++ / ITEMS_PER_PART), item);
+        }
+    }
+
+    private static void write(JsonGenerator json, String tenant, Change change) throws IOException {
+        json.writeStringField("tenant", tenant);
+        json.writeNumberField("position", change.position());
+        json.writeStringField("kind", change.kind());
+        json.writeObjectField("from", change.from());
+        json.writeObjectField("to", change.to());
+        json.writeObjectField("moved", change.moved());
+        if (!change.removed().isEmpty()) {
+            json.writeObjectField("removed", change.removed());
+        }
+        if (!change.redirects().isEmpty()) {
+            json.writeObjectField("redirects", change.redirects());
+        }
+    }
+
+    private static byte[] object(Fields fields) {
+        var bytes = new ByteArrayOutputStream(192);
+        try (JsonGenerator json = JSON.createGenerator(bytes)) {
+            json.writeStartObject();
+            fields.write(json);
+            json.writeEndObject();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+}

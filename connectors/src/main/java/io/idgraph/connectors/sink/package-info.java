@@ -1,0 +1,2 @@
+/** Publishes every tenant's changes to Kafka. */
+package io.idgraph.connectors.sink;
