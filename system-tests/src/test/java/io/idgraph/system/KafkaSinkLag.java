@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -36,7 +37,7 @@ final class KafkaSinkLag {
     @SuppressWarnings("FutureReturnValueIgnored") // A probe that fails shows in the counts.
     public static void main(String[] arguments) throws IOException {
         IdgraphClient client = new LocalCluster(Path.of(arguments[0]), Integer.parseInt(arguments[1])).client();
-        List<String> tenants = client.tenantNames();
+        var known = new AtomicReference<>(client.tenantNames());
         Map<String, CompletableFuture<Long>> acknowledged = new ConcurrentHashMap<>();
         try (var broker = new Broker(Path.of(arguments[2]));
                 var senders = Executors.newVirtualThreadPerTaskExecutor();
@@ -67,6 +68,10 @@ final class KafkaSinkLag {
             consumer.assign(List.of(new TopicPartition("map", 0)));
             timer.scheduleAtFixedRate(
                     () -> {
+                        List<String> tenants = known.get();
+                        if (tenants.isEmpty()) {
+                            return;
+                        }
                         String probe = PROBE + System.nanoTime();
                         String tenant = tenants.get(ThreadLocalRandom.current().nextInt(tenants.size()));
                         acknowledged.put(
@@ -84,6 +89,7 @@ final class KafkaSinkLag {
                     PROBE_MILLIS,
                     TimeUnit.MILLISECONDS);
             for (int window = 0; window < Integer.parseInt(arguments[3]); window++) {
+                known.set(client.tenantNames());
                 long[] lags = lagsOfOneWindow(consumer, acknowledged);
                 System.out.printf(
                         "%s: %d probes came, %d are awaited. Median %d ms, p99 %d ms, worst %d ms. The sink's CPU so far: %s%n",

@@ -14,9 +14,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** The records of the sink's three topics, as docs/kafka-sink.md describes them. Any thread. */
 record SinkRecords(SinkSettings settings, String idOfMap) {
@@ -178,15 +180,29 @@ record SinkRecords(SinkSettings settings, String idOfMap) {
         json.writeStringField("tenant", tenant);
         json.writeNumberField("position", change.position());
         json.writeStringField("kind", change.kind());
-        json.writeObjectField("from", change.from());
-        json.writeObjectField("to", change.to());
-        json.writeObjectField("moved", change.moved());
+        write(json, "from", change.from());
+        write(json, "to", change.to());
+        write(json, "moved", change.moved());
         if (!change.removed().isEmpty()) {
-            json.writeObjectField("removed", change.removed());
+            write(json, "removed", change.removed());
         }
         if (!change.redirects().isEmpty()) {
-            json.writeObjectField("redirects", change.redirects());
+            write(json, "redirects", change.redirects());
         }
+    }
+
+    private static void write(JsonGenerator json, String name, List<String> items) throws IOException {
+        json.writeFieldName(name);
+        json.writeArray(items.toArray(String[]::new), 0, items.size());
+    }
+
+    private static void write(JsonGenerator json, String name, Map<String, ? extends @Nullable String> fields)
+            throws IOException {
+        json.writeObjectFieldStart(name);
+        for (var field : fields.entrySet()) {
+            json.writeStringField(field.getKey(), field.getValue());
+        }
+        json.writeEndObject();
     }
 
     private static byte[] object(Fields fields) {
