@@ -23,6 +23,7 @@ export async function overviewPage(view) {
     }),
     html("div", { class: "columns" }, hubs(view, hotspots.busiest_hubs), largest(view, hotspots.largest_profiles)),
     policy(tenant),
+    quota(tenant),
     view.session.isClusterAdmin && deletion(view),
   ];
 }
@@ -89,6 +90,18 @@ function policy(tenant) {
     "Phone region": tenant.phone_region ?? "none",
   };
   return card("Policy", facts(settings, "settings"));
+}
+
+/** @param {Tenant} tenant */
+function quota(tenant) {
+  /** @param {number | null} most */
+  const limit = (most) => (most === null ? "no limit" : number(most));
+  const limits = {
+    "Events a second": limit(tenant.quota.events_per_second),
+    "Lookups a second": limit(tenant.quota.lookups_per_second),
+    "Most identifiers": limit(tenant.quota.identifiers),
+  };
+  return card("Quota", facts(limits, "settings"));
 }
 
 /** @param {View} view */

@@ -31,6 +31,7 @@ import io.idgraph.cli.operations.MarkRestoredCommand;
 import io.idgraph.cli.operations.NodeCommand;
 import io.idgraph.cli.operations.RestoreCommand;
 import io.idgraph.cli.operations.StatusCommand;
+import io.idgraph.cli.operations.UsageCommand;
 import io.idgraph.cli.operations.VouchCommand;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.testing.BenchCommand;
@@ -92,6 +93,7 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             NodeCommand.class,
             StatusCommand.class,
+            UsageCommand.class,
             BackupCommand.class,
             DecommissionCommand.class,
             CompareCommand.class,

@@ -90,6 +90,11 @@ public final class IdgraphClient {
         return caller.call(Request.get("v1", "cluster"), ClusterInfo.class);
     }
 
+    /** It needs the cluster's admin key, or a {@code metrics} key. */
+    public Usage usage() {
+        return caller.call(Request.get("v1", "usage"), Usage.class);
+    }
+
     public Stalls stalls() {
         return caller.call(Request.get("v1", "cluster", "stalls"), Stalls.class);
     }

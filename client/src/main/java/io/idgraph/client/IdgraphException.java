@@ -1,6 +1,7 @@
 package io.idgraph.client;
 
 import java.net.ConnectException;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 public final class IdgraphException extends RuntimeException {
     /** The status of a call that got no usable answer. */
     public static final int NO_ANSWER = 0;
+
+    /** What {@code Retry-After} says in an answer for many tenants. */
+    static final Duration OVER_QUOTA_PAUSE = Duration.ofSeconds(1);
+
+    private static final String OVER_QUOTA = "over_quota";
 
     private static final long serialVersionUID = 1;
 
@@ -29,7 +35,7 @@ public final class IdgraphException extends RuntimeException {
             case Session.POSITION_AHEAD -> 409;
             case "gone" -> 410;
             case "too_large" -> 413;
-            case "overloaded" -> 429;
+            case "overloaded", OVER_QUOTA -> 429;
             default -> 503;
         };
         return new IdgraphException(status, code, Objects.requireNonNullElse(message, code), null);
@@ -72,6 +78,10 @@ public final class IdgraphException extends RuntimeException {
         return status == 401
                 || code.equals(Http.UNTRUSTED)
                 || (code.startsWith(Http.FOREIGN) && status != 413 && !isTemporary());
+    }
+
+    boolean isOverQuota() {
+        return code.equals(OVER_QUOTA);
     }
 
     /** The HTTP status, or {@link #NO_ANSWER}. */

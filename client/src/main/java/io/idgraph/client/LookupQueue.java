@@ -185,7 +185,11 @@ final class LookupQueue {
             if (lane != Lane.ALONE && failure.blamesNode()) {
                 lookup.wasSlow(this, lane.slower(), failure);
             } else {
-                lookup.failed(this, failure, asked.atLeast(), Duration.ZERO);
+                lookup.failed(
+                        this,
+                        failure,
+                        asked.atLeast(),
+                        failure.isOverQuota() ? IdgraphException.OVER_QUOTA_PAUSE : Duration.ZERO);
             }
         } else if (asOf == null) {
             lookup.failed(this, IdgraphException.unreadable(new IOException("no as_of")), null, Duration.ZERO);

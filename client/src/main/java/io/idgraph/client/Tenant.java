@@ -27,6 +27,8 @@ public final class Tenant {
 
     private record Resolved(long asOf, List<@Nullable Profile> profiles) {}
 
+    private record QuotaSet(Quota quota) {}
+
     private record Explanation(List<String> path) {}
 
     private final Caller caller;
@@ -73,6 +75,11 @@ public final class Tenant {
     /** Ends the tenant for good, with its keys and its backups. It needs the cluster's admin key, and the tenant's name again. */
     public Deleted delete(String confirmedName) {
         return call(Request.of("DELETE").with("confirm", confirmedName), Deleted.class);
+    }
+
+    /** Replaces all three limits. It needs the cluster's admin key. */
+    public Quota setQuota(Quota quota) {
+        return call(Request.of("PUT", "quota").withJson(quota), QuotaSet.class).quota();
     }
 
     public Keys keys() {

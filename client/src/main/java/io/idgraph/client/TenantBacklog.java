@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class TenantBacklog {
     private static final long FIRST_PAUSE_MILLIS = 25;
     private static final long PAUSE_MILLIS_MAX = 1_000;
+
     /** What an event costs in memory besides its JSON. */
     private static final int EVENT_OVERHEAD_BYTES = 64;
 
@@ -40,6 +41,9 @@ final class TenantBacklog {
     /** Those in flight are the first. */
     final Deque<Pending> events = new ArrayDeque<>();
 
+    /** The most to send at once, or 0 before the first request. It settles near what a quota allows in a second. */
+    int eventsMax;
+
     private @Nullable Deadline giveUpAt;
     private long pauseMillis;
     private Trouble trouble = Trouble.NONE;
@@ -59,7 +63,8 @@ final class TenantBacklog {
 
     /** How long to wait before the next attempt, or null if it is time to give up. */
     @Nullable
-    Duration nextPause(RetryPolicy policy, boolean isOverloaded) {
+    Duration nextPause(RetryPolicy policy, IdgraphException failure) {
+        boolean isOverloaded = failure.status() == 429;
         Trouble ifUnavailable = trouble.isUnavailable() ? Trouble.LASTING : Trouble.NEW;
         trouble = isOverloaded ? Trouble.SLOW : ifUnavailable;
         if (giveUpAt == null) {
@@ -68,6 +73,10 @@ final class TenantBacklog {
         }
         Duration pause = Duration.ofMillis(ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis));
         pauseMillis = Math.min(2 * pauseMillis, PAUSE_MILLIS_MAX);
+        if (failure.isOverQuota()) {
+            pause = IdgraphException.OVER_QUOTA_PAUSE;
+            eventsMax = Math.max(1, Math.min(eventsMax, events.size()) / 2);
+        }
         return pause.toNanos() < giveUpAt.nanosLeft() ? pause : null;
     }
 }

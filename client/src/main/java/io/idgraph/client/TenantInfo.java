@@ -29,7 +29,8 @@ public record TenantInfo(
         long purgedTo,
         long archivePurgedTo,
         long logFrom,
-        long changesFrom) {
+        long changesFrom,
+        Quota quota) {
     /** A sign that the policy does not suit the events of some type. The message gives the remedy. */
     public record Notice(String kind, String type, String message) {}
 }

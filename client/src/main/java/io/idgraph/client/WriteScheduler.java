@@ -62,6 +62,9 @@ final class WriteScheduler {
     private final RetryPolicy policy;
     private final Map<Group, Line> lines = new HashMap<>();
 
+    /** A batch is taken whole, and one far above a quota would be followed by a long wait. So batches grow from here. */
+    private int firstEventsMax = 256;
+
     WriteScheduler(WriteBuffer buffer, Target target, RetryPolicy policy) {
         this.buffer = buffer;
         this.target = target;
@@ -125,13 +128,17 @@ final class WriteScheduler {
 
     private List<Part> take(Group group, Line line) {
         List<Part> parts = new ArrayList<>();
-        int eventsMax = group.trouble().isUnavailable() ? 1 : Integer.MAX_VALUE;
+
         int count = 0;
         int bytes = 0;
         synchronized (buffer) {
             while (!line.ready.isEmpty() && !BatchSender.isFull(count, bytes)) {
                 Part part = new Part(line.ready.removeFirst(), new ArrayList<>());
                 parts.add(part);
+                if (part.backlog().eventsMax == 0) {
+                    part.backlog().eventsMax = firstEventsMax;
+                }
+                int eventsMax = group.trouble().isUnavailable() ? 1 : part.backlog().eventsMax;
                 for (Iterator<Pending> next = part.backlog().events.iterator();
                         next.hasNext() && part.events().size() < eventsMax && !BatchSender.isFull(count, bytes);
                         count++) {
@@ -163,6 +170,8 @@ final class WriteScheduler {
         synchronized (buffer) {
             if (done > 0) {
                 backlog.progressed();
+                backlog.eventsMax = Math.max(backlog.eventsMax, 2 * done);
+                firstEventsMax = Math.max(firstEventsMax, 2 * done);
             }
             boolean hasMore = buffer.release(backlog, done);
             if (done < results.size()) {
@@ -178,7 +187,7 @@ final class WriteScheduler {
                 Objects.requireNonNullElse(answer.reason(), "unavailable"),
                 "the events of " + backlog.tenant + " must be sent again: "
                         + Objects.requireNonNullElse(answer.message(), answer.reason()));
-        Duration pause = backlog.nextPause(policy, failure.status() == 429);
+        Duration pause = backlog.nextPause(policy, failure);
         if (pause == null) {
             giveUp(backlog, failure);
             return;

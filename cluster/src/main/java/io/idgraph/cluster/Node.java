@@ -4,6 +4,7 @@ import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Metering;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.backup.BackupContext;
 import io.idgraph.cluster.backup.Backups;
@@ -26,6 +27,7 @@ import io.idgraph.cluster.logarchive.LogArchiver;
 import io.idgraph.cluster.purge.FileRewriter;
 import io.idgraph.cluster.purge.Purger;
 import io.idgraph.cluster.purge.ShardPurges;
+import io.idgraph.cluster.quota.Meters;
 import io.idgraph.cluster.read.ChangeSurveys;
 import io.idgraph.cluster.read.ExportPins;
 import io.idgraph.cluster.read.FloorReads;
@@ -88,6 +90,7 @@ public final class Node {
     private final ExportPins exports;
     private final Backups backups;
     private final Gateway gateway;
+    private final Meters meters;
     private final Sequencers sequencers;
 
     /** Call it on the loop. The seeds map node IDs to peer addresses; a founder's are the three founders. */
@@ -160,6 +163,8 @@ public final class Node {
         new HistoryReads(shards, meter, cold).serve(calls);
         new ChangeSurveys(loop, shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
+        meters = new Meters(loop, groups, control.directory(), shards);
+        meters.serve(calls);
         var taker = new SnapshotTaker(homes, archives);
         backups = new Backups(
                 new BackupContext(loop, groups, control.directory(), archives, taker, scratch),
@@ -210,6 +215,10 @@ public final class Node {
 
     public Identity identity() {
         return control.identity();
+    }
+
+    public Metering metering() {
+        return meters;
     }
 
     public BackupService backups() {
@@ -271,6 +280,7 @@ public final class Node {
         return shards.all().stream()
                 .filter(shard -> wanted.test(shard.id()))
                 .map(sequencers::loadOf)
+                .map(meters::noting)
                 .toList();
     }
 

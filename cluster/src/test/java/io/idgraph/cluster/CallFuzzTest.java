@@ -202,6 +202,29 @@ class CallFuzzTest {
                         .varint(1)
                         .varint(0)
                         .varint(100));
+        add(
+                Method.LEASE_QUOTA,
+                new ByteWriter()
+                        .varint(tenant.home())
+                        .varint(1)
+                        .varint(tenant.id())
+                        .u8(0)
+                        .varint(100)
+                        .varint(0)
+                        .varint(1)
+                        .varint(5)
+                        .varint(9));
+        add(
+                Method.REPORT_LOOKUPS,
+                new ByteWriter()
+                        .varint(tenant.home())
+                        .i64(1)
+                        .varint(tenant.id())
+                        .varint(7));
+        add(
+                Method.SURVEY_USAGE,
+                new ByteWriter().varint(tenant.home()).varint(1).varint(tenant.id()));
+        add(Method.RANK_TENANTS, new ByteWriter().varint(tenant.home()));
         add(Method.NAME_LEADER, new ByteWriter().varint(tenant.home()));
         add(Method.READ_EXCLUSIVELY, home.request().add(resolve::writeTo));
         add(

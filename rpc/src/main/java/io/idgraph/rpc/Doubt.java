@@ -20,6 +20,6 @@ public final class Doubt {
         // "Overloaded" promises that nothing was saved. After an unanswered attempt, only getting through can tell.
         return failure == Failure.UNAVAILABLE
                 || failure == Failure.TRY_OTHER_NODE
-                || (mayHaveRun && failure == Failure.OVERLOADED);
+                || (mayHaveRun && failure.isRefusal());
     }
 }

@@ -22,5 +22,12 @@ public enum Failure {
     /** Between nodes only: the tenant's home is now the shard that the message names. */
     HOME_MOVED,
     /** Between nodes only: the state has moved past what the caller planned for, so it must plan again. */
-    OVERTAKEN
+    OVERTAKEN,
+    /** It had no effect. */
+    OVER_QUOTA;
+
+    /** Whether it turns work away for now, and promises that none of it was done. */
+    public boolean isRefusal() {
+        return this == OVERLOADED || this == OVER_QUOTA;
+    }
 }

@@ -77,7 +77,11 @@ public enum Method {
     AWAIT_FEED_NEWS,
     LIST_COLD_FILES,
     READ_COLD_FILE,
-    ASK_HISTORY_STARTS;
+    ASK_HISTORY_STARTS,
+    LEASE_QUOTA,
+    REPORT_LOOKUPS,
+    SURVEY_USAGE,
+    RANK_TENANTS;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {
@@ -90,7 +94,7 @@ public enum Method {
     /** Whether a lookup may be waiting for it. */
     boolean isExpress() {
         return switch (this) {
-            case READ, VIEW, PUBLISH, ASK_SLICE, ASK_HOME -> true;
+            case READ, VIEW, PUBLISH, ASK_SLICE, ASK_HOME, LEASE_QUOTA -> true;
             default -> false;
         };
     }

@@ -268,6 +268,7 @@ public final class NodeProcess implements AutoCloseable {
                 node.service(),
                 node.administration(),
                 node.backups(),
+                node.metering(),
                 new LoopHealth(node.health(), running),
                 adminKey,
                 options.openMetrics());

@@ -9,7 +9,11 @@ import io.idgraph.client.Recovered;
 import io.idgraph.client.Request;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,11 +21,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "tenant",
-        description = "Create, show, list and delete tenants, and change their policy.",
+        description = "Create, show, list and delete tenants, and change their policy and quota.",
         subcommands = {
             TenantCommand.Create.class,
             TenantCommand.Show.class,
             TenantCommand.Policy.class,
+            TenantCommand.SetQuota.class,
             TenantCommand.Recover.class,
             TenantCommand.Delete.class,
             TenantCommand.ListAll.class
@@ -80,6 +85,43 @@ public final class TenantCommand {
             // Fails on a mistyped name, which the PUT would create.
             tenant.info();
             return policy.fields().isEmpty() ? Request.get() : policy.put();
+        }
+    }
+
+    @Command(
+            name = "quota",
+            description = "Limit what a tenant may use in the whole cluster. Only the options given change.")
+    static final class SetQuota extends Named {
+        private final Map<String, @Nullable Long> limits = new LinkedHashMap<>();
+
+        @Option(names = "--events-per-second", paramLabel = "N|none", description = "Events in batches with links.")
+        void events(String limit) {
+            set("events_per_second", limit);
+        }
+
+        @Option(
+                names = "--lookups-per-second",
+                paramLabel = "N|none",
+                description = "Identifiers and profile IDs looked up.")
+        void lookups(String limit) {
+            set("lookups_per_second", limit);
+        }
+
+        @Option(names = "--identifiers", paramLabel = "N|none", description = "With so many, it takes no more links.")
+        void identifiers(String limit) {
+            set("identifiers", limit);
+        }
+
+        @Override
+        Request request(Tenant tenant) {
+            return Request.of("PUT", "quota").withJson(limits);
+        }
+
+        private void set(String field, String limit) {
+            if (!limit.matches("none|[0-9]{1,18}")) {
+                throw new CommandLine.TypeConversionException("a limit is a whole number or none, not " + limit);
+            }
+            limits.put(field, limit.equals("none") ? null : Long.valueOf(limit));
         }
     }
 

@@ -121,6 +121,14 @@ public final class ShardWrite {
         return spellings[part];
     }
 
+    public int eventCount(int part) {
+        return eventCounts[part];
+    }
+
+    public boolean hasLinks(int part) {
+        return EventBatch.of(call().array(), starts[part], lengths[part]).hasLinks();
+    }
+
     /** A copy, so that one late part does not keep the others in memory. */
     public EventBatch events(int part) {
         return EventBatch.of(Arrays.copyOfRange(call().array(), starts[part], starts[part] + lengths[part]));

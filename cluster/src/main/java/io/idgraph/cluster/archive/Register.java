@@ -3,6 +3,7 @@ package io.idgraph.cluster.archive;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.rpc.Failure;
@@ -17,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /**
- * What a restore needs of a cluster's catalog: its tenants' names, its keys' hashes, and what must not come back. Each
+ * What a restore needs of a cluster's catalog: its tenants' names and quotas, its keys' hashes, and what must not come back. Each
  * is whole, and replaces the one before.
  *
  * @param isLone for {@code backup now -o}. Such an archive cannot know of later revocations, and so has no keys
@@ -36,11 +37,11 @@ public record Register(
     private static final int LISTINGS_MAX = 5;
 
     /** A name, and whose snapshots and log it stands for. */
-    public record Tenant(String name, TenantLineage lineage) {}
+    public record Tenant(String name, TenantLineage lineage, Quota quota) {}
 
     public static List<Tenant> namesOf(List<TenantEntry> tenants) {
         return tenants.stream()
-                .map(tenant -> new Tenant(tenant.name(), tenant.lineage()))
+                .map(tenant -> new Tenant(tenant.name(), tenant.lineage(), tenant.quota()))
                 .toList();
     }
 
@@ -52,7 +53,10 @@ public record Register(
     /** Gives the names of the copies, once they have replaced all that are older. */
     public CompletableFuture<List<String>> save(Archive archive, long cluster, long version, RandomGenerator random) {
         ByteWriter content = new ByteWriter().u8(FORMAT).bool(isLone);
-        content.list(tenants, (tenant, out) -> out.string(tenant.name()).add(tenant.lineage()::writeTo));
+        content.list(
+                tenants,
+                (tenant, out) ->
+                        out.string(tenant.name()).add(tenant.lineage()::writeTo).add(tenant.quota()::writeTo));
         content.list(keys, KeyEntry::writeTo).list(revoked, KeyHash::writeTo).list(deleted, Deletion::writeTo);
         List<String> copies = random.longs(COPIES)
                 .mapToObj(nonce -> Layout.register(cluster, version, nonce))
@@ -113,7 +117,7 @@ public record Register(
         in.requireVersion("the archive's register", FORMAT);
         return new Register(
                 in.bool(),
-                in.list(item -> new Tenant(item.string(), TenantLineage.read(item))),
+                in.list(item -> new Tenant(item.string(), TenantLineage.read(item), Quota.read(item))),
                 in.list(KeyEntry::read),
                 in.list(KeyHash::read),
                 in.list(Deletion::read));

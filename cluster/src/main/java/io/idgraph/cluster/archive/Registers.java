@@ -3,6 +3,7 @@ package io.idgraph.cluster.archive;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
@@ -33,7 +34,8 @@ public final class Registers {
     private OptionalLong latestWithKeys = OptionalLong.empty();
 
     /** A tenant of one of the clusters, with those of its keys that are not {@link #revokedFor revoked}. */
-    public record Source(long cluster, String name, TenantLineage lineage, List<KeyEntry> keys, boolean isLone) {}
+    public record Source(
+            long cluster, String name, TenantLineage lineage, Quota quota, List<KeyEntry> keys, boolean isLone) {}
 
     private Registers() {}
 
@@ -192,7 +194,8 @@ public final class Registers {
             }
             List<KeyEntry> own = keys.getOrDefault(tenant.name(), List.of());
             sources.computeIfAbsent(tenant.name(), _ -> new ArrayList<>())
-                    .addFirst(new Source(cluster, tenant.name(), tenant.lineage(), own, register.isLone()));
+                    .addFirst(new Source(
+                            cluster, tenant.name(), tenant.lineage(), tenant.quota(), own, register.isLone()));
         }
     }
 }

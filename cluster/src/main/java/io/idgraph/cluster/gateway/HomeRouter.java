@@ -147,7 +147,7 @@ final class HomeRouter {
             boolean moved = error.failure() == Failure.HOME_MOVED;
             boolean stillOnItsWay = hops > 0 && error.failure() == Failure.UNKNOWN_TENANT;
             // An earlier hop may have saved the events without saying so, and "overloaded" would deny that.
-            boolean inDoubt = hops > 0 && error.failure() == Failure.OVERLOADED;
+            boolean inDoubt = hops > 0 && error.failure().isRefusal();
             if (!moved && !stillOnItsWay && !inDoubt) {
                 if (error.failure() == Failure.UNAVAILABLE) {
                     forgetUnlessMoving(from.tenant());

@@ -2,6 +2,7 @@ package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.cluster.request.WriteCall;
+import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.result.Outcomes;
@@ -57,12 +58,19 @@ final class SmallWrites {
             beat.at(Beat.Step.GATHER, this::sendGathered);
         }
         Gathering earlier = byTenant.computeIfAbsent(write.tenant.id(), _ -> new Gathering());
-        boolean fits = earlier.bytes + write.batch.byteSize() <= PART_BYTES_MAX && isDueAlike(earlier, write);
+        boolean fits =
+                earlier.bytes + write.batch.byteSize() <= joinedBytesMax(write.tenant) && isDueAlike(earlier, write);
         if (!earlier.writes.isEmpty()
                 && !(fits && earlier.writes.getFirst().spelling.equals(write.spelling))) {
             sendAlone(joined(earlier.take()));
         }
         earlier.add(write);
+    }
+
+    /** The home takes a batch whole, so a joined one must not carry its tenant far past its quota of identifiers. */
+    private static long joinedBytesMax(TenantEntry tenant) {
+        long quota = tenant.quota().identifiers();
+        return quota == Quota.UNLIMITED ? PART_BYTES_MAX : Math.min(PART_BYTES_MAX, quota / 2);
     }
 
     private void sendGathered() {

@@ -80,7 +80,14 @@ public final class HomeWrites {
         }
         var request = new RequestPart(id, 0, batch.count());
         if (saved == 0) {
-            return sequencers.of(shard, tenant).write(batch, request, spelling, limit);
+            return sequencers
+                    .quotas()
+                    .admit(
+                            tenant,
+                            batch,
+                            sequencers.of(shard, tenant)::bytesInFlight,
+                            limit,
+                            () -> sequencers.of(shard, tenant).write(batch, request, spelling, limit));
         }
         Outcomes earlier = receipts.outcomes(id);
         if (earlier == null) {

@@ -66,6 +66,7 @@ final class MixedWrites {
             sequencerOfPart = new Sequencer[call.parts()];
             WriteQueue.NodeBudget budget = sequencers.budget();
             IntFunction<@Nullable Sequencer> sequencerOf = sequencers.of(shard);
+            boolean hasQuotas = context.directory().hasWriteQuota();
             long leastRoom = context.capacity().leastRoom(shard.id());
             for (int part = 0; part < call.parts(); part++) {
                 Sequencer sequencer = call.isQueued(part) ? null : sequencerOf.apply(call.tenant(part));
@@ -73,6 +74,12 @@ final class MixedWrites {
                 if (sequencer != null
                         && weights[part] <= PART_WEIGHT_MAX
                         && (leastRoom > needed || context.capacity().room(shard.id(), call.tenant(part), true) > needed)
+                        && (!hasQuotas
+                                || sequencers
+                                        .quotas()
+                                        .hasAmpleRoom(
+                                                shard.tenant(call.tenant(part)),
+                                                sequencer.bytesInFlight() + call.byteSize(part)))
                         && sequencer.admitPastQueue(call.byteSize(part), call.spelling(part))) {
                     parts.set(part);
                     sequencerOfPart[part] = sequencer;

@@ -122,6 +122,10 @@ public final class Sequencer {
         return true;
     }
 
+    int bytesInFlight() {
+        return bytesInFlight;
+    }
+
     void batchEnded(int bytes, boolean succeeded) {
         bytesInFlight -= bytes;
         state = succeeded ? state : state.fellBehind();

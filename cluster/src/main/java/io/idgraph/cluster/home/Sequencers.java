@@ -1,6 +1,7 @@
 package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.admission.Capacity;
+import io.idgraph.cluster.admission.IdentifierQuotas;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.LoadReport;
@@ -46,10 +47,12 @@ public final class Sequencers {
     private final WriteQueue.NodeBudget budget = new WriteQueue.NodeBudget();
     private final SortedMap<Integer, Term> terms = new TreeMap<>();
     private final SweepPace sweepPace;
+    private final IdentifierQuotas quotas;
 
     public Sequencers(LeaderContext context) {
         this.context = context;
         sweepPace = new SweepPace(context.loop());
+        quotas = new IdentifierQuotas(context.loop(), context.directory());
         context.loop().every(TICK_MILLIS, () -> terms.values().forEach(this::tick));
         context.loop().every(IDLE_MILLIS, () -> terms.values().forEach(this::dropIdle));
     }
@@ -124,6 +127,10 @@ public final class Sequencers {
         if (context.capacity().room(shard.id(), tenant, true) <= 0) {
             throw Capacity.outOfRoom();
         }
+    }
+
+    IdentifierQuotas quotas() {
+        return quotas;
     }
 
     WriteQueue.NodeBudget budget() {

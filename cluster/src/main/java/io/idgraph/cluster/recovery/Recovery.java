@@ -211,7 +211,8 @@ final class Recovery {
     }
 
     private CompletableFuture<TenantEntry> makeStandIn(int shards, long bytes) {
-        var wish = new StandIns.Wish(tenant.name(), tenant.seed(), tenant.lineage(), tenant.id(), shards, bytes);
+        var wish = new StandIns.Wish(
+                tenant.name(), tenant.seed(), tenant.lineage(), tenant.id(), shards, bytes, tenant.quota());
         return patience.with(() -> standIns.make(wish, context.loop().millis() + MAKING_MILLIS))
                 .thenApply(this::noteStandIn);
     }

@@ -157,7 +157,13 @@ final class TenantRestore {
         boolean isChosen = request.partitions() > 0;
         int shards = isChosen ? request.partitions() : snapshot.head().partitions();
         return new StandIns.Wish(
-                name, snapshot.seed(), lineage, StandIns.NO_TENANT, shards, isChosen ? 0 : snapshot.memoryBytes());
+                name,
+                snapshot.seed(),
+                lineage,
+                StandIns.NO_TENANT,
+                shards,
+                isChosen ? 0 : snapshot.memoryBytes(),
+                origin.latest().quota());
     }
 
     private CompletableFuture<Replay.Finished> build(TenantEntry made, long era) {

@@ -171,6 +171,8 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         /** A {@code Purges.Reach}. Drops the tenant's log, changes and outcomes that far. */
         PURGE,
         /** The home's next {@code Purges}. */
-        NOTE_PURGES
+        NOTE_PURGES,
+        /** How many more lookups the tenant has made. */
+        COUNT_LOOKUPS
     }
 }

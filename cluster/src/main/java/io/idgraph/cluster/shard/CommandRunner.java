@@ -203,6 +203,7 @@ final class CommandRunner {
             case YIELD -> yieldTo(body.varint(), body.varint(), Standing.read(body));
             case FORGET_EPOCHS -> ownership.require().recent().forgetThrough(body.varint());
             case PURGE -> purge(Purges.Reach.read(body));
+            case COUNT_LOOKUPS -> ownership.require().chain().countLookups(body.varint());
             case NOTE_PURGES -> ownership.require().notePurges(Purges.read(body));
             case REPLAY -> replay(body.varint(), HistoryRecord.read(body), budget);
             case SET_ASIDE, DROP, BEGIN_STAND_IN, FINISH_STAND_IN ->

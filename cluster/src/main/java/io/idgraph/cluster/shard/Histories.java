@@ -150,6 +150,7 @@ public final class Histories {
             changed(tenant, piece.changes(), lastPosition, chain);
         }
         if (firstEvent + piece.eventCount() == batch.count()) {
+            chain.countEvents(batch);
             long endOfIdGap = home.idGap().takeUnloggedEnd();
             long repairedBefore = chain.takeUnloggedRepairs();
             int bytes = LogEntry.sizeOf(batch, endOfIdGap, repairedBefore);

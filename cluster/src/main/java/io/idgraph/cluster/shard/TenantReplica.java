@@ -172,7 +172,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
         return homeBytes;
     }
 
-    boolean isOnRunningShard() {
+    public boolean isOnRunningShard() {
         return shard.isRunning();
     }
 

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.state;
 
 import io.idgraph.cluster.history.ChainLink;
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -12,6 +13,8 @@ import java.util.List;
  * The digest of a tenant's log. Each batch or policy adds its first position, the gap in the profile IDs before it and its
  * bytes, so two histories that part never have the same digest again. It begins with the entry that starts the fourth
  * edition, since only that is a point at which all replicas of an upgraded tenant agree to begin.
+ *
+ * <p>The totals of usage begin there too, and go wherever the digest goes.
  */
 public final class LogChain {
     // The link of the newest record that has begun to run. As an object it would cost each batch a cache miss.
@@ -23,6 +26,8 @@ public final class LogChain {
     private long changesDigest;
     private long skipped;
     private long unloggedRepairs;
+    private long events;
+    private long lookups;
     /** A replay keeps the digests that its records had, also where it cuts a batch in two. */
     private final Deque<ChainLink> replayed = new ArrayDeque<>(0);
 
@@ -36,6 +41,26 @@ public final class LogChain {
     /** Through the last batch that changed a profile, which is all that a reader of the changes can know. */
     public long changesDigest() {
         return changesDigest;
+    }
+
+    /** How many of the log's events clients have sent. */
+    public long events() {
+        return events;
+    }
+
+    public long lookups() {
+        return lookups;
+    }
+
+    /** To be called once for each batch, before it {@linkplain #end ends}. */
+    public void countEvents(EventBatch batch) {
+        if (current != 0) {
+            events += batch.countFromClients();
+        }
+    }
+
+    public void countLookups(long more) {
+        lookups += more;
     }
 
     long prefetch() {
@@ -105,7 +130,9 @@ public final class LogChain {
                 .bool(isMidRecord)
                 .i64(changesDigest)
                 .varint(skipped)
-                .varint(unloggedRepairs);
+                .varint(unloggedRepairs)
+                .varint(events)
+                .varint(lookups);
         out.list(replayed, ChainLink::writeTo);
     }
 
@@ -115,6 +142,8 @@ public final class LogChain {
         changesDigest = in.i64();
         skipped = in.varint();
         unloggedRepairs = in.varint();
+        events = in.varint();
+        lookups = in.varint();
         expect(in.list(ChainLink::read));
     }
 

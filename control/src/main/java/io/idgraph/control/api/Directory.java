@@ -21,6 +21,15 @@ public interface Directory {
 
     boolean hasSpreadTenant();
 
+    /** Whether any tenant's quota {@linkplain Quota#limitsWrites limits its writes}. Any thread. */
+    boolean hasWriteQuota();
+
+    /** Completes once the nodes that answer have the change. Does nothing if the tenant is gone. */
+    CompletableFuture<Void> setQuota(int tenant, Quota change, long deadline);
+
+    /** How many loops the cluster's nodes have in all. */
+    int loopCount();
+
     /** When the control group last lost changes, and so perhaps tenants: in seconds since 2025, or 0. */
     int lossSeconds();
 

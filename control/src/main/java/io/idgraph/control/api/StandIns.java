@@ -15,15 +15,21 @@ public interface StandIns {
      *
      * @param bytes what it will hold, for which it may get more shards than {@code shardsMin}. With 0 it gets no more
      */
-    record Wish(String name, long seed, TenantLineage lineage, int replaces, int shardsMin, long bytes) {
+    record Wish(String name, long seed, TenantLineage lineage, int replaces, int shardsMin, long bytes, Quota quota) {
         public static Wish read(ByteReader in) {
             return new Wish(
-                    in.string(), in.i64(), TenantLineage.read(in), in.smallVarint(), in.smallVarint(), in.varint());
+                    in.string(),
+                    in.i64(),
+                    TenantLineage.read(in),
+                    in.smallVarint(),
+                    in.smallVarint(),
+                    in.varint(),
+                    Quota.read(in));
         }
 
         public void writeTo(ByteWriter out) {
             out.string(name).i64(seed).add(lineage::writeTo);
-            out.varint(replaces).varint(shardsMin).varint(bytes);
+            out.varint(replaces).varint(shardsMin).varint(bytes).add(quota::writeTo);
         }
     }
 

@@ -3,20 +3,43 @@ package io.idgraph.control.api;
 import java.util.List;
 
 /**
- * What the control group knows of a tenant. Only its ID, name, seed and lineage are facts. The rest is a
+ * What the control group knows of a tenant. Only its ID, name, seed, lineage and quota are facts. The rest is a
  * hint and a wish: the home's own log says where the tenant's data is, and the home works towards the wish.
  *
  * @param seed the secret that keys the tenant's hashes. Restored copies share it
  * @param home a shard that is, or once was, the home; a former home names its successor
  */
 public record TenantEntry(
-        int id, String name, long seed, TenantLineage lineage, int home, int wantedHome, List<Integer> wantedShards) {
+        int id,
+        String name,
+        long seed,
+        TenantLineage lineage,
+        int home,
+        int wantedHome,
+        List<Integer> wantedShards,
+        Quota quota) {
     /** Ends a stand-in's name. No other name can have it. */
     public static final String STAND_IN_SUFFIX = "~";
 
     /** For a tenant that was never restored. */
     public TenantEntry(int id, String name, long seed, int home, int wantedHome, List<Integer> wantedShards) {
         this(id, name, seed, TenantLineage.ofSeed(seed), home, wantedHome, wantedShards);
+    }
+
+    /** For a tenant without a quota. */
+    public TenantEntry(
+            int id,
+            String name,
+            long seed,
+            TenantLineage lineage,
+            int home,
+            int wantedHome,
+            List<Integer> wantedShards) {
+        this(id, name, seed, lineage, home, wantedHome, wantedShards, Quota.NONE);
+    }
+
+    public TenantEntry withQuota(Quota other) {
+        return new TenantEntry(id, name, seed, lineage, home, wantedHome, wantedShards, other);
     }
 
     /** The name that it has, or that it is to take. */
@@ -26,7 +49,7 @@ public record TenantEntry(
 
     /** This stand-in, once it has taken the name. */
     public TenantEntry opened() {
-        return new TenantEntry(id, clientName(), seed, lineage, home, wantedHome, wantedShards);
+        return new TenantEntry(id, clientName(), seed, lineage, home, wantedHome, wantedShards, quota);
     }
 
     /** Whether it is being built by a restore or a recovery. Clients cannot reach it, and it is left where it is. */

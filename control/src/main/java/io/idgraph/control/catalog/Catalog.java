@@ -244,6 +244,11 @@ public final class Catalog {
         return tenants.hasSpread();
     }
 
+    /** Any thread. */
+    public boolean hasWriteQuota() {
+        return tenants.hasWriteQuota();
+    }
+
     TenantTable tenantTable() {
         return tenants;
     }
@@ -330,6 +335,7 @@ public final class Catalog {
             case Change.TenantAsked asked -> new TenantChanges(this).ask(asked, TENANTS_MAX);
             case Change.OldTenantAsked(var asked) -> new TenantChanges(this).ask(asked, OLD_TENANTS_MAX);
             case Change.PartitionsAsked(int id, int partitions) -> new TenantChanges(this).widen(id, partitions);
+            case Change.QuotaSet(int id, var quota) -> new TenantChanges(this).change(id, old -> old.withQuota(quota));
             case Change.HomeSeen(int id, int home, int moves) ->
                 new TenantChanges(this).change(id, old -> old.withHome(home, Math.max(moves, old.homeMoves())));
             case Change.PlacementWanted(int id, int home, var shards) ->

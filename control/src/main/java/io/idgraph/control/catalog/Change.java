@@ -6,6 +6,7 @@ import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.Quota;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
@@ -63,6 +64,8 @@ public sealed interface Change {
 
     /** By number, so that it makes no tenant of a name that has just been deleted. */
     record PartitionsAsked(int tenant, int partitions) implements Change {}
+
+    record QuotaSet(int tenant, Quota change) implements Change {}
 
     record HomeSeen(int tenant, int home, int homeMoves) implements Change {}
 
@@ -137,6 +140,7 @@ public sealed interface Change {
     default boolean mayAffectLayout() {
         return !(this instanceof KeyCreated
                 || this instanceof KeyRevoked
+                || this instanceof QuotaSet
                 || (this instanceof TenantAsked asked && asked.partitions() == 1));
     }
 
@@ -179,6 +183,7 @@ public sealed interface Change {
             case 42 -> new StandInGivenUp(in.smallVarint());
             case 43 -> new TenantDeleted(Deletion.read(in));
             case 44 -> new PartitionsAsked(in.smallVarint(), in.smallVarint());
+            case 45 -> new QuotaSet(in.smallVarint(), Quota.read(in));
             case 60 -> new BackupSet(BackupSetting.read(in));
             case 70 -> new Marked(in.i64());
             case 50 -> new ClusterRestored(in.bool(), Lists.readShards(in));
@@ -255,6 +260,7 @@ public sealed interface Change {
             case TenantDeleted(var deletion) -> deletion.writeTo(out.u8(43));
             case PartitionsAsked(int tenant, int partitions) ->
                 out.u8(44).varint(tenant).varint(partitions);
+            case QuotaSet(int tenant, var change) -> change.writeTo(out.u8(45).varint(tenant));
             case BackupSet(var setting) -> setting.writeTo(out.u8(60));
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
         }

@@ -1,5 +1,6 @@
 package io.idgraph.control.catalog;
 
+import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
 import java.util.List;
@@ -64,12 +65,14 @@ record StandInChanges(Catalog catalog) {
     }
 
     private void takeName(TenantEntry standIn, int partitions) {
-        int replaced = holder(standIn.clientName());
+        TenantRecord holder = catalog.tenant(standIn.clientName());
+        Quota quota = (holder == null ? standIn : holder.entry()).quota();
+        int replaced = idOf(holder);
         if (replaced != StandIns.NO_TENANT) {
             catalog.end(replaced);
             catalog.formerTenants().add(replaced, standIn.seed());
         }
-        catalog.put(new TenantRecord(standIn.opened(), partitions, 0));
+        catalog.put(new TenantRecord(standIn.opened().withQuota(quota), partitions, 0));
         catalog.losses().restartCensus();
     }
 

@@ -7,9 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** The catalog's tenants and stand-ins. Only {@link #named} may be called off the loop. */
+/** The catalog's tenants and stand-ins. Only {@link #named} and {@link #hasWriteQuota} may be called off the loop. */
 final class TenantTable {
     final PackedList<TenantRecord> records = new PackedList<>(TenantRecord::read, TenantRecord::writeTo);
 
@@ -25,6 +26,7 @@ final class TenantTable {
     private final Map<String, TenantRecord> outgoing = new ConcurrentHashMap<>();
 
     private final Map<Integer, Integer> countsByShard = new HashMap<>();
+    private final AtomicInteger writeQuotas = new AtomicInteger();
     private int spreadCount;
 
     @Nullable
@@ -56,8 +58,13 @@ final class TenantTable {
         return spreadCount > 0;
     }
 
+    boolean hasWriteQuota() {
+        return writeQuotas.get() > 0;
+    }
+
     void put(TenantRecord tenant) {
         TenantEntry entry = tenant.entry();
+        count(entry, 1);
         int slot = byId.slotOf(entry.id());
         TenantRecord before = slot == SlotIndex.ABSENT ? null : records.get(slot);
         if (before == null) {
@@ -68,7 +75,6 @@ final class TenantTable {
             count(before.entry(), -1);
             byLineage.remove(before.entry().lineage().id(), slot);
         }
-        count(entry, 1);
         byLineage.add(entry.lineage().id(), slot);
 
         boolean keepsName = before != null && before.entry().name().equals(entry.name());
@@ -107,6 +113,7 @@ final class TenantTable {
 
     void count(TenantEntry tenant, int change) {
         tenant.wantedShards().forEach(shard -> countsByShard.merge(shard, change, Integer::sum));
+        writeQuotas.addAndGet(tenant.quota().limitsWrites() ? change : 0);
         spreadCount += tenant.wantedShards().size() > 1 && !tenant.isStandIn() ? change : 0;
     }
 

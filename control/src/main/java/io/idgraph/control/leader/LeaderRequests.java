@@ -158,7 +158,7 @@ public final class LeaderRequests {
         int shards = Math.max(wish.shardsMin(), coordinator.homes().shardsFor(wish.bytes()));
         int home = coordinator.homes().next((double) wish.bytes() / shards);
         String name = wish.name() + TenantEntry.STAND_IN_SUFFIX;
-        var entry = new TenantEntry(id, name, wish.seed(), wish.lineage(), home, home, List.of(home));
+        var entry = new TenantEntry(id, name, wish.seed(), wish.lineage(), home, home, List.of(home), wish.quota());
         return new Change.StandInMade(new TenantRecord(entry, shards, 0), wish.replaces());
     }
 

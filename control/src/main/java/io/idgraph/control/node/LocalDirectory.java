@@ -4,9 +4,11 @@ import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.Deletions;
 import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Ask;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** The directory, answered from this node's copy of the catalog wherever that will do. */
 public final class LocalDirectory implements Directory {
     private static final long HELD_POLL_MILLIS = 50;
+
+    /** A node that misses the news has it with its next heartbeat. */
+    private static final long QUOTA_SPREAD_MILLIS = 250;
 
     private final Loop loop;
     private final CatalogCopy copy;
@@ -77,6 +82,27 @@ public final class LocalDirectory implements Directory {
     @Override
     public boolean hasSpreadTenant() {
         return copy.catalog().hasSpreadTenant();
+    }
+
+    @Override
+    public boolean hasWriteQuota() {
+        return copy.catalog().hasWriteQuota();
+    }
+
+    @Override
+    public CompletableFuture<Void> setQuota(int tenant, Quota change, long deadline) {
+        return link.commit(deadline, new Change.QuotaSet(tenant, change))
+                .thenCompose(_ -> link.spread(
+                        link.members(),
+                        Ask.CATCH_UP,
+                        _ -> {},
+                        loop.millis() + Math.min(QUOTA_SPREAD_MILLIS, (deadline - loop.millis()) / 2)))
+                .thenAccept(_ -> {});
+    }
+
+    @Override
+    public int loopCount() {
+        return copy.catalog().activeNodeCount();
     }
 
     @Override

@@ -112,12 +112,17 @@ public final class EpochPlan {
         return ofEvents(keptBatches, keptSettled, keptRepeats.reader(), readSet);
     }
 
-    /** The same plan with its small batches joined, since each costs every replica a start of the rules and a record. */
+    /**
+     * The same plan with its small batches joined, since each costs every replica a start of the rules and a record.
+     * The system's stay apart from links, for {@link EventBatch#countFromClients}.
+     */
     public EpochPlan inFewBatches() {
         List<EventBatch> joined = new ArrayList<>();
         for (int first = 0, end = 0; first < batches.size(); first = end) {
             int bytes = batches.get(end++).byteSize();
-            while (end < batches.size() && bytes + batches.get(end).byteSize() <= JOINED_BYTES_MAX) {
+            while (end < batches.size()
+                    && batches.get(end).hasLinks() == batches.get(first).hasLinks()
+                    && bytes + batches.get(end).byteSize() <= JOINED_BYTES_MAX) {
                 bytes += batches.get(end++).byteSize();
             }
             joined.add(end == first + 1 ? batches.get(first) : EventBatch.concat(batches.subList(first, end)));

@@ -141,6 +141,23 @@ public final class EventBatch {
         return (bytes[offset] & 1) != 0;
     }
 
+    /** The system makes no links, and its events never share a batch with any. */
+    public int countFromClients() {
+        if (hasLinks()) {
+            return count();
+        }
+        int count = 0;
+        for (EventCursor event = cursor(); event.next(); ) {
+            count += switch (event.op()) {
+                case PART, EXPIRE, CONCEAL, DETACH -> 0;
+                case LINK, UNLINK, RELEASE, UNBLOCK -> 1;
+                case RETRY, BLOCK, ERASE, UNSUPPRESS ->
+                    String.valueOf(event.event().id()).startsWith("auto-") ? 0 : 1;
+            };
+        }
+        return count;
+    }
+
     public boolean hasErasures() {
         for (EventCursor event = cursor(); event.next(); ) {
             if (event.op() == Op.ERASE) {

@@ -2,6 +2,7 @@ package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Metering;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.NodeHealth;
@@ -44,6 +45,7 @@ public final class Api implements Application {
             IdentityService service,
             Administration administration,
             BackupService backups,
+            Metering metering,
             NodeHealth health,
             String adminKey,
             boolean openMetrics) {}
@@ -52,7 +54,8 @@ public final class Api implements Application {
         this.metrics = metrics;
         health = backend.health();
         authenticator = new Authenticator(backend.adminKey(), backend.administration());
-        Tenants tenants = new Tenants(backend.service(), backend.administration(), new ReadFloors.Room());
+        Tenants tenants = new Tenants(
+                backend.service(), backend.administration(), new ReadFloors.Room(), new QuotaGate(backend.metering()));
         var intake = new EventIntake(backend.service(), metrics, health, new WriteShedder(authenticator, metrics));
         routes = Stream.of(
                         new IntakeCalls(tenants, authenticator, metrics, intake).routes(),
@@ -63,11 +66,12 @@ public final class Api implements Application {
                         new FeedCalls(tenants, readShares, authenticator).routes(),
                         new RouteCalls(backend.service(), backend.administration()).routes(),
                         new TenantCalls(tenants).routes(),
+                        new QuotaCalls(tenants, backend.metering()).routes(),
                         new DeletionCalls(tenants.service(), backend.backups()).routes(),
                         new RestoreCalls(backend.service()).routes(),
                         new BackupCalls(backend.backups()).routes(),
                         new KeyCalls(backend.administration(), backend.backups(), authenticator, health).routes(),
-                        new OperatorCalls(backend, metrics).routes(),
+                        new OperatorCalls(backend, metrics, authenticator).routes(),
                         StaticFiles.routes())
                 .flatMap(List::stream)
                 .toList();
@@ -267,6 +271,7 @@ public final class Api implements Application {
             case SET_ASIDE -> new HttpError(503, "set_aside", message);
             case GONE -> new HttpError(410, "gone", message);
             case TOO_LARGE -> HttpError.tooLarge(message);
+            case OVER_QUOTA -> HttpError.overQuota(message, 1);
             case OVERLOADED -> HttpError.overloaded(message);
             case UNAVAILABLE -> HttpError.unavailable(message);
             default -> HttpError.unavailable("the cluster is rearranging itself; send the request again");

@@ -203,6 +203,9 @@ final class IntakeCalls {
             Call call, WriteTicket ticket, String source, Function<EventParser, Submission> parse, Answer answer) {
         RequestBody body = call.request().body();
         return tenants.withSpelling(call, tenant -> {
+            if (EventIntake.hasWriteKey(call)) {
+                tenants.quotas().checkBeforeLinks(tenant.entry());
+            }
             long now = intake.nowMillis();
             Upgrades upgrades = source.equals("segment") ? service.upgradesOf(tenant.entry()) : Upgrades.NONE;
             var recipient = new Recipient(call.tenant(), tenant.spelling(), upgrades);
@@ -223,8 +226,14 @@ final class IntakeCalls {
         ticket.sending(submission.batch().count());
         IdentityService limited = tenants.serviceFor(call);
         WriteOrder.Turn turn = WriteOrder.turnOf(call);
-        return call.onLoop(() -> turn.take(
-                call.tenant(), () -> limited.write(tenant.entry(), tenant.spellingCode(), submission.batch())));
+        return tenants.quotas()
+                .write(
+                        call,
+                        tenant.entry(),
+                        submission.batch(),
+                        () -> call.onLoop(() -> turn.take(
+                                call.tenant(),
+                                () -> limited.write(tenant.entry(), tenant.spellingCode(), submission.batch()))));
     }
 
     private interface Answer {

@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import io.idgraph.cluster.api.Allowance;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.api.LocalReader;
@@ -22,12 +23,14 @@ import io.idgraph.server.intake.MixedLookupRequest.Lookup;
 import io.idgraph.server.intake.RequestTooLargeException;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +42,12 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
     private static final int LOOKUPS_MAX = 256;
 
     /** Saves searching three maps, at a dozen cache misses. */
-    private record Known(TenantEntry entry, Normaliser normaliser, LocalReader reader) {}
+    private record Known(
+            TenantEntry entry,
+            Normaliser normaliser,
+            LocalReader reader,
+            IntConsumer counter,
+            @Nullable Allowance allowance) {}
 
     /** What one thread uses for call after call. */
     static final class Workbench {
@@ -52,6 +60,10 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
         private final Map<String, Known> byName = new HashMap<>();
         private final Function<String, @Nullable Known> find = this::find;
         private long tenantsVersion;
+
+        // A call is charged only once all of it is answered, since the usual path would charge it again.
+        private final List<Known> readTenants = new ArrayList<>();
+        private final IntArrayList readCounts = new IntArrayList();
 
         Workbench(Tenants tenants, Metrics metrics) {
             this.tenants = tenants;
@@ -76,7 +88,9 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
                     : new Known(
                             tenant.entry(),
                             normalisers.computeIfAbsent(tenant.spellingCode(), _ -> tenant.normaliser()),
-                            reader);
+                            reader,
+                            tenants.quotas().metering().lookupCounter(tenant.entry()),
+                            tenants.quotas().metering().lookups(tenant.entry()));
         }
     }
 
@@ -97,6 +111,20 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
 
     @Override
     public @Nullable Response answer(byte[] body, int length) {
+        bench.readTenants.clear();
+        bench.readCounts.clear();
+        Response response = lookUp(body, length);
+        for (int i = 0; response != null && i < bench.readTenants.size(); i++) {
+            Known tenant = bench.readTenants.get(i);
+            tenant.counter.accept(bench.readCounts.getInt(i));
+            if (tenant.allowance != null) {
+                tenant.allowance.spend(bench.readCounts.getInt(i));
+            }
+        }
+        return response;
+    }
+
+    private @Nullable Response lookUp(byte[] body, int length) {
         bench.answer.resize(0);
         try {
             var _ = call.timeoutMillis();
@@ -190,6 +218,13 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
                     bench.rows.add(places.getInt(i), normaliser.packed(), bench.batch);
                 }
             }
+            Allowance.Denial denial = tenant.allowance == null || tenant.allowance.has(bench.batch.count())
+                    ? null
+                    : tenant.allowance.standingDenial();
+            if (denial != null) {
+                bench.rows.fail(places, HttpError.overQuota(denial.message(), denial.retrySeconds()));
+                continue;
+            }
             if (!read(tenant, asked.leastPosition(places).orElse(IdentityService.LATEST))) {
                 return null;
             }
@@ -199,13 +234,16 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
     }
 
     private boolean read(Known tenant, long atLeast) {
-        if (atLeast == IdentityService.LATEST) {
+        if (atLeast == IdentityService.LATEST
+                || (tenant.allowance != null && !tenant.allowance.has(bench.batch.count()))) {
             return false;
         }
         ReadFloors floors = bench.tenants.floors().of(call);
         long floor = floors.floorOf(tenant.entry);
         LocalOutcome outcome = tenant.reader.lookUp(bench.batch, Math.max(atLeast, floor));
         bench.metrics.triedLocally(outcome);
+        bench.readTenants.add(tenant);
+        bench.readCounts.add(bench.batch.count());
         if (outcome == LocalOutcome.ANSWERED && bench.batch.asOf() > floor) {
             floors.raise(tenant.entry, bench.batch.asOf());
         }

@@ -70,12 +70,18 @@ record LookupCalls(Tenants tenants, LongParses longParses) {
             Call call, Tenant tenant, List<Identifier> identifiers, boolean wantsMembers, long atLeast) {
         boolean members = call.members(wantsMembers);
         IdentityService service = tenants.serviceFor(call);
-        return tenants.floors()
-                .of(call)
-                .read(
+        return tenants.quotas()
+                .lookUp(
+                        call,
                         tenant.entry(),
-                        atLeast,
-                        least -> call.onLoop(() -> service.resolve(tenant.entry(), identifiers, members, least)),
-                        Resolution::asOf);
+                        identifiers.size(),
+                        () -> tenants.floors()
+                                .of(call)
+                                .read(
+                                        tenant.entry(),
+                                        atLeast,
+                                        least -> call.onLoop(
+                                                () -> service.resolve(tenant.entry(), identifiers, members, least)),
+                                        Resolution::asOf));
     }
 }

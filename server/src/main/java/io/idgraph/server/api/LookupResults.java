@@ -15,6 +15,7 @@ import io.idgraph.server.http.Response;
 import io.idgraph.wire.ByteWriter;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,6 +93,16 @@ final class LookupResults {
         void take(String tenant, LookupBatch found) {
             writePosition(tenant, found.asOf(), positions);
             take(found);
+        }
+
+        void fail(IntList places, HttpError error) {
+            int start = profiles.size();
+            ByteWriter line = error.toResponse().body();
+            profiles.raw(line.array(), 0, line.size() - 1);
+            places.forEach((int place) -> {
+                starts[place] = start;
+                ends[place] = profiles.size();
+            });
         }
 
         Response ofTenant(long asOf, ByteWriter out) {

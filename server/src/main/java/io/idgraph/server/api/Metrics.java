@@ -1,6 +1,7 @@
 package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.LocalOutcome;
+import io.idgraph.cluster.api.Metering;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -33,7 +34,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
-/** A node's Prometheus metrics. No label names a tenant, so their number is bounded and they give no tenant away. */
+/** A node's Prometheus metrics. Only the {@link TenantMetrics} name tenants. */
 public final class Metrics {
     private static final Duration[] BUCKETS = LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2500, 8000)
             .mapToObj(Duration::ofMillis)
@@ -44,13 +45,18 @@ public final class Metrics {
     private final Map<RouteStatus, Timer> requests = new ConcurrentHashMap<>();
     private final Map<Enum<?>, Counter> reasons = new ConcurrentHashMap<>();
     private final LoopReadings readings;
+    private final TenantMetrics tenants;
     private final Counter[] saved;
     private final Counter[] localLookups;
 
     private record RouteStatus(String route, int status) {}
 
     public Metrics() {
-        this(new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), new LoopReadings(), Runnable::run);
+        this(
+                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+                new LoopReadings(),
+                new TenantMetrics(),
+                Runnable::run);
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
@@ -58,7 +64,8 @@ public final class Metrics {
         ProcessMeters.bindTo(registry);
     }
 
-    private Metrics(PrometheusMeterRegistry registry, LoopReadings readings, Executor loop) {
+    private Metrics(PrometheusMeterRegistry registry, LoopReadings readings, TenantMetrics tenants, Executor loop) {
+        this.tenants = tenants;
         this.registry = registry;
         this.readings = readings;
         this.loop = loop;
@@ -78,7 +85,7 @@ public final class Metrics {
 
     /** The same metrics, for registering values that are read on this loop. */
     public Metrics on(Executor other) {
-        return new Metrics(registry, readings, other);
+        return new Metrics(registry, readings, tenants, other);
     }
 
     /** The value is read on the loop, and added to those of the other loops. */
@@ -144,6 +151,14 @@ public final class Metrics {
                                 .tag("task", task)
                                 .register(registry))
                 .record(nanos, TimeUnit.NANOSECONDS);
+    }
+
+    public void busiestTenants(Metering metering) {
+        tenants.add(loop, metering);
+    }
+
+    TenantMetrics tenants() {
+        return tenants;
     }
 
     /** To be called before a scrape. It completes on any thread. */

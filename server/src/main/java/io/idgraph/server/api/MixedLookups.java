@@ -98,10 +98,19 @@ final class MixedLookups {
         }
         return longParses.parse(call, bytes, () -> normalised(tenant, places)).thenCompose(asked -> {
             List<Identifier> valid = LookupRequest.valid(asked);
-            return resolve(tenant, valid, request.leastPosition(places).orElse(IdentityService.LATEST))
-                    .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.POSITION_AHEAD
-                            ? resolve(tenant, valid, IdentityService.LATEST)
-                            : CompletableFuture.failedFuture(thrown))
+            return tenants.quotas()
+                    .lookUp(
+                            call,
+                            tenant.entry(),
+                            valid.size(),
+                            () -> resolve(
+                                            tenant,
+                                            valid,
+                                            request.leastPosition(places).orElse(IdentityService.LATEST))
+                                    .exceptionallyCompose(thrown ->
+                                            ServiceException.of(thrown).failure() == Failure.POSITION_AHEAD
+                                                    ? resolve(tenant, valid, IdentityService.LATEST)
+                                                    : CompletableFuture.failedFuture(thrown)))
                     .thenApply(found -> new Reading(asked, found));
         });
     }

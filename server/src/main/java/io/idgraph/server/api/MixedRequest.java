@@ -7,6 +7,7 @@ import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.cluster.api.WriteProgress;
 import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
@@ -38,6 +39,7 @@ final class MixedRequest {
     private final Set<String> tenantsSent = ConcurrentHashMap.newKeySet();
 
     private boolean isAnswered;
+    private boolean isAnyOverQuota;
 
     MixedRequest(Tenants tenants, EventIntake intake, Call call, String source, long now) {
         this.tenants = tenants;
@@ -51,8 +53,23 @@ final class MixedRequest {
     }
 
     CompletableFuture<Response> save(MixedSubmission mixed, WriteTicket ticket, long timeoutMillis) {
-        List<ShardWrite> writes = mixed.parts().writes();
+        return tenants.quotas()
+                .screen(call, mixed.parts())
+                .thenCompose(screened -> save(mixed, screened, ticket, timeoutMillis));
+    }
+
+    private CompletableFuture<Response> save(
+            MixedSubmission mixed, List<ShardWrite> screened, WriteTicket ticket, long timeoutMillis) {
         WriteProgress progress = ticket.sending(mixed.pileOfEvent().size());
+        List<ShardWrite> writes = new ArrayList<>(screened.size());
+        for (ShardWrite write : screened) {
+            if (write.done().isDone()) {
+                progress.ended(write.eventCount(0), Failure.OVER_QUOTA);
+                stopBehind(write.tenant(0).name(), false, write.failure(0));
+            } else {
+                writes.add(write);
+            }
+        }
         writes.forEach(write -> write.reportTo(progress));
         List<LateTenant> late = mixed.unparsed().stream().map(LateTenant::new).toList();
         List<CompletableFuture<?>> underWay = new ArrayList<>();
@@ -70,7 +87,9 @@ final class MixedRequest {
             if (!all.isDone()) {
                 call.request().body().keepCountedUntil(all, unfinishedBytes(writes, late));
             }
-            return new EventResults(results, mixed.pileOfEvent(), EventIntake.hasWriteKey(call)).toResponse();
+            Response response =
+                    new EventResults(results, mixed.pileOfEvent(), EventIntake.hasWriteKey(call)).toResponse();
+            return isAnyOverQuota ? response.withHeader("retry-after", "1") : response;
         });
     }
 
@@ -111,6 +130,7 @@ final class MixedRequest {
         for (int part = 0; part < write.parts(); part++) {
             if (!write.hasEnded(part) || write.failure(part) != null) {
                 stopBehind(write.tenant(part).name(), isSent, write.failure(part));
+                tenants.quotas().noteFailure(write.tenant(part), write.failure(part));
             }
         }
     }
@@ -122,6 +142,7 @@ final class MixedRequest {
      * @param failure null if the tenant's write has not ended
      */
     private void stopBehind(String tenant, boolean isSentWithOthers, @Nullable Throwable failure) {
+        isAnyOverQuota |= Unsaved.after(failure) == Unsaved.OVER_QUOTA;
         boolean isPassedOver = !isSentWithOthers
                 && !tenantsSent.contains(tenant)
                 && (failure == null || WriteOrder.isUnavailable(failure));
@@ -179,8 +200,14 @@ final class MixedRequest {
             if (isAnswered || submission.batch().count() == 0) {
                 return completedFuture(null);
             }
-            return call.onLoop(() -> sendInTurn(
-                    events.name(), () -> service.write(tenant.entry(), tenant.spellingCode(), submission.batch())));
+            return tenants.quotas()
+                    .write(
+                            call,
+                            tenant.entry(),
+                            submission.batch(),
+                            () -> call.onLoop(() -> sendInTurn(
+                                    events.name(),
+                                    () -> service.write(tenant.entry(), tenant.spellingCode(), submission.batch()))));
         }
 
         private Submission parse(Recipient recipient) {

@@ -4,21 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.cluster.api.Usage;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.replication.Stall;
+import io.idgraph.rpc.Futures;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls about the cluster and this node. */
-record OperatorCalls(Api.Backend backend, Metrics metrics) {
+record OperatorCalls(Api.Backend backend, Metrics metrics, Authenticator authenticator) {
     private static final String STANDING_STILL = "the node's protocol thread is standing still";
     private static final long HEALTH_MILLIS = 5_000;
     private static final long LOOP_STILL_MILLIS_MAX = 1_500;
@@ -177,10 +180,25 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
 
     private CompletableFuture<Response> scrape(Call call) {
         return call.request()
-                .onOwnThread(metrics.readGauges())
-                .thenApply(_ -> Response.of(
+                .onOwnThread(busiestTenants(call)
+                        .thenCompose(tenants -> metrics.readGauges().thenApply(_ -> tenants)))
+                .thenApply(tenants -> Response.of(
                         "text/plain; version=0.0.4; charset=utf-8",
-                        new ByteWriter().raw(metrics.scrape().getBytes(UTF_8))));
+                        new ByteWriter().raw((metrics.scrape() + TenantMetrics.scrape(tenants)).getBytes(UTF_8))));
+    }
+
+    /** Even open metrics name tenants only to a key that may read their usage. */
+    private CompletableFuture<Map<String, Usage>> busiestTenants(Call call) {
+        if (call.caller() != null) {
+            return metrics.tenants().read();
+        }
+        return Futures.attempt(
+                        () -> authenticator.identify(Authenticator.headerKey(call.request(), false), call.request()))
+                .thenCompose(caller -> {
+                    caller.require(Access.METRICS, null);
+                    return metrics.tenants().read();
+                })
+                .exceptionally(_ -> Map.of());
     }
 
     /** Goes through the loop, so that a node whose loop is stuck does not look alive. */

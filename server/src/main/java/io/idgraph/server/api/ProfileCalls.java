@@ -36,10 +36,10 @@ record ProfileCalls(Tenants tenants) {
     }
 
     private CompletableFuture<Response> profile(Call call) {
-        return read(
-                        call,
-                        Query.profile(call.parameters().getLast(), call.members(call.flag("members"))),
-                        ProfileAnswer::asOf)
+        var query = Query.profile(call.parameters().getLast(), call.members(call.flag("members")));
+        return tenants.entry(call)
+                .thenCompose(tenant ->
+                        tenants.quotas().lookUp(call, tenant, 1, () -> read(call, query, ProfileAnswer::asOf)))
                 .thenApply(found -> {
                     ProfileView profile = found.profile();
                     if (profile == null) {

@@ -32,7 +32,13 @@ public final class Rehearsal {
         var metrics = new Metrics();
         List<Api> apis = loops.stream()
                 .map(real -> new Api.Backend(
-                        real.service(), real.administration(), real.backups(), new Unhindered(), key, false))
+                        real.service(),
+                        real.administration(),
+                        real.backups(),
+                        real.metering(),
+                        new Unhindered(),
+                        key,
+                        false))
                 .map(backend -> new Api(backend, metrics))
                 .toList();
         String unknownKey = new Authenticator(key, loops.getFirst().administration()).newKey();

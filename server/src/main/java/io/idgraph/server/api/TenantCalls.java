@@ -4,6 +4,8 @@ import io.idgraph.cluster.api.HistoryStarts;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.history.HistoryRequest;
+import io.idgraph.control.api.Quota;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;
@@ -97,14 +99,17 @@ record TenantCalls(Tenants tenants) {
                 })));
     }
 
-    private static Response tenant(
+    private Response tenant(
             Call call, TenantInfo info, List<String> absentTypes, @Nullable HistoryStarts starts) {
+    
+        TenantEntry entry = tenants.administration().cachedTenant(call.tenant());
         List<Notice> notices = new ArrayList<>();
         info.typesKeptApart().forEach(type -> notices.add(Notice.mostlyShared(type)));
         absentTypes.forEach(type -> notices.add(Notice.absentType(type)));
         return Response.json(json -> {
             json.writeStringField("tenant", call.tenant());
             PolicyJson.write(json, info.policy());
+            QuotaCalls.write(json, entry == null ? Quota.NONE : entry.quota());
             json.writeNumberField("position", info.position());
             json.writeNumberField("identifiers", info.counts().identifiers());
             json.writeNumberField("profiles", info.counts().profiles());

@@ -16,7 +16,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a call's tenant. Once the node knows a tenant, this needs no trip to the loop. */
-record Tenants(IdentityService service, Administration administration, ReadFloors.Room floors) {
+record Tenants(IdentityService service, Administration administration, ReadFloors.Room floors, QuotaGate quotas) {
 
     /** A tenant, with the code of its {@link Spelling}. */
     record Tenant(TenantEntry entry, String spellingCode) {
@@ -58,6 +58,14 @@ record Tenants(IdentityService service, Administration administration, ReadFloor
             IdentityService limited = service.within(limit);
             return limited.tenant(call.tenant()).thenCompose(tenant -> work.apply(limited, tenant));
         });
+    }
+
+    /** Completes on the request's thread. */
+    CompletableFuture<TenantEntry> entry(Call call) {
+        TenantEntry cached = administration.cachedTenant(call.tenant());
+        return cached != null
+                ? CompletableFuture.completedFuture(cached)
+                : onLoop(call, (_, found) -> CompletableFuture.completedFuture(found));
     }
 
     /** For calls that take identifiers. The work runs on the request's thread. */

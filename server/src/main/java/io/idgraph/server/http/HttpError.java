@@ -9,6 +9,7 @@ import java.util.Collection;
 /** Ends a request with {@code {"error": code, "message": ...}}. */
 public final class HttpError extends RuntimeException {
     public static final String UNAVAILABLE = "unavailable";
+    public static final String OVER_QUOTA = "over_quota";
 
     private static final long serialVersionUID = 1;
 
@@ -18,6 +19,7 @@ public final class HttpError extends RuntimeException {
     private final int status;
     private final String code;
     private String allowedMethods = "";
+    private int retrySeconds = 1;
 
     public HttpError(int status, String code, String message) {
         super(shortened(message), null, false, false);
@@ -42,6 +44,12 @@ public final class HttpError extends RuntimeException {
 
     public static HttpError overloaded(String message) {
         return new HttpError(429, "overloaded", message);
+    }
+
+    public static HttpError overQuota(String message, int retrySeconds) {
+        HttpError error = new HttpError(429, OVER_QUOTA, message);
+        error.retrySeconds = retrySeconds;
+        return error;
     }
 
     public static HttpError unavailable(String message) {
@@ -78,7 +86,7 @@ public final class HttpError extends RuntimeException {
         return switch (status) {
             case 401 -> response.withHeader("www-authenticate", "Bearer");
             case 405 -> response.withHeader("allow", allowedMethods);
-            case 429, 503 -> response.withHeader("retry-after", "1");
+            case 429, 503 -> response.withHeader("retry-after", Integer.toString(retrySeconds));
             default -> response;
         };
     }

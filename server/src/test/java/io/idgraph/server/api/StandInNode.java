@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Metering;
 import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyEntry;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /** The real API in front of a stand-in for the cluster, which has the one tenant {@code t}, and the admin key {@code key}. */
@@ -42,6 +44,10 @@ final class StandInNode implements AutoCloseable {
             "",
             "tenantsVersion",
             0L,
+            "lookupCounter",
+            (IntConsumer) _ -> {},
+            "limitsAnyWrites",
+            false,
             "upgradesOf",
             Upgrades.NONE));
 
@@ -64,6 +70,7 @@ final class StandInNode implements AutoCloseable {
                 standIn(IdentityService.class),
                 standIn(Administration.class),
                 standIn(BackupService.class),
+                standIn(Metering.class),
                 health,
                 "key",
                 false);

@@ -1,0 +1,35 @@
+package io.idgraph.cluster.api;
+
+import io.idgraph.control.api.Quota;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.rpc.TimeLimit;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Quotas and usage, as the HTTP layer needs them. Call the methods that give futures on the loop, and the others anywhere. */
+public interface Metering {
+    /** If not, {@link #events} is null for every tenant. */
+    boolean limitsAnyWrites();
+
+    /** For batches with links. Null if the entry's quota does not limit those. */
+    @Nullable
+    Allowance events(TenantEntry tenant);
+
+    /** Null if the entry's quota does not limit them. */
+    @Nullable
+    Allowance lookups(TenantEntry tenant);
+
+    /** Takes the number of lookups that were answered. It may be kept. */
+    IntConsumer lookupCounter(TenantEntry tenant);
+
+    /** Gives the quota as it is after the change. */
+    CompletableFuture<Quota> setQuota(TenantEntry tenant, Quota change, TimeLimit limit);
+
+    /** Asks every shard. Never fails. */
+    CompletableFuture<UsageSurvey> usage(TimeLimit limit);
+
+    /** By name, the busiest of the tenants whose homes have a replica on this loop. Never fails, and waits only briefly. */
+    CompletableFuture<Map<String, Usage>> busiest();
+}

@@ -1,0 +1,79 @@
+package io.idgraph.cluster.quota;
+
+import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.wire.ByteWriter;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Gathers all loops' counts of lookups at a shard's leader, and logs each tenant's sum now and then. */
+final class LookupLedger {
+    /** How long a report may be sent again. */
+    static final long REPORT_MILLIS_MAX = 5_000;
+
+    private static final long LOG_MILLIS = 5_000;
+
+    private final Loop loop;
+    private final Shards shards;
+    private final Rankings rankings;
+
+    /** By shard and tenant. */
+    private final Map<Integer, Map<Integer, Long>> unlogged = new HashMap<>();
+
+    private final Set<Long> recentReports = new HashSet<>();
+
+    LookupLedger(Loop loop, Shards shards, Rankings rankings) {
+        this.loop = loop;
+        this.shards = shards;
+        this.rankings = rankings;
+    }
+
+    void serve(Calls calls) {
+        calls.serve(Method.REPORT_LOOKUPS, (_, in) -> {
+            int shard = shards.leader(in.smallVarint()).id();
+            long report = in.i64();
+            if (recentReports.add(report)) {
+                loop.schedule(2 * REPORT_MILLIS_MAX, () -> recentReports.remove(report));
+                while (in.hasMore()) {
+                    sumsOf(shard).merge(in.smallVarint(), (long) in.smallVarint(), Long::sum);
+                }
+            }
+            return CompletableFuture.completedFuture(new ByteWriter(0));
+        });
+    }
+
+    private Map<Integer, Long> sumsOf(int shard) {
+        return unlogged.computeIfAbsent(shard, _ -> {
+            loop.schedule(LOG_MILLIS, () -> log(shard));
+            return new LinkedHashMap<>();
+        });
+    }
+
+    private void log(int shardId) {
+        Map<Integer, Long> sums = Objects.requireNonNull(unlogged.remove(shardId));
+        int[] tenants = sums.keySet().stream().mapToInt(Integer::intValue).toArray();
+        rankings.noteLookups(shardId, tenants);
+        Futures.detach(ShortTasks.forEach(loop, tenants, id -> {
+            Shard shard = shards.replicaIfAny(shardId);
+            TenantReplica tenant = shard == null ? null : shard.tenant(id);
+            if (shard != null && tenant != null && tenant.ownership().active() != null) {
+                var count = Command.of(
+                        Command.Kind.COUNT_LOOKUPS,
+                        tenant.ref(),
+                        new ByteWriter(Long.BYTES).varint(sums.getOrDefault(id, 0L)));
+                Futures.detach(Futures.attempt(() -> shard.propose(count)));
+            }
+        }));
+    }
+}

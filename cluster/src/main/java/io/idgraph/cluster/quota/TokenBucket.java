@@ -1,0 +1,100 @@
+package io.idgraph.cluster.quota;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+
+/** One rate's tokens. A batch is taken whole, so the bucket may go into debt. */
+final class TokenBucket {
+    /** Over a second, so that a client which waits as {@code Retry-After} says loses nothing by it. */
+    private static final double BURST_SECONDS = 1.25;
+
+    /** Without some debt, small requests would keep the bucket too low for any larger one. */
+    private static final double DEBT_SECONDS = 0.5;
+
+    private long perSecond;
+    private double tokens;
+    private long countedAt;
+
+    /**
+     * @param needs of the requests that wait, in order. Each is granted whole or not at all
+     * @param spare wanted for requests to come
+     */
+    record Ask(List<Integer> needs, long spare) {
+        static Ask read(ByteReader in) {
+            return new Ask(in.list(ByteReader::smallVarint), in.varint());
+        }
+
+        void writeTo(ByteWriter out) {
+            out.list(needs, (need, to) -> to.varint(need)).varint(spare);
+        }
+    }
+
+    /** @param waitMillis until there is more, or 0 if all was granted */
+    record Grant(long tokens, long waitMillis) {
+        static Grant read(ByteReader in) {
+            return new Grant(in.varint(), in.varint());
+        }
+
+        void writeTo(ByteWriter out) {
+            out.varint(tokens).varint(waitMillis);
+        }
+    }
+
+    /** What a higher rate adds to the burst is there at once, so a new bucket is full. */
+    void setRate(long rate, long now) {
+        if (rate != perSecond) {
+            tokens = level(now) + BURST_SECONDS * Math.max(0, rate - perSecond);
+            // A debt that was brief at the old rate must not last long at the new.
+            tokens = tokens < 0 && rate < perSecond ? tokens * rate / perSecond : tokens;
+            countedAt = now;
+            perSecond = rate;
+        }
+    }
+
+    Grant grant(Ask ask, long now) {
+        long granted = 0;
+        for (int need : ask.needs) {
+            double required = Math.clamp(need - DEBT_SECONDS * perSecond, 1, burst());
+            if (level(now) < required) {
+                return new Grant(granted, (long) Math.ceil((required - level(now)) * 1000 / perSecond));
+            }
+            // A large batch keeps what has come in while its sender's wait was rounded up to seconds.
+            boolean hasJustFilled = unbounded(now) <= required + perSecond;
+            take(need, hasJustFilled ? unbounded(now) : level(now), now);
+            granted += need;
+        }
+        long spare = Math.clamp((long) level(now), 0, Math.max(0, ask.spare));
+        if (spare > 0) {
+            take(spare, level(now), now);
+        }
+        return new Grant(
+                granted + spare, spare < ask.spare ? 1 + (long) (Math.max(0, -level(now)) * 1000 / perSecond) : 0);
+    }
+
+    void giveBack(long unused) {
+        tokens += unused;
+    }
+
+    /** Whether a new one would do as well. */
+    boolean isIdle(long now) {
+        return unbounded(now) > burst() + perSecond;
+    }
+
+    private void take(long amount, double from, long now) {
+        tokens = from - amount;
+        countedAt = now;
+    }
+
+    private double level(long now) {
+        return Math.min(burst(), unbounded(now));
+    }
+
+    private double unbounded(long now) {
+        return tokens + (now - countedAt) / 1000.0 * perSecond;
+    }
+
+    private double burst() {
+        return BURST_SECONDS * perSecond;
+    }
+}
