@@ -141,12 +141,15 @@ class QuotaTest {
                         .mapToObj(i -> link(1, "login:" + i, "device:kiosk"))
                         .toArray(Event[]::new));
         cluster.write(
-                "n1", shop, operator(Op.BLOCK, "b", 2, "device:kiosk"), operator(Op.UNBLOCK, "u", 3, "device:kiosk"));
+                "n1",
+                shop,
+                operator(Op.UNLINK, "u", 2, "login:0", "device:kiosk"),
+                operator(Op.ERASE, "e", 3, "login:0"));
         metering("n0").lookupCounter(shop).accept(5);
         metering("n2").lookupCounter(shop).accept(7);
         cluster.world.runFor(10_000);
         assertThat(fixture.describe(shop).position())
-                .as("with the policy and repairs")
+                .as("with the policy and the system's events")
                 .isGreaterThan(303);
         assertThat(usage("shop")).extracting(Usage::events, Usage::lookups).containsExactly(302L, 12L);
         Map<String, Usage> busiest = cluster.call("n1", _ -> metering("n1").busiest());

@@ -99,9 +99,8 @@ record TenantCalls(Tenants tenants) {
                 })));
     }
 
-    private Response tenant(
-            Call call, TenantInfo info, List<String> absentTypes, @Nullable HistoryStarts starts) {
-    
+    private Response tenant(Call call, TenantInfo info, List<String> absentTypes, @Nullable HistoryStarts starts) {
+
         TenantEntry entry = tenants.administration().cachedTenant(call.tenant());
         List<Notice> notices = new ArrayList<>();
         info.typesKeptApart().forEach(type -> notices.add(Notice.mostlyShared(type)));
