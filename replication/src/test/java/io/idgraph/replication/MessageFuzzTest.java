@@ -42,6 +42,8 @@ class MessageFuzzTest {
                 "Pledge",
                 "Recall",
                 "Recalled",
+                "WordRequest",
+                "Word",
                 "Pull",
                 "Pulled",
                 "FetchCheckpoint",
@@ -94,6 +96,11 @@ class MessageFuzzTest {
         cluster.awaitAgreement();
         cluster.restoreAllFromCopies();
         cluster.awaitAgreement();
+        cluster.machine("d").kill();
+        cluster.world.runFor(6_000);
+        cluster.stop("b");
+        cluster.start("b");
+        cluster.write(1);
     }
 
     /** What is in an entry is the state machine's affair. */

@@ -171,6 +171,14 @@ final class TestCluster {
         world.network().heal();
     }
 
+    /** As on SIGTERM. */
+    void stop(String node) {
+        host(node).retire();
+        world.runFor(250);
+        world.await(host(node).part(), 2_000);
+        machine(node).kill();
+    }
+
     Machine machine(String node) {
         return world.machine(node);
     }

@@ -1,5 +1,6 @@
 package io.idgraph.server;
 
+import java.util.function.Function;
 import io.idgraph.cluster.Node;
 import io.idgraph.server.http.HttpListener;
 import java.time.Duration;
@@ -32,6 +33,9 @@ final class Drain {
     /** An export that another node serves may draw on this one's memory. Supervisors commonly allow 30 seconds in all. */
     private static final Duration EXPORTS = Duration.ofSeconds(25);
 
+    /** It takes a round trip and two syncs, unless a witness has just failed. */
+    private static final Duration PARTING = Duration.ofSeconds(2);
+
     private final List<NodeLoop> loops;
     private final HttpListener listener;
     private long requestsSeen;
@@ -55,6 +59,14 @@ final class Drain {
         await(LAST_ANSWERS, () -> isQuiet() && listener.requestsInFlight() == 0);
         await(EXPORTS.minusNanos(System.nanoTime() - stoppedNanos), () -> !holdsOnAny(Node::holdsExports));
         await(QUIET, () -> listener.requestsInFlight() == 0); // An export's last line.
+        part();
+    }
+
+    private void part() {
+        List<CompletableFuture<Void>> partings = loops.stream()
+                .map(loop -> CompletableFuture.supplyAsync(() -> loop.node().replicas().part(), loop.loop()).thenCompose(Function.identity()))
+                .toList();
+        await(PARTING, () -> partings.stream().allMatch(CompletableFuture::isDone));
     }
 
     private boolean isQuiet() {

@@ -38,8 +38,8 @@ final class NodeLoop implements AutoCloseable {
         return Objects.requireNonNull(node);
     }
 
-    void lock(Path directory) throws IOException {
-        disk = new FileDisk(directory, loop);
+    void lock(Path directory, Path noteDirectory) throws IOException {
+        disk = new FileDisk(directory, noteDirectory, loop);
     }
 
     /** Returns once the protocol code runs. It is made on the loop. */

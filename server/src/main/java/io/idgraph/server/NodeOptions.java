@@ -1,6 +1,7 @@
 package io.idgraph.server;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.idgraph.platform.system.FileDisk;
 import com.sun.management.OperatingSystemMXBean;
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.platform.LoopIds;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to run one node. Bad values raise an {@link IllegalArgumentException} whose message is meant for the user.
  *
+ * @param noteDirectory where in memory it notes how far its log is synced
  * @param advertisedPeer where other nodes reach this one, as {@code host:port}
  * @param advertisedUrl where clients reach it
  * @param seeds node IDs and their peer addresses: for a founder the three founders, for others any nodes of the cluster
@@ -29,6 +31,7 @@ public record NodeOptions(
         String id,
         Path dataDirectory,
         Path credentialsDirectory,
+        Path noteDirectory,
         InetSocketAddress http,
         InetSocketAddress peer,
         String advertisedPeer,
@@ -97,6 +100,7 @@ public record NodeOptions(
         private @Nullable String advertisedUrl;
         private Map<String, String> seeds = Map.of();
         private String zone = "";
+        private Path noteDirectory = FileDisk.SHARED_MEMORY;
         private long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         private @Nullable Integer loops;
@@ -132,6 +136,11 @@ public record NodeOptions(
 
         public Builder seeds(Map<String, String> addressesById) {
             seeds = addressesById;
+            return this;
+        }
+
+        public Builder noteDirectory(Path directory) {
+            noteDirectory = directory;
             return this;
         }
 
@@ -178,6 +187,7 @@ public record NodeOptions(
                     id,
                     dataDirectory,
                     credentialsDirectory,
+                    noteDirectory,
                     http,
                     peer,
                     peerAddress,

@@ -127,6 +127,9 @@ public final class NodeProcess implements AutoCloseable {
             throw new IOException("serving HTTP beyond loopback needs TLS, but " + options.credentialsDirectory()
                     + " has no certificate");
         }
+        if (!options.noteDirectory().equals(FileDisk.SHARED_MEMORY)) {
+            FileDisk.checkNoteDirectory(options.noteDirectory());
+        }
         NodeProcess process = new NodeProcess(options);
         try {
             process.open(credentials);
@@ -192,7 +195,7 @@ public final class NodeProcess implements AutoCloseable {
     private void open(ClusterCredentials credentials) throws IOException {
         SslContext tls = options.https() ? credentials.httpsContext() : null;
         NodeLoop first = serving.getFirst();
-        first.lock(options.dataDirectory());
+        first.lock(options.dataDirectory(), options.noteDirectory());
         TcpNetwork network =
                 TcpNetwork.start(first.loop(), options.id(), options.peer(), options.advertisedPeer(), credentials);
         for (NodeLoop loop : serving) {
@@ -220,7 +223,7 @@ public final class NodeProcess implements AutoCloseable {
     private void startNext(NodeLoop loop, int count, TcpNetwork ofFirst) throws IOException {
         int index = running.size();
         if (index > 0) {
-            loop.lock(directories.create(index, count));
+            loop.lock(directories.create(index, count), options.noteDirectory());
         }
         loop.start(
                 index == 0 ? ofFirst : ofFirst.startSibling(loop.loop(), index),

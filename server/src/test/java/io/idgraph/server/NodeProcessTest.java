@@ -91,6 +91,7 @@ class NodeProcessTest {
                 plain.id(),
                 plain.dataDirectory(),
                 directory,
+                plain.noteDirectory(),
                 plain.http(),
                 plain.peer(),
                 plain.advertisedPeer(),

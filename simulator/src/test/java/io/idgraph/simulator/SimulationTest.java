@@ -47,6 +47,7 @@ class SimulationTest {
                         "windows borrowed from another loop",
                         "looks at a move between two loops of a node",
                         "hurried steps of sweeps",
+                        "replicas admitted by a parting word",
                         "values found before their purge",
                         "searches of the disks after a purge",
                         "searches of the archive after a purge",

@@ -123,6 +123,13 @@ public final class NodeCommand implements Callable<Integer> {
     private boolean trustsDisk;
 
     @Option(
+            names = "--note-dir",
+            paramLabel = "DIR",
+            description = "A directory on the host's tmpfs, so that a new container on this machine counts as a restart"
+                    + " and not a reboot. Default: /dev/shm")
+    private @Nullable Path noteDirectory;
+
+    @Option(
             names = "--stop-delay",
             paramLabel = "SECONDS",
             description =
@@ -151,6 +158,9 @@ public final class NodeCommand implements Callable<Integer> {
                 .settings(this::tuned);
         if (memoryBytes != null) {
             options.memoryBytes(memoryBytes);
+        }
+        if (noteDirectory != null) {
+            options.noteDirectory(noteDirectory);
         }
         TrainedClasses.initialise();
         NodeProcess node = NodeProcess.start(options.build());

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class FileDisk implements Disk, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
-    private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+    public static final Path SHARED_MEMORY = Path.of("/dev/shm");
     private static final FileTime WRITTEN_MARK = FileTime.from(Instant.parse("2025-01-01T00:00:00Z"));
 
     private final Path directory;
@@ -45,12 +45,28 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     /** Creates the directory, for its owner only, if there is none. */
     public FileDisk(Path directory, Loop loop) throws IOException {
+        this(directory, SHARED_MEMORY, loop);
+    }
+
+    /** The same, with the note in another place, which must have passed {@link #checkNoteDirectory}. */
+    public FileDisk(Path directory, Path noteDirectory, Loop loop) throws IOException {
         OwnerOnly.createDirectories(directory);
         this.directory = directory;
         this.lock = new DirectoryLock(directory);
         this.directoryChannel = FileChannel.open(directory, READ);
         this.threads = new DiskThreads(loop);
-        this.note = new MemoryNote(SHARED_MEMORY, directory);
+        this.note = new MemoryNote(noteDirectory, directory);
+    }
+
+    /** Throws unless notes can be kept there. One on a disk could be restored with the data, and vouch for it. */
+    public static void checkNoteDirectory(Path notes) throws IOException {
+        if (!Files.isDirectory(notes) || !Files.isWritable(notes)) {
+            throw new IOException("cannot keep notes in " + notes + ": it is no directory that this user can write");
+        }
+        String type = Files.getFileStore(notes).type();
+        if (!List.of("tmpfs", "ramfs").contains(type)) {
+            throw new IOException("cannot keep notes in " + notes + ": it must be on tmpfs, and is on " + type);
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.idgraph.replication.log;
 
+import io.idgraph.replication.model.PartingWord;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
@@ -28,6 +29,9 @@ public final class GroupStore {
     private Trust trust = Trust.NEW;
     private @Nullable CommitPoint removal;
     private CommitPoint settled = CommitPoint.NONE;
+    private @Nullable PartingWord ownWord;
+    private @Nullable PartingWord witnessedWord;
+    private int witnessedTerm;
 
     private boolean saved;
     private long commitIndex;
@@ -61,7 +65,42 @@ public final class GroupStore {
     }
 
     public Trust trust() {
-        return trust;
+        return trust == Trust.PROVEN && ownWord != null ? Trust.UNPROVEN : trust;
+    }
+
+    /** The word that this replica saved when it stopped, if it has not counted since. */
+    public @Nullable PartingWord ownWord() {
+        return trust.isForgetful() ? null : ownWord;
+    }
+
+    /** Whether the note proves the disk, so that it waits only for this witness to erase its word. */
+    public boolean isProvenButForWordWith(String witness) {
+        return trust == Trust.PROVEN && ownWord != null && ownWord.peer().equals(witness);
+    }
+
+    /** The word of a peer that has stopped. Only a replica that has been proven ever since has one. */
+    public @Nullable PartingWord witnessedWord() {
+        return witnessedWord;
+    }
+
+    /** Gives up the proof for a word. */
+    public void part(PartingWord word) {
+        ownWord = word;
+        witnessedWord = null;
+        save();
+    }
+
+    public void witness(PartingWord word) {
+        witnessedWord = word;
+        witnessedTerm = term;
+        save();
+    }
+
+    public void eraseWitnessedWord() {
+        if (witnessedWord != null) {
+            witnessedWord = null;
+            save();
+        }
     }
 
     /** A recent committed position that is on record. Raft restarts from here, whatever the checkpoints do. */
@@ -108,8 +147,8 @@ public final class GroupStore {
     /** A removed replica speaks for the entry that removed it, so that a peer with an old list finds the new members. */
     public ReplicaState state(boolean isWhole, boolean isLeader) {
         return removal != null && !removal.entry().isBefore(log.last())
-                ? new ReplicaState(term, removal.entry(), removal.members(), removal, trust, false, false)
-                : new ReplicaState(term, log.last(), members(), committed(), trust, isWhole, isLeader);
+                ? new ReplicaState(term, removal.entry(), removal.members(), removal, trust(), false, false)
+                : new ReplicaState(term, log.last(), members(), committed(), trust(), isWhole, isLeader);
     }
 
     /** Gives every founder the same first entry. */
@@ -152,6 +191,9 @@ public final class GroupStore {
     }
 
     public void append(StoredEntry entry) {
+        if (witnessedWord != null && (entry.id().term() > witnessedTerm || changesVoters(entry))) {
+            eraseWitnessedWord(); // Other voters, or an operator, may admit its owner without asking here.
+        }
         log.add(entry);
         shared.append(id, entry);
     }
@@ -215,6 +257,7 @@ public final class GroupStore {
     void distrust(Trust level) {
         if (level.isWorseThan(trust)) {
             trust = level;
+            witnessedWord = null;
             save();
         }
     }
@@ -222,6 +265,8 @@ public final class GroupStore {
     /** For a restored cluster, to which nothing was promised. */
     public void voidPromises() {
         trust = Trust.UNPROVEN;
+        ownWord = null;
+        witnessedWord = null;
         removal = null;
         save();
     }
@@ -229,6 +274,7 @@ public final class GroupStore {
     /** Lets the replica count again. It may have voted in its term and forgotten, so it votes for nobody else in it. */
     public void prove(String self) {
         trust = Trust.PROVEN;
+        ownWord = null;
         removal = null;
         vote(term, self);
     }
@@ -272,6 +318,15 @@ public final class GroupStore {
         out.constant(RecordKind.GROUP).i32(id).varint(term).optionalString(votedFor);
         settled.write(out).constant(trust).optional(removal, CommitPoint::write);
         writeCommit(out);
+        if (ownWord != null || witnessedWord != null) {
+            out.constant(RecordKind.WORDS).i32(id).optional(ownWord, PartingWord::write).optional(witnessedWord, PartingWord::write).varint(witnessedTerm);
+        }
+    }
+
+    void readWords(ByteReader in) {
+        ownWord = in.optional(PartingWord::read);
+        witnessedWord = in.optional(PartingWord::read);
+        witnessedTerm = in.smallVarint();
     }
 
     void readCommit(ByteReader in) {
@@ -316,6 +371,8 @@ public final class GroupStore {
         this.settled = settled;
         this.trust = trust;
         this.removal = removal;
+        ownWord = null;
+        witnessedWord = null;
         saved = true;
     }
 
@@ -346,7 +403,13 @@ public final class GroupStore {
                 : Objects.requireNonNull(change.members());
     }
 
+    private boolean changesVoters(StoredEntry entry) {
+        Membership next = entry.members();
+        return next != null && !next.voters().equals(members().voters());
+    }
+
     private void clearLog() {
+        eraseWitnessedWord(); // The entries that are skipped may change the voters.
         log.clear(hasLog() ? settled.entry() : EntryId.NONE);
         evictedIndex = 0;
         log.last().write(shared.record().constant(RecordKind.CLEAR).i32(id));

@@ -172,6 +172,7 @@ final class LogRecovery {
                 case CLEAR -> groups.apply(in.i32()).log().clear(EntryId.read(in));
                 case GROUP -> groups.apply(in.i32()).read(in);
                 case COMMIT -> groups.apply(in.i32()).readCommit(in);
+                case WORDS -> groups.apply(in.i32()).readWords(in);
                 case DISK -> {
                     record.read(in);
                     wasUnchecked = false;

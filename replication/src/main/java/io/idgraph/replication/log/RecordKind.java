@@ -18,5 +18,7 @@ enum RecordKind {
     OWN_RUNS,
     PEER_RUN,
     /** How far one group was known to be committed. Only a reopening goes by it. */
-    COMMIT
+    COMMIT,
+    /** A group's parting words. It follows each {@link #GROUP} record while there are any. */
+    WORDS
 }

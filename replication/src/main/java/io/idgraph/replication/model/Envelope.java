@@ -1,5 +1,7 @@
 package io.idgraph.replication.model;
 
+import io.idgraph.replication.model.Message.Word;
+import io.idgraph.replication.model.Message.WordRequest;
 import io.idgraph.platform.Parcel;
 import io.idgraph.replication.Hint;
 import io.idgraph.replication.model.Message.Answer;
@@ -60,7 +62,9 @@ public record Envelope(int group, Run run, Message message) {
         REOPENING,
         PLEDGE_REQUEST,
         PLEDGE,
-        PROGRESS
+        PROGRESS,
+        WORD_REQUEST,
+        WORD
     }
 
     public Parcel encode() {
@@ -118,6 +122,8 @@ public record Envelope(int group, Run run, Message message) {
                 m.last().write(out.constant(Kind.PLEDGE_REQUEST).varint(m.term()));
             case Pledge m ->
                 out.constant(Kind.PLEDGE).varint(m.term()).bool(m.granted()).i64(m.nonce());
+            case WordRequest m -> out.constant(Kind.WORD_REQUEST).i64(m.nonce()).list(m.voters(), (voter, item) -> item.string(voter));
+            case Word m -> out.constant(Kind.WORD).i64(m.nonce()).i64(m.value());
             case Progress _ -> out.constant(Kind.PROGRESS);
             case Recall m -> m.run().write(out.constant(Kind.RECALL));
             case Recalled m -> m.run().write(out.constant(Kind.RECALLED));
@@ -178,6 +184,8 @@ public record Envelope(int group, Run run, Message message) {
             case REOPENING -> new Reopening();
             case PLEDGE_REQUEST -> new PledgeRequest(in.smallVarint(), EntryId.read(in));
             case PLEDGE -> new Pledge(in.smallVarint(), in.bool(), in.i64());
+            case WORD_REQUEST -> new WordRequest(in.i64(), in.list(ByteReader::string));
+            case WORD -> new Word(in.i64(), in.i64());
             case PROGRESS -> new Progress();
             case RECALL -> new Recall(Run.Point.read(in));
             case RECALLED -> new Recalled(Run.Point.read(in));

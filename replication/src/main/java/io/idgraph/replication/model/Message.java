@@ -5,6 +5,11 @@ import java.util.List;
 
 /** Everything that nodes say to one another about a group. {@link Envelope} has the encoding. */
 public sealed interface Message {
+    /** The log entries that it carries, unless it only wraps another message. */
+    default List<Entry> entries() {
+        return List.of();
+    }
+
     /** The messages that the Raft library handles. */
     sealed interface Raft extends Message {}
 
@@ -104,6 +109,12 @@ public sealed interface Message {
 
     /** The answer. Its nonce is that of the roll call which the reopening may release. */
     record Pledge(int term, boolean granted, long nonce) implements Message {}
+
+    /** Asks for a {@link PartingWord}, for a replica that is about to stop and knows of these voters. */
+    record WordRequest(long nonce, List<String> voters) implements Message {}
+
+    /** A witness's word, if any: for a request when it is drawn, and for a roll call when it is used up. */
+    record Word(long nonce, long value) implements Message {}
 
     /** Says nothing but the sender's {@link Run}, to a peer that may hear nothing else from it. */
     record Progress() implements Message {}

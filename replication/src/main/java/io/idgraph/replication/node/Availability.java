@@ -3,11 +3,12 @@ package io.idgraph.replication.node;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Whether this node should be given groups to lead. */
+/** This node's coming and going, and so whether it should be given groups to lead. */
 public final class Availability {
     private final Map<String, Integer> bequests = new HashMap<>();
     private boolean isLoading = true;
     private boolean isRetiring;
+    private long returnsByWord;
 
     public boolean isLoading() {
         return isLoading;
@@ -23,6 +24,14 @@ public final class Availability {
 
     public void retire() {
         isRetiring = true;
+    }
+
+    public void countReturnByWord() {
+        returnsByWord++;
+    }
+
+    public long returnsByWord() {
+        return returnsByWord;
     }
 
     /** How many groups it has offered to this peer since it began to retire. */

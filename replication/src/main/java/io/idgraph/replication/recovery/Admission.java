@@ -1,5 +1,7 @@
 package io.idgraph.replication.recovery;
 
+import io.idgraph.replication.model.PartingWord;
+import io.idgraph.replication.model.Message.Word;
 import io.idgraph.replication.Hint;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
@@ -23,7 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The rule for disks that may have gone back. A replica that is not {@linkplain Trust#PROVEN proven} runs no Raft, so
  * it counts for no vote, commit or leadership check and serves no read, until its roll call is complete, it has taken
- * the highest term, and it has synced the best log. No timeout ends that. Meanwhile it answers roll calls and serves
+ * the highest term, and it has synced the best log. No timeout ends that, and only a {@linkplain Parting
+ * parting word} or an operator spares it. Meanwhile it answers roll calls and serves
  * copies, so replicas that all rebooted reopen together.
  *
  * <p>A proven replica calls the roll only when no leader speaks to it, to learn whether it was removed. Any roll call
@@ -39,6 +42,7 @@ public final class Admission {
     private final GroupStore store;
     private final RecoveryOwner owner;
     private final LeaderContact contact = new LeaderContact();
+    private final Parting parting;
 
     /** Those of the last reopening that was finished here. */
     private @Nullable Pledges pledges;
@@ -54,6 +58,14 @@ public final class Admission {
         this.store = store;
         this.owner = owner;
         this.rollCall = new RollCall(context, store.id());
+        this.parting = new Parting(context, store, () -> {
+            owner.stopRaft();
+            reset();
+        });
+    }
+
+    public Parting parting() {
+        return parting;
     }
 
     /** Called at a start, and whenever the replica has lost something. Answers to earlier calls no longer count. */
@@ -71,6 +83,7 @@ public final class Admission {
     /** Takes an operator's word that the disk has not gone back, unless there is evidence that it has. */
     public void vouch() {
         if (store.trust() == Trust.UNPROVEN
+                && !parting.isUnderWay()
                 && rollCall.roster(state()).members().contains(context.self())) {
             LOG.warn("Group {} takes this node in on an operator's word", store.id());
             admit();
@@ -98,6 +111,7 @@ public final class Admission {
     }
 
     public void heartbeat() {
+        parting.heartbeat();
         boolean wasWanted = isWanted();
         contact.heartbeat(owner.isRaftLeader());
         if (!isWanted()) {
@@ -123,6 +137,7 @@ public final class Admission {
         if (context.store().log().isFailing()) {
             return;
         }
+        parting.called(node, call.nonce());
         ReplicaState own = state();
         ReplicaState caller = call.caller();
         boolean releases = pledges != null && pledges.includes(node, call.nonce());
@@ -160,9 +175,22 @@ public final class Admission {
         ReplicaState other = answer.state();
         if (store.hasLog() && isLonely() && showsRemoval(other)) {
             dismiss(other.committed());
+        } else if (store.isProvenButForWordWith(node)) {
+            admit();
         } else if (!isProven()) {
             store.learnTerm(other.term());
             advance();
+        }
+    }
+
+    /** A disk with the word that its witness still had has forgotten nothing, so it needs no other member's answer. */
+    public void told(String node, Word word) {
+        if (word.nonce() != rollCall.nonce()) {
+            parting.given(node, word);
+        } else if (new PartingWord(node, word.value()).equals(store.ownWord())) {
+            LOG.info("Group {} knows this node's disk by its parting word", store.id());
+            context.availability().countReturnByWord();
+            admit();
         }
     }
 
@@ -227,8 +255,10 @@ public final class Admission {
     }
 
     private void call() {
+        if (!parting.isUnderWay()) {
         rollCall.call(state());
         advance();
+        }
     }
 
     private void invitedBy(String node) {

@@ -1,5 +1,6 @@
 package io.idgraph.replication.replica;
 
+import io.idgraph.replication.recovery.Parting;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.StateMachine;
@@ -89,6 +90,10 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
 
     Restarting restarting() {
         return restarting;
+    }
+
+    Parting parting() {
+        return admission.parting();
     }
 
     boolean mayAnswer() {
@@ -216,6 +221,8 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
                 admission.called(from, m);
             }
             case Message.Answer m -> admission.answered(from, m);
+            case Message.WordRequest m -> parting().requested(from, m);
+            case Message.Word m -> admission.told(from, m);
             case Message.Reopening _ -> admission.heardOfReopening(from);
             case Message.PledgeRequest m -> admission.pledge(from, m);
             case Message.Pledge m -> rescue.pledged(from, m);
@@ -430,12 +437,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
 
     /** The sender asks again, as after any lost message. */
     private boolean hasDamagedEntry(String from, Message message) {
-        List<Entry> entries = switch (message) {
-            case Message.Append m -> m.entries();
-            case Message.Pulled m -> m.entries();
-            default -> List.of();
-        };
-        for (Entry entry : entries) {
+        for (Entry entry : message.entries()) {
             if (!entry.isIntact()) {
                 LOG.warn("Dropped a damaged entry of group {} from {}. Check that machine's memory", store.id(), from);
                 return true;

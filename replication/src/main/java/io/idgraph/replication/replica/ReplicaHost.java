@@ -214,6 +214,17 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public CompletableFuture<Void> part() {
+        context.availability().retire();
+        return CompletableFuture.allOf(all().stream().map(replica -> replica.parting().begin()).toArray(CompletableFuture<?>[]::new));
+    }
+
+    @Override
+    public long returnsByWord() {
+        return context.availability().returnsByWord();
+    }
+
+    @Override
     public boolean isShortOfSpace() {
         return self != null && store.isShortOfSpace();
     }
@@ -231,6 +242,7 @@ public final class ReplicaHost implements Replicas {
     }
 
     private void receive(String from, Envelope envelope) {
+        context.surroundings().heardFrom(from, context.now());
         if (!runCheck.admits(from, envelope)) {
             return;
         }

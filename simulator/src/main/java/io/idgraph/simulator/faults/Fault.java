@@ -38,5 +38,7 @@ public enum Fault {
     JOIN,
     DECOMMISSION,
     /** A machine is gone for good. */
-    DESTRUCTION
+    DESTRUCTION,
+    /** A node is stopped in good order beside an absent one, and may later go back to a snapshot from that stop. */
+    PLANNED_STOP
 }

@@ -25,6 +25,7 @@ final class Losses {
     private static final long OPERATOR_MILLIS = 10_000;
     private static final long MOVE_WAIT_MILLIS = 4_000;
     private static final long STAGE_MILLIS = 4_000;
+    static final long LONG_SILENCE_MILLIS = 5_500;
 
     private final Outages outages;
     private final Ambushes ambushes;
@@ -94,6 +95,29 @@ final class Losses {
                 later(OPERATOR_MILLIS, () -> replaceDisk(node, "an empty disk", Drive::wipe));
             }
         };
+    }
+
+    /** The stop may be cut short at any step. The snapshot has the parting word, if one was saved. */
+    void stopBesideAbsentNode(SimulatedNode node) {
+        SimulatedNode absent = world.pick(cluster.nodes().stream().filter(other -> !other.equals(node)).toList());
+        absent.kill();
+        long partMillis = LONG_SILENCE_MILLIS + shortWhile();
+        later(LONG_SILENCE_MILLIS, node::leave);
+        later(partMillis, node::part);
+        later(partMillis + 2 * shortWhile(), () -> {
+            if (world.chance(0.8)) {
+                node.losePower();
+            } else {
+                node.kill();
+            }
+            long downMillis = shortWhile();
+            long absentMillis = downMillis + shortWhile();
+            later(downMillis, () -> cluster.restart(node));
+            later(absentMillis, () -> cluster.restart(absent));
+            if (world.chance(0.7)) {
+                rollBack(node, true, absentMillis + world.random().nextInt(500, 2_000));
+            }
+        });
     }
 
     void breakSector(SimulatedNode node) {

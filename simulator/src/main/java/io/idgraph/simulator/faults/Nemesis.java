@@ -53,7 +53,10 @@ public final class Nemesis {
             } else {
                 inject(first);
             }
-            if (first == Fault.AMBUSH || hasStruck) {
+            if (first == Fault.PLANNED_STOP && hasStruck) {
+                // Most other faults would end the silence that a parting needs.
+                world.schedule(Losses.LONG_SILENCE_MILLIS, () -> goOn(faults, meanGapMillis));
+            } else if (first == Fault.AMBUSH || hasStruck) {
                 goOn(faults, meanGapMillis);
             } else {
                 start(first, faults, meanGapMillis);
@@ -127,6 +130,11 @@ public final class Nemesis {
             }
             case DECOMMISSION -> decommission(outages.anyNode());
             case DESTRUCTION -> destroyVictim();
+            case PLANNED_STOP -> {
+                if (losses.isOver() && cluster.canLoseAnyNode()) {
+                    strikeVictim(fault, losses::stopBesideAbsentNode);
+                }
+            }
         }
     }
 

@@ -221,6 +221,20 @@ public final class SimulatedNode {
         });
     }
 
+    /** Begins a planned stop. The caller ends the process. */
+    public void leave() {
+        trace("begins to stop");
+        disturbances++;
+        running.forEach(each -> each.loop().execute(each.node()::leave));
+    }
+
+    /** The last step of a planned stop. Like a reboot, it can leave replicas waiting for a machine that is then lost. */
+    public void part() {
+        trace("parts");
+        powerLostAtMillis = world.millis();
+        running.forEach(each -> each.loop().execute(() -> Futures.detach(each.node().replicas().part())));
+    }
+
     public void kill() {
         trace("is killed");
         machine.kill();
@@ -333,6 +347,9 @@ public final class SimulatedNode {
         peekAll(Node::windowsBorrowed)
                 .filter(count -> count > 0)
                 .forEach(count -> observer.count("windows borrowed from another loop", count));
+        peekAll(node -> node.replicas().returnsByWord())
+                .filter(count -> count > 0)
+                .forEach(count -> observer.count("replicas admitted by a parting word", count));
         peekAll(Node::epochCounts).forEach(counts -> {
             observer.count("epochs", counts.epochs());
             observer.count("epochs gathered for a tick", counts.gathered());
