@@ -159,6 +159,10 @@ class DecodingTest {
         cluster.restartOnOldCopy("d");
         cluster.restartTwiceUnheard("c");
         cluster.restoreAllFromCopies();
+        cluster.awaitAgreement();
+        cluster.machine("d").kill();
+        cluster.world.runFor(6_000);
+        cluster.stop("b");
         return samples;
     }
 }

@@ -126,7 +126,8 @@ class PartingWordTest {
         cluster.write(1);
         cluster.start("a");
         cluster.awaitAgreement();
-        cluster.drop((_, message) -> message instanceof Message.Call && cluster.sender().equals("b"));
+        cluster.drop((_, message) ->
+                message instanceof Message.Call && cluster.sender().equals("b"));
         cluster.rebootOnSnapshot("c", witness);
         cluster.awaitAgreement();
         cluster.machine("a").kill();
@@ -201,7 +202,10 @@ class PartingWordTest {
 
     @Test
     void twoThatStopTogetherKeepTheirProof() {
-        cluster.world.await(CompletableFuture.allOf(cluster.host("b").part(), cluster.host("c").part()), 2_000);
+        cluster.world.await(
+                CompletableFuture.allOf(
+                        cluster.host("b").part(), cluster.host("c").part()),
+                2_000);
         cluster.machine("b").kill();
         cluster.machine("c").kill();
         cluster.start("a");

@@ -1,6 +1,5 @@
 package io.idgraph.server;
 
-import java.util.function.Function;
 import io.idgraph.cluster.Node;
 import io.idgraph.server.http.HttpListener;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +64,9 @@ final class Drain {
 
     private void part() {
         List<CompletableFuture<Void>> partings = loops.stream()
-                .map(loop -> CompletableFuture.supplyAsync(() -> loop.node().replicas().part(), loop.loop()).thenCompose(Function.identity()))
+                .map(loop -> CompletableFuture.supplyAsync(
+                                () -> loop.node().replicas().part(), loop.loop())
+                        .thenCompose(Function.identity()))
                 .toList();
         await(PARTING, () -> partings.stream().allMatch(CompletableFuture::isDone));
     }

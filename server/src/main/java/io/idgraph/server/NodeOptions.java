@@ -1,10 +1,10 @@
 package io.idgraph.server;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import io.idgraph.platform.system.FileDisk;
 import com.sun.management.OperatingSystemMXBean;
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.platform.LoopIds;
+import io.idgraph.platform.system.FileDisk;
 import io.netty.util.NetUtil;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;

@@ -1,10 +1,10 @@
 package io.idgraph.replication.log;
 
-import io.idgraph.replication.model.PartingWord;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
+import io.idgraph.replication.model.PartingWord;
 import io.idgraph.replication.model.ReplicaState;
 import io.idgraph.replication.model.Trust;
 import io.idgraph.wire.ByteReader;
@@ -319,7 +319,11 @@ public final class GroupStore {
         settled.write(out).constant(trust).optional(removal, CommitPoint::write);
         writeCommit(out);
         if (ownWord != null || witnessedWord != null) {
-            out.constant(RecordKind.WORDS).i32(id).optional(ownWord, PartingWord::write).optional(witnessedWord, PartingWord::write).varint(witnessedTerm);
+            out.constant(RecordKind.WORDS)
+                    .i32(id)
+                    .optional(ownWord, PartingWord::write)
+                    .optional(witnessedWord, PartingWord::write)
+                    .varint(witnessedTerm);
         }
     }
 

@@ -1,7 +1,5 @@
 package io.idgraph.replication.model;
 
-import io.idgraph.replication.model.Message.Word;
-import io.idgraph.replication.model.Message.WordRequest;
 import io.idgraph.platform.Parcel;
 import io.idgraph.replication.Hint;
 import io.idgraph.replication.model.Message.Answer;
@@ -29,6 +27,8 @@ import io.idgraph.replication.model.Message.Stamp;
 import io.idgraph.replication.model.Message.TakeOver;
 import io.idgraph.replication.model.Message.Vote;
 import io.idgraph.replication.model.Message.VoteRequest;
+import io.idgraph.replication.model.Message.Word;
+import io.idgraph.replication.model.Message.WordRequest;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
@@ -122,7 +122,8 @@ public record Envelope(int group, Run run, Message message) {
                 m.last().write(out.constant(Kind.PLEDGE_REQUEST).varint(m.term()));
             case Pledge m ->
                 out.constant(Kind.PLEDGE).varint(m.term()).bool(m.granted()).i64(m.nonce());
-            case WordRequest m -> out.constant(Kind.WORD_REQUEST).i64(m.nonce()).list(m.voters(), (voter, item) -> item.string(voter));
+            case WordRequest m ->
+                out.constant(Kind.WORD_REQUEST).i64(m.nonce()).list(m.voters(), (voter, item) -> item.string(voter));
             case Word m -> out.constant(Kind.WORD).i64(m.nonce()).i64(m.value());
             case Progress _ -> out.constant(Kind.PROGRESS);
             case Recall m -> m.run().write(out.constant(Kind.RECALL));

@@ -1,8 +1,8 @@
 package io.idgraph.replication.node;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.idgraph.replication.Guide;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Holds the node's guide, which is built after its replicas' host. */
 public final class Surroundings {

@@ -1,7 +1,5 @@
 package io.idgraph.replication.recovery;
 
-import io.idgraph.replication.model.PartingWord;
-import io.idgraph.replication.model.Message.Word;
 import io.idgraph.replication.Hint;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
@@ -12,6 +10,8 @@ import io.idgraph.replication.model.Message.Call;
 import io.idgraph.replication.model.Message.Pledge;
 import io.idgraph.replication.model.Message.PledgeRequest;
 import io.idgraph.replication.model.Message.Pulled;
+import io.idgraph.replication.model.Message.Word;
+import io.idgraph.replication.model.PartingWord;
 import io.idgraph.replication.model.ReplicaState;
 import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.node.NodeContext;
@@ -256,8 +256,8 @@ public final class Admission {
 
     private void call() {
         if (!parting.isUnderWay()) {
-        rollCall.call(state());
-        advance();
+            rollCall.call(state());
+            advance();
         }
     }
 

@@ -49,11 +49,13 @@ public final class Parting {
 
     /** Completes once the word is saved, or none is needed or given. */
     public CompletableFuture<Void> begin() {
-        List<String> living = otherVoters().stream().filter(voter -> !isDead(voter)).toList();
+        List<String> living =
+                otherVoters().stream().filter(voter -> !isDead(voter)).toList();
         if (isUnderWay() || context.settings().trustsDisk() || !isSettledVoter() || living.size() != 1) {
             return CompletableFuture.completedFuture(null);
         }
-        var request = new WordRequest(context.loop().random().nextLong(), store.members().voters());
+        var request = new WordRequest(
+                context.loop().random().nextLong(), store.members().voters());
         var done = new CompletableFuture<Void>();
         asked = new Asked(living.getFirst(), request, done);
         heartbeat();
@@ -139,11 +141,14 @@ public final class Parting {
     }
 
     private List<String> otherVoters() {
-        return store.members().voters().stream().filter(voter -> !voter.equals(context.self())).toList();
+        return store.members().voters().stream()
+                .filter(voter -> !voter.equals(context.self()))
+                .toList();
     }
 
     private boolean isDead(String node) {
         return !context.surroundings()
-                .hasHeardSince(node, context.now() - DEAD_SILENCES * context.settings().silenceMillis());
+                .hasHeardSince(
+                        node, context.now() - DEAD_SILENCES * context.settings().silenceMillis());
     }
 }

@@ -1,6 +1,5 @@
 package io.idgraph.replication.replica;
 
-import io.idgraph.replication.recovery.Parting;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.StateMachine;
@@ -19,6 +18,7 @@ import io.idgraph.replication.raft.RaftCore;
 import io.idgraph.replication.raft.RaftOwner;
 import io.idgraph.replication.recovery.Admission;
 import io.idgraph.replication.recovery.LogCopy;
+import io.idgraph.replication.recovery.Parting;
 import io.idgraph.replication.recovery.RecoveryOwner;
 import io.idgraph.replication.recovery.Rescue;
 import io.idgraph.replication.recovery.Restarting;

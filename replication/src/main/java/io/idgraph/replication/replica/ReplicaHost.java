@@ -216,7 +216,8 @@ public final class ReplicaHost implements Replicas {
     @Override
     public CompletableFuture<Void> part() {
         context.availability().retire();
-        return CompletableFuture.allOf(all().stream().map(replica -> replica.parting().begin()).toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(
+                all().stream().map(replica -> replica.parting().begin()).toArray(CompletableFuture<?>[]::new));
     }
 
     @Override

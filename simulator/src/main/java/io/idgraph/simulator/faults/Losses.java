@@ -99,7 +99,8 @@ final class Losses {
 
     /** The stop may be cut short at any step. The snapshot has the parting word, if one was saved. */
     void stopBesideAbsentNode(SimulatedNode node) {
-        SimulatedNode absent = world.pick(cluster.nodes().stream().filter(other -> !other.equals(node)).toList());
+        SimulatedNode absent = world.pick(
+                cluster.nodes().stream().filter(other -> !other.equals(node)).toList());
         absent.kill();
         long partMillis = LONG_SILENCE_MILLIS + shortWhile();
         later(LONG_SILENCE_MILLIS, node::leave);

@@ -232,7 +232,8 @@ public final class SimulatedNode {
     public void part() {
         trace("parts");
         powerLostAtMillis = world.millis();
-        running.forEach(each -> each.loop().execute(() -> Futures.detach(each.node().replicas().part())));
+        running.forEach(each ->
+                each.loop().execute(() -> Futures.detach(each.node().replicas().part())));
     }
 
     public void kill() {
