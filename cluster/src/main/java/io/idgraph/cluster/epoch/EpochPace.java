@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says when a tenant's waiting writes get their epoch. An epoch's messages and syncs cost the same however few events it
- * has. So on a busy node all tenants' epochs are drafted together, shortly before every second tick, and proposed on it.
+ * has. So on a busy node all tenants' epochs are drafted together, shortly before every second tick.
  * A tenant that has plenty by then takes the tick between too, since one long epoch would keep the others waiting.
  */
 final class EpochPace {
 
     private static final int TICKS_PER_EPOCH = 2;
 
-    /** This part of a tick is left for the draft. One that takes longer is proposed as soon as it ends. */
+    /** Drafts begin this part of a tick early, so that epochs run before the collectors' writes of that tick. */
     private static final int DRAFT_ONE_IN = 3;
 
     private final Loop loop;
@@ -26,7 +26,7 @@ final class EpochPace {
     private long lastBegunAt = Long.MIN_VALUE / 2;
     private Loop.@Nullable Timer wait;
     private boolean hasWaited;
-    private long tickAt;
+    
 
     EpochPace(Loop loop, Beat beat, BooleanSupplier hasPlenty, Runnable onDue) {
         this.loop = loop;
@@ -41,10 +41,8 @@ final class EpochPace {
         long period = periodMillis();
         if (wait == null && now - lastBegunAt < 2 * period) {
             long tick = period / TICKS_PER_EPOCH;
-            long lead = tick / DRAFT_ONE_IN;
-            long delay = period - Math.floorMod(loop.wallMillis() + lead, period);
-            long latestTickAt = now + delay + lead;
-            waitFor(delay > tick ? latestTickAt - tick : latestTickAt, latestTickAt, lead);
+            long delay = period - Math.floorMod(loop.wallMillis() + tick / DRAFT_ONE_IN, period);
+            wait = delay <= tick ? loop.schedule(delay, this::fallDue) : loop.schedule(delay - tick, () -> fallDueBy(now + delay));
         }
         return wait == null || hasWaited;
     }
@@ -59,11 +57,7 @@ final class EpochPace {
         return hasWaited;
     }
 
-    /** Holds the draft of those writes back until their tick. */
-    <T> CompletableFuture<T> atTick(CompletableFuture<T> draft) {
-        long millis = tickAt - loop.millis();
-        return millis <= 0 ? draft : draft.thenCombine(Futures.sleep(loop, millis), (found, _) -> found);
-    }
+    
 
     /** Every write that was waiting is in an epoch. */
     void allBegun() {
@@ -75,16 +69,17 @@ final class EpochPace {
         }
     }
 
-    private void waitFor(long nextTickAt, long latestTickAt, long lead) {
-        tickAt = nextTickAt;
-        wait = loop.schedule(Math.max(0, tickAt - lead - loop.millis()), () -> {
-            if (tickAt == latestTickAt || hasPlenty.getAsBoolean()) {
-                hasWaited = true;
-                onDue.run();
-            } else {
-                waitFor(latestTickAt, latestTickAt, lead);
-            }
-        });
+    private void fallDueBy(long latest) {
+        if (hasPlenty.getAsBoolean()) {
+            fallDue();
+        } else {
+            wait = loop.schedule(Math.max(0, latest - loop.millis()), this::fallDue);
+        }
+    }
+
+    private void fallDue() {
+        hasWaited = true;
+        onDue.run();
     }
 
     private long periodMillis() {

@@ -148,7 +148,7 @@ public final class Epochs {
             drafts.add(new Draft(
                     parts,
                     view.epoch(),
-                    hasGathered ? pace.atTick(result) : result,
+                    result,
                     () -> Lifts.before(batches.getFirst(), home.rules().position())));
         }
         if (queue.isEmpty()) {
