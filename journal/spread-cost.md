@@ -87,3 +87,5 @@ The same profile has a spread event costing about as much at the home as among t
 `SpreadWritesTest` gives a whole tenant the log of a spread one that has been through kills, pauses and moves, and compares results, versions and marks.
 In 200 seeds of the simulator, 2,038 of 46,778 epochs had gathered for a tick and 7,560 were drafted early. A bug planted in each, and one in the in-place write, were caught within seven seeds.
 One of those 200 seeds showed an older fault: taking only a queue's erasures reordered the rest, so an erasure could overtake the end of a repair. `WriteQueueTest` covers it.
+
+The pace and the stages were [changed again later](epoch-pace-and-size.md).

@@ -2,8 +2,6 @@ package io.idgraph.cluster.epoch;
 
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
-import io.idgraph.rpc.Futures;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +24,6 @@ final class EpochPace {
     private long lastBegunAt = Long.MIN_VALUE / 2;
     private Loop.@Nullable Timer wait;
     private boolean hasWaited;
-    
 
     EpochPace(Loop loop, Beat beat, BooleanSupplier hasPlenty, Runnable onDue) {
         this.loop = loop;
@@ -42,7 +39,9 @@ final class EpochPace {
         if (wait == null && now - lastBegunAt < 2 * period) {
             long tick = period / TICKS_PER_EPOCH;
             long delay = period - Math.floorMod(loop.wallMillis() + tick / DRAFT_ONE_IN, period);
-            wait = delay <= tick ? loop.schedule(delay, this::fallDue) : loop.schedule(delay - tick, () -> fallDueBy(now + delay));
+            wait = delay <= tick
+                    ? loop.schedule(delay, this::fallDue)
+                    : loop.schedule(delay - tick, () -> fallDueBy(now + delay));
         }
         return wait == null || hasWaited;
     }
@@ -56,8 +55,6 @@ final class EpochPace {
     boolean hasWaited() {
         return hasWaited;
     }
-
-    
 
     /** Every write that was waiting is in an epoch. */
     void allBegun() {
