@@ -1,5 +1,6 @@
 package io.idgraph.cluster.state;
 
+import java.util.BitSet;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.cluster.transfer.ChunkReceiver;
 import io.idgraph.cluster.transfer.Fragments;
@@ -26,6 +27,7 @@ public final class SliceReplica {
     private final Fragments.Joiner arriving = new Fragments.Joiner();
     private final WriteSetParts arrivedParts = new WriteSetParts();
     private final WriteSetParts unappliedParts = new WriteSetParts();
+    private final BitSet soundParts = new BitSet(0);
     private ByteReader unapplied = NOTHING;
     private long position;
     private long lostRangeEpoch;
@@ -84,6 +86,7 @@ public final class SliceReplica {
         if (chunk.index() == 0) {
             arriving.discard();
             arrivedParts.clear();
+            soundParts.clear();
         }
         byte[] part = arriving.add(chunk.bytes(), chunk.last() || chunk.ends() == Chunk.Ends.PART);
         if (part == null) {
@@ -91,6 +94,7 @@ public final class SliceReplica {
         }
         if (!chunk.last() || arrivedParts.stash() != null) {
             arrivedParts.add(part);
+            checkEarly(part);
         }
         if (chunk.last()) {
             try {
@@ -168,13 +172,28 @@ public final class SliceReplica {
         position = newPosition;
     }
 
+    /** Only spares the last chunk some work. Every replica must reject at the same chunk, even one that has just loaded. */
+    private void checkEarly(byte[] part) {
+        Stash parts = arrivedParts.stash();
+        if (parts != null && parts.count() > 1) {
+            try {
+                Mutations.checkWriteSet(new ByteReader(part));
+                soundParts.set(parts.count() - 1);
+            } catch (MalformedException flaw) {
+                soundParts.clear(parts.count() - 1);
+            }
+        }
+    }
+
     /** Chunks are cut anywhere, so a write set can be checked only here, once it is whole. */
     private WriteSet checkArrived(byte[] firstPart, long epochBefore, boolean isAtHome) {
         try {
             Mutations.checkWriteSet(WriteSet.read(new ByteReader(firstPart)).mutations());
             Stash parts = arrivedParts.stash();
             for (int part = 1; parts != null && part < parts.count(); part++) {
-                Mutations.checkWriteSet(new ByteReader(parts.get(part)));
+                if (!soundParts.get(part)) {
+Mutations.checkWriteSet(new ByteReader(parts.get(part)));
+}
             }
         } catch (MalformedException flaw) {
             throw writeSets.reject(epochBefore);

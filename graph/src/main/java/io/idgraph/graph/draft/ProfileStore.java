@@ -45,6 +45,18 @@ public final class ProfileStore {
         work.addBytes(draft.profile.bytes());
     }
 
+    /** Returns false after a step of copying one of the event's giants for an open scan, if more are needed. */
+    public boolean prepareGiants(Workspace workspace) {
+        for (int i = 0; i < workspace.draftCount(); i++) {
+            Draft draft = workspace.draft(i);
+            if (!draft.isUnborn() && Slice.isGiant(draft.handle) && !home.giants().prepareForChange(draft.handle)) {
+                work.addStepOfCopy();
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Must come before any change to a draft's profile, so that open scans can keep what a live one was. */
     public void willChange(Draft draft) {
         if (!draft.changed && draft.isLive()) {

@@ -149,20 +149,29 @@ public final class Splitter {
         boolean oneLeaves = one.size() == other.size() ? one.id() > other.id() : one.size() < other.size();
         Profile leaver = oneLeaves ? one : other;
         Profile stayer = oneLeaves ? other : one;
-        IntList members =
-                IntArrayList.toList(IntStream.range(0, leaver.members().slots()).filter(leaver::has));
+        IntList members = new IntArrayList(leaver.size());
+        steps.forRanges(leaver.members().slots(), (from, to) -> {
+            IntStream.range(from, to).filter(leaver::has).forEach(members::add);
+            work.addEdgesSeen(to - from);
+        });
+        steps.once(() -> moveTwinOut(draft, stayer, leaver, members));
+    }
+
+    private void moveTwinOut(Draft draft, Profile stayer, Profile leaver, IntList members) {
         draft.openStored(draft.handle, stayer);
         profiles.willChange(draft);
         leaving.openEmpty();
         leaving.lineage.startFrom(leaver, home.edition());
         stayer.takeBackTwin();
         moveOut(new Pieces(stayer, IntList.of()), members);
+        findOwnersOfGiant(leaving);
         steps.once(() -> {
             leaving.profile.setVersion(leaver.version());
             leaving.profile.setSplitAt(leaver.splitAt());
             profiles.save(leaving);
             relabelLeaving(draft);
         });
+        findOwnersOfGiant(draft);
         steps.once(() -> {
             stayer.replaceLostOwner();
             profiles.save(draft);
@@ -202,6 +211,9 @@ public final class Splitter {
     private void savePieces(Draft draft, Pieces pieces, long ownerRank, IntToLongFunction ids) {
         steps.repeat(
                 pieces.leavingCount(), i -> splitOff(draft, pieces, pieces.leaving(i), ownerRank, ids.applyAsLong(i)));
+        if (draft.profile.isGiant()) {
+            findOwnersOfGiant(draft);
+        }
         steps.once(() -> {
             draft.profile.replaceLostOwner();
             savePiece(
@@ -221,7 +233,23 @@ public final class Splitter {
         } else {
             moveOut(pieces, members);
         }
+        if (members.size() > Profile.GIANT_ABOVE) {
+            findOwnersOfGiant(leaving);
+        }
         steps.once(() -> saveLeaving(draft, ownerRank, reservedId));
+    }
+
+    /** In steps, so that whoever asks next need not look for them at one stroke. */
+    private void findOwnersOfGiant(Draft draft) {
+        steps.once(() -> {
+            Profile giant = draft.profile;
+            if (giant.hasLostOwner() || !giant.seniors().knowsOwner()) {
+                steps.forRanges(giant.members().slots(), EDGES_PER_STEP, (from, to) -> {
+                    giant.findOwners(from, to);
+                    work.addEdgesSeen(to - from);
+                });
+            }
+        });
     }
 
     private boolean mayBeTwins(Draft draft, int leavingSize) {
@@ -239,7 +267,14 @@ public final class Splitter {
         members.forEach((int member) -> set.set(member));
         leaving.profile = draft.profile.splitOffTwin(set);
         leaving.handle = draft.handle;
-        work.addEdgesSeen(members.size());
+        steps.forRanges(members.size(), (from, to) -> {
+            for (int i = from; i < to; i++) {
+                draft.profile.countInTwin(members.getInt(i));
+            }
+            work.addEdgesSeen(to - from);
+        });
+        findOwnersOfGiant(leaving);
+        findOwnersOfGiant(draft);
     }
 
     private void moveOut(Pieces pieces, IntList members) {

@@ -48,9 +48,11 @@ public final class Steps {
 
     /** Like {@link #repeat} for a little work each time, of which a step does {@link #ITEMS_PER_STEP}. */
     public void forRanges(int items, Range step) {
-        repeat(
-                Math.ceilDiv(items, ITEMS_PER_STEP),
-                i -> step.take(i * ITEMS_PER_STEP, Math.min(items, (i + 1) * ITEMS_PER_STEP)));
+        forRanges(items, ITEMS_PER_STEP, step);
+    }
+
+    void forRanges(int items, int perStep, Range step) {
+        repeat(Math.ceilDiv(items, perStep), i -> step.take(i * perStep, Math.min(items, (i + 1) * perStep)));
     }
 
     public void until(BooleanSupplier done) {

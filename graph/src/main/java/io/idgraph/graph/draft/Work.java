@@ -4,6 +4,7 @@ package io.idgraph.graph.draft;
 public final class Work {
     private static final int UNITS_PER_FULL_EVENT = 4;
     private static final int UNITS_PER_RECORD = 2;
+    private static final int UNITS_PER_STEP_OF_COPY = 2_048;
     private static final int SETTLED_REPEATS_PER_UNIT = 8;
     private static final int EDGES_PER_UNIT = 16;
     private static final int BYTES_PER_UNIT = 64;
@@ -33,6 +34,10 @@ public final class Work {
 
     public void addRecordWritten() {
         units += UNITS_PER_RECORD;
+    }
+
+    public void addStepOfCopy() {
+        units += UNITS_PER_STEP_OF_COPY;
     }
 
     public void addMembersMoved(int members) {

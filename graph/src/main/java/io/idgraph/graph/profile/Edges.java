@@ -245,8 +245,8 @@ public final class Edges {
     }
 
     /** Writes the edges for the long form, in which the members have these numbers. */
-    void writeTo(ByteWriter out, int[] numbers, boolean withFlags) {
-        for (int edge = 0; edge < slots; edge++) {
+    void writeTo(ByteWriter out, int from, int to, int[] numbers, boolean withFlags) {
+        for (int edge = from; edge < to; edge++) {
             if (!isHole(edge)) {
                 out.varint(numbers[low(edge)]).varint(numbers[high(edge)]).zigzag(marks[edge]);
                 if (withFlags) {

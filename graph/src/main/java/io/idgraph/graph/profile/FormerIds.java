@@ -93,8 +93,8 @@ public final class FormerIds {
         }
     }
 
-    void writeTo(ByteWriter out, IntUnaryOperator numberOf, long profileId) {
-        for (int member = 0; member < slots; member++) {
+    void writeTo(ByteWriter out, int from, int to, IntUnaryOperator numberOf, long profileId) {
+        for (int member = from; member < Math.min(to, slots); member++) {
             for (long id : byMember[member]) {
                 out.varint(numberOf.applyAsInt(member)).zigzag(id - profileId);
             }

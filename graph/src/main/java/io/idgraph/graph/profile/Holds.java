@@ -167,9 +167,13 @@ public final class Holds {
         }
     }
 
-    void writeTo(ByteWriter out, IntUnaryOperator numberOf, boolean withTimes) {
-        out.varint(members);
-        for (int member = 0; member < byMember.length; member++) {
+    /** How many have any. It is stored before them. */
+    int members() {
+        return members;
+    }
+
+    void writeTo(ByteWriter out, int from, int to, IntUnaryOperator numberOf, boolean withTimes) {
+        for (int member = from; member < Math.min(to, byMember.length); member++) {
             MemberHolds holds = byMember[member];
             if (holds != null) {
                 holds.writeTo(out.varint(numberOf.applyAsInt(member)), withTimes);

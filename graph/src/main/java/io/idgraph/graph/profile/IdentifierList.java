@@ -146,6 +146,8 @@ public final class IdentifierList {
         if (index != null) {
             enter(number, index);
             prepareNextIndex(index);
+        } else if (slots == LONG_INDEX_CELLS) {
+            buildIndex(); // So that a giant that is filled in steps does not need one long step at its first use.
         }
         return number;
     }
@@ -181,15 +183,20 @@ public final class IdentifierList {
 
     /** Writes the identifiers end to end, without their count. */
     public void writeTo(ByteWriter out) {
-        int runStart = 0;
-        for (int number = 0; holes > 0 && number < slots; number++) {
+        writeTo(out, 0, slots);
+    }
+
+    void writeTo(ByteWriter out, int from, int to) {
+        int runStart = offsets[from];
+        for (int number = from; holes > 0 && number < to; number++) {
             if (isHole(number)) {
-                out.raw(bytes, runStart, offsets[number] - runStart);
-                number = skipHoles(number);
-                runStart = offsets[number];
+                if (offsets[number] > runStart) {
+                    out.raw(bytes, runStart, offsets[number] - runStart);
+                }
+                runStart = offsets[number + 1];
             }
         }
-        out.raw(bytes, runStart, offsets[slots] - runStart);
+        out.raw(bytes, runStart, offsets[to] - runStart);
     }
 
     public long heapBytes() {
@@ -206,18 +213,19 @@ public final class IdentifierList {
         holes++;
     }
 
-    /** The number that each identifier would have if the holes were closed. A hole has {@link #ABSENT}. */
-    int[] numbersWithoutHoles() {
-        int[] numbers = new int[slots];
-        for (int number = 0, kept = 0; number < slots; number++) {
-            numbers[number] = isHole(number) ? ABSENT : kept++;
+    /** Gives some identifiers the numbers from {@code first} on, and holes {@link #ABSENT}. Returns the next number. */
+    int numberWithoutHoles(int from, int to, int first, int[] numbers) {
+        int next = first;
+        for (int number = from; number < to; number++) {
+            numbers[number] = isHole(number) ? ABSENT : next++;
         }
-        return numbers;
+        return next;
     }
 
     /** Closes the holes, and returns the new number of each identifier that is left. */
     int[] compact() {
-        int[] numbers = numbersWithoutHoles();
+        int[] numbers = new int[slots];
+        numberWithoutHoles(0, slots, 0, numbers);
         int kept = 0;
         int end = 0;
         for (int number = 0; number < slots; number++) {

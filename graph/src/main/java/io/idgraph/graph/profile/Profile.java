@@ -153,18 +153,7 @@ public final class Profile implements LargeRecord, Tally {
 
     @Override
     public @Nullable Set<Identifier> emailHashes() {
-        int left = count(Kind.EMAIL);
-        if (left > EMAILS_LISTED_MAX) {
-            return null;
-        }
-        Set<Identifier> hashes = new LinkedHashSet<>();
-        for (int member = 0; left > 0; member++) {
-            if (has(member) && members.countsAs(member) == Kind.EMAIL) {
-                hashes.add(HashedEmails.hashOfAny(members.array(), members.offset(member)));
-                left--;
-            }
-        }
-        return hashes;
+        return types.emailHashes();
     }
 
     /** Whether this number in {@link #members} is one of this profile's, and neither a hole nor its twin's. */
@@ -331,27 +320,27 @@ public final class Profile implements LargeRecord, Tally {
         }
     }
 
-    /** Makes these members, which no edge joins to the rest, this profile's twin. */
+    /** Makes these members, which no edge joins to the rest, this profile's twin. See {@link #countInTwin}. */
     public Profile splitOffTwin(BitSet leaving) {
         Profile twin = new Profile(members, edges, holds, times);
         twins = new Twins(this, twin, leaving);
         twin.twins = twins;
         twin.weighing = weighing;
-        for (int member = leaving.nextSetBit(0); member >= 0; member = leaving.nextSetBit(member + 1)) {
-            types.count(member, -1);
-            twin.types.count(member, 1);
-            twin.considerAsOwner(member);
-        }
-        replaceLostOwner();
         return twin;
+    }
+
+    /** Must be called for each member of a new twin. After that, both must find their owners anew. */
+    public void countInTwin(int member) {
+        types.count(member, -1);
+        holderOf(member).types.count(member, 1);
     }
 
     /** Takes the twin's members. The twin must not be used afterwards. */
     public void takeBackTwin() {
         Profile twin = Objects.requireNonNull(twin());
+        seniors.join(twin.seniors);
         twins = null;
         types.addAll(twin.types);
-        seniors.forget();
         considerAsOwner(twin.owner);
     }
 
@@ -454,12 +443,26 @@ public final class Profile implements LargeRecord, Tally {
 
     /** Finds the owner anew if it has left. */
     public void replaceLostOwner() {
-        if (has(owner)) {
-            return;
+        if (hasLostOwner()) {
+            findOwners(0, members.slots());
         }
-        ownerRank = Long.MAX_VALUE;
-        for (int member = nextMember(0); member < members.slots(); member = nextMember(member + 1)) {
-            considerAsOwner(member);
+    }
+
+    public boolean hasLostOwner() {
+        return owner == NO_OWNER || !has(owner);
+    }
+
+    /** One step of a pass, from number 0 to the last, that finds the owner and the {@link Seniors} anew. */
+    public void findOwners(int from, int to) {
+        if (from == 0) {
+            ownerRank = Long.MAX_VALUE;
+            seniors.forget();
+        }
+        for (int member = from; member < to; member++) {
+            if (has(member)) {
+                considerAsOwner(member);
+                seniors.meet(member);
+            }
         }
     }
 

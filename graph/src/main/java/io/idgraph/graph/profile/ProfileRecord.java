@@ -36,9 +36,8 @@ public final class ProfileRecord {
     static final int WATCHED = 0x80;
 
     /** In place of the number of members. */
-    private static final int OTHER_FORM = 0;
+    static final int OTHER_FORM = 0;
 
-    private static final int USUAL_BYTES_PER_ENTRY = 14;
 
     private ProfileRecord() {}
 
@@ -88,38 +87,22 @@ public final class ProfileRecord {
 
     /** A profile that fits the packed form must have no holes among its members. */
     static void write(Profile profile, ByteWriter out) {
-        IdentifierList members = profile.members();
-        boolean withSeen = profile.hasSeen();
-        int flag = withSeen ? WITH_SEEN : 0;
-        if (PackedProfile.fits(profile)) {
-            PackedProfile.writeEdges(
-                    profile.edges(),
-                    out.u8((profile.hasHistories() ? formWithHistories(profile) : flag) + profile.size()));
-            if (withSeen) {
-                PackedProfile.writeSeen(profile, out);
-            }
-            writeRest(profile, false, out);
-            profile.holds().writeTo(out, member -> member, withSeen);
-            profile.formerIds().writeTo(out, member -> member, profile.id());
+        if (!PackedProfile.fits(profile)) {
+            new LongFormWriter(profile, out).advance(Integer.MAX_VALUE);
             return;
         }
-        int[] numbers = members.numbersWithoutHoles();
-        int edges = profile.edges().size();
-        out.reserve(members.byteSize() + USUAL_BYTES_PER_ENTRY * (members.size() + edges));
-        Twins twins = profile.twins();
-        if (twins != null) {
-            out.u8(LONG_FORM).u8(OTHER_FORM).blob(twins.membersOfSecond(numbers).toByteArray());
-            writeNumbers(twins.second, out);
+        boolean withSeen = profile.hasSeen();
+        int size = profile.size();
+        int form = profile.hasHistories() ? formWithHistories(profile) : withSeen ? WITH_SEEN : 0;
+        PackedProfile.writeEdges(profile.edges(), out.u8(form + size));
+        if (withSeen) {
+            PackedProfile.writeSeen(profile, out);
         }
-        out.u8(flag + LONG_FORM);
-        if (profile.hasHistories()) {
-            out.u8(OTHER_FORM);
-        }
-        profile.edges().writeTo(out.varint(members.size()).varint(edges), numbers, profile.hasHistories());
-        Profile first = twins == null ? profile : twins.first;
-        writeRest(first, withSeen, out);
-        profile.holds().writeTo(out, member -> numbers[member], withSeen);
-        profile.formerIds().writeTo(out, member -> numbers[member], first.id());
+        profile.members().writeTo(out);
+        writeNumbers(profile, out);
+        writeTimes(profile, 0, size, false, out);
+        profile.holds().writeTo(out.varint(profile.holds().members()), 0, size, member -> member, withSeen);
+        profile.formerIds().writeTo(out, 0, size, member -> member, profile.id());
     }
 
     /** Arrays are sized by member numbers, so none is believed beyond the members that came. */
@@ -146,20 +129,21 @@ public final class ProfileRecord {
         long splitAt = in.varint();
         read(in, first);
         Profile second = first.splitOffTwin(inSecond);
+        inSecond.stream().forEach(first::countInTwin);
+        first.replaceLostOwner();
+        second.replaceLostOwner();
         second.setId(id);
         second.setVersion(version);
         second.setSplitAt(splitAt);
     }
 
-    private static void writeNumbers(Profile profile, ByteWriter out) {
+    static void writeNumbers(Profile profile, ByteWriter out) {
         out.varint(profile.id()).varint(profile.version()).varint(profile.splitAt());
     }
 
-    private static void writeRest(Profile profile, boolean withSeen, ByteWriter out) {
+    static void writeTimes(Profile profile, int from, int to, boolean withSeen, ByteWriter out) {
         IdentifierList members = profile.members();
-        members.writeTo(out);
-        writeNumbers(profile, out);
-        for (int member = 0; member < members.slots(); member++) {
+        for (int member = from; member < to; member++) {
             if (!members.isHole(member)) {
                 out.varint(profile.age(member));
                 if (withSeen) {

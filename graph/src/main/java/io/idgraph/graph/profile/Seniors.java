@@ -66,7 +66,7 @@ public final class Seniors {
             return IdentifierList.ABSENT;
         }
         int found = oldest[role.ordinal()];
-        if (found == UNKNOWN || !profile.has(found)) {
+        if (!knows(role)) {
             found = UNKNOWN;
             for (int member = profile.nextMember(0);
                     member < profile.members().slots();
@@ -90,9 +90,47 @@ public final class Seniors {
         }
     }
 
+    /** Whether {@link #owner} would need no pass over the members. */
+    public boolean knowsOwner() {
+        if (count(Role.LOGIN) > 0) {
+            return knows(Role.LOGIN);
+        }
+        return count(Role.EMAIL) + count(Role.OWN_TYPE) > 0
+                ? knows(Role.EMAIL) && knows(Role.OWN_TYPE)
+                : knows(count(Role.PHONE) > 0 ? Role.PHONE : Role.BROWSER);
+    }
+
+    /** For each member in turn, after {@link #forget}. Nothing may be asked before the last. */
+    void meet(int member) {
+        keepOlder(roleOf(member).ordinal(), member);
+    }
+
+    /** Must come while the two are still twins. */
+    void join(Seniors twin) {
+        for (Role role : Role.values()) {
+            boolean bothKnow = knows(role) && twin.knows(role);
+            oldest[role.ordinal()] = bothKnow ? oldest(role) : UNKNOWN;
+            if (bothKnow && twin.count(role) > 0) {
+                keepOlder(role.ordinal(), twin.oldest(role));
+            }
+        }
+    }
+
     void forget() {
         Arrays.fill(oldest, UNKNOWN);
         anyKnown = false;
+    }
+
+    private void keepOlder(int role, int member) {
+        if (oldest[role] == UNKNOWN || profile.age(member) < profile.age(oldest[role])) {
+            oldest[role] = member;
+            anyKnown = true;
+        }
+    }
+
+    private boolean knows(Role role) {
+        int found = oldest[role.ordinal()];
+        return count(role) == 0 || (found != UNKNOWN && profile.has(found));
     }
 
     private int count(Role role) {

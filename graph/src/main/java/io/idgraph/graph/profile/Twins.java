@@ -72,8 +72,11 @@ final class Twins {
     void writeMembers(Profile twin, ByteWriter out) {
         IdentifierList members = twin.members();
         out.reserve(members.byteSize() / members.slots() * size(twin) * 9 / 8);
-        for (int member = nextMember(twin, 0); member < members.slots(); member = nextMember(twin, member + 1)) {
-            out.raw(members.array(), members.offset(member), members.length(member));
+        for (int from = nextMember(twin, 0); from < members.slots(); ) {
+            int other = twin.equals(second) ? inSecond.nextClearBit(from) : inSecond.nextSetBit(from);
+            int to = other < 0 ? members.slots() : other;
+            members.writeTo(out, from, to);
+            from = nextMember(twin, to);
         }
     }
 

@@ -1,5 +1,9 @@
 package io.idgraph.graph.profile;
 
+import io.idgraph.graph.identifier.HashedEmails;
+import io.idgraph.graph.identifier.Identifier;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -47,6 +51,23 @@ final class TypeCounts {
             }
         }
         return byOwnType.getInt(type);
+    }
+
+    @Nullable
+    Set<Identifier> emailHashes() {
+        int left = of(Kind.EMAIL);
+        if (left > Tally.EMAILS_LISTED_MAX) {
+            return null;
+        }
+        IdentifierList members = profile.members();
+        Set<Identifier> hashes = new LinkedHashSet<>();
+        for (int member = 0; left > 0; member++) {
+            if (profile.has(member) && members.countsAs(member) == Kind.EMAIL) {
+                hashes.add(HashedEmails.hashOfAny(members.array(), members.offset(member)));
+                left--;
+            }
+        }
+        return hashes;
     }
 
     void count(int member, int difference) {

@@ -67,6 +67,9 @@ public final class Repeats {
         if (live == null && raiseInRecord(link, edition)) {
             slice.patchProfileAt(profileKey, reader.packed(), PackedProfile.headLength(reader.packed(), 0));
         } else if (live != null && marksRise) {
+            if (!slice.prepareForChange(handle)) {
+                return false; // The full path can pause, and comes back here.
+            }
             slice.beforeMarksChange(handle);
             Marks.raise(live, members, link.identifierCount(), link.ts(), link.is(Flags.CONFIRMED));
         }

@@ -302,6 +302,10 @@ public final class Rules {
             outcomes.add(Status.SEVERAL_PEOPLE);
             return;
         }
+        if (!decision.profiles().prepareGiants(decision.workspace())) {
+            decision.steps().once(() -> loadAndApply(decision, event, identifierKeys));
+            return;
+        }
         // The look-ahead's guess depends on where a replica paused. What a repeat writes must not.
         if (applyRepeat(event, decision.workspace().handleOfAllEnds())) {
             outcomes.add(Status.APPLIED);

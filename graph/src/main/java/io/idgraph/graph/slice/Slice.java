@@ -139,6 +139,11 @@ public class Slice implements AutoCloseable {
         profiles.put(keys.profile(handle), live);
     }
 
+    /** Lets open scans copy a little more of a giant. Once this returns true, {@link #beforeChange} is quick. */
+    public final boolean prepareForChange(long handle) {
+        return store.prepareForChange(keys.profile(handle));
+    }
+
     /** Must come before any change to a live profile. */
     public void beforeChange(long handle) {
         store.beforeWrite(Table.PROFILES, keys.profile(handle));

@@ -35,6 +35,7 @@ final class SliceScan implements Scan, WriteWatcher {
     private final Memory memory;
     private final @Nullable SlotTable[] doneAhead = new SlotTable[TABLES.length];
     private final Spool ready;
+    private final OwedGiants giants;
     private final ByteWriter piece = new ByteWriter();
     /** Copies the next few records of the table that the cursor is in, and says how many it has looked at. */
     private @Nullable IntSupplier step;
@@ -46,6 +47,7 @@ final class SliceScan implements Scan, WriteWatcher {
     SliceScan(Store store, Memory memory) {
         this.store = store;
         ready = new Spool(memory);
+        giants = new OwedGiants(store);
         this.memory = memory;
         store.watch(this);
     }
@@ -56,36 +58,46 @@ final class SliceScan implements Scan, WriteWatcher {
             throw new IllegalStateException("the scan or its slice was closed before the end");
         }
         int seen = 0;
-        while (ready.isEmpty() && tableNumber < TABLES.length && (seen < RECORDS_PER_STEP || piece.size() == 0)) {
+        while (ready.isEmpty() && giants.isEmpty() && tableNumber < TABLES.length && (seen < RECORDS_PER_STEP || piece.size() == 0)) {
             seen += step();
         }
         if (!ready.isEmpty()) {
             return ready.take(CHUNK_BYTES);
         }
-        byte[] chunk = piece.size() == 0 ? null : piece.toBytes();
-        piece.resize(0);
+        if (!giants.isEmpty()) {
+            giants.copySome(giants.firstKey(), this::putProfile);
+        }
+        byte[] chunk = piece.size() == 0 && giants.isEmpty() ? null : piece.toBytes();
+        piece.clear(2 * CHUNK_BYTES);
         return chunk;
     }
 
     @Override
+    public boolean prepareForChange(long key) {
+        if (isAhead(Table.PROFILES, key) && giants.addIfGiant(key)) {
+            noteDone(Table.PROFILES, key);
+        }
+        boolean isCopied = giants.copySome(key, this::putProfile);
+        spoolPieceAbove(PIECE_BYTES);
+        return isCopied;
+    }
+
+    @Override
     public void beforeWrite(Table table, long key) {
-        int number = table.ordinal();
-        boolean ahead = number > tableNumber || (number == tableNumber && key >= cursor);
-        if (ahead && !isDone(number, key)) {
-            SlotTable done = doneAhead[number];
-            if (done == null) {
-                done = new SlotTable(memory);
-                doneAhead[number] = done;
-            }
-            done.add(key, 0);
+        if (isAhead(table, key)) {
+            noteDone(table, key);
             store.copyTo(piece, table, key);
             spoolPieceAbove(PIECE_BYTES);
+        }
+        boolean mayBeOwed = table == Table.PROFILES && !giants.isEmpty();
+        while (mayBeOwed) {
+            mayBeOwed = !prepareForChange(key);
         }
     }
 
     @Override
     public void sliceClosed() {
-        if (tableNumber < TABLES.length) {
+        if (tableNumber < TABLES.length || !giants.isEmpty()) {
             close();
         }
     }
@@ -95,6 +107,7 @@ final class SliceScan implements Scan, WriteWatcher {
         cutShort = true;
         store.unwatch(this);
         ready.clear();
+        giants.clear();
         IntStream.range(0, TABLES.length).forEach(this::forgetDone);
     }
 
@@ -143,6 +156,9 @@ final class SliceScan implements Scan, WriteWatcher {
             if (doneAhead[tableNumber] != null) {
                 entries.removeKeys(key -> isDone(tableNumber, key));
             }
+            if (table == Table.PROFILES && store.keepsBigProfilesLive) {
+                entries.removeKeys(giants::addIfGiant);
+            }
             copy.accept(entries);
             return seen;
         };
@@ -164,6 +180,24 @@ final class SliceScan implements Scan, WriteWatcher {
         for (int i = 0; i < entries.size(); i++) {
             Mutations.addToIndex(piece, entries.key(i), entries.value(i));
         }
+    }
+
+    private void putProfile(long key, byte[] record, int offset, int length) {
+        Mutations.put(piece, Table.PROFILES, key, record, offset, length);
+    }
+
+    private boolean isAhead(Table table, long key) {
+        int number = table.ordinal();
+        return (number > tableNumber || (number == tableNumber && key >= cursor)) && !isDone(number, key);
+    }
+
+    private void noteDone(Table table, long key) {
+        SlotTable done = doneAhead[table.ordinal()];
+        if (done == null) {
+            done = new SlotTable(memory);
+            doneAhead[table.ordinal()] = done;
+        }
+        done.add(key, 0);
     }
 
     private boolean isDone(int number, long key) {

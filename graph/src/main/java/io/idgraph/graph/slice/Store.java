@@ -304,6 +304,15 @@ final class Store {
         }
     }
 
+    boolean prepareForChange(long profileKey) {
+        for (WriteWatcher watcher : watchers) {
+            if (!watcher.prepareForChange(profileKey)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     void beforeMarksChange(long profileKey) {
         for (int i = watchers.length - 1; i >= 0; i--) {
             watchers[i].beforeMarksChange(profileKey);

@@ -4,6 +4,11 @@ package io.idgraph.graph.slice;
 public interface WriteWatcher {
     void beforeWrite(Table table, long key);
 
+    /** Does a step of what {@link #beforeWrite} would do at once for a giant. Returns whether no long work is left. */
+    default boolean prepareForChange(long profileKey) {
+        return true;
+    }
+
     /** A write that changes a profile's marks and nothing else. */
     default void beforeMarksChange(long profileKey) {
         beforeWrite(Table.PROFILES, profileKey);
