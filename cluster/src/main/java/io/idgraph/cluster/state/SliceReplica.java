@@ -1,6 +1,5 @@
 package io.idgraph.cluster.state;
 
-import java.util.BitSet;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.cluster.transfer.ChunkReceiver;
 import io.idgraph.cluster.transfer.Fragments;
@@ -14,6 +13,7 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
+import java.util.BitSet;
 
 /** A tenant's records on one shard, and how far they have got. */
 public final class SliceReplica {
@@ -192,8 +192,8 @@ public final class SliceReplica {
             Stash parts = arrivedParts.stash();
             for (int part = 1; parts != null && part < parts.count(); part++) {
                 if (!soundParts.get(part)) {
-Mutations.checkWriteSet(new ByteReader(parts.get(part)));
-}
+                    Mutations.checkWriteSet(new ByteReader(parts.get(part)));
+                }
             }
         } catch (MalformedException flaw) {
             throw writeSets.reject(epochBefore);

@@ -49,7 +49,9 @@ public final class ProfileStore {
     public boolean prepareGiants(Workspace workspace) {
         for (int i = 0; i < workspace.draftCount(); i++) {
             Draft draft = workspace.draft(i);
-            if (!draft.isUnborn() && Slice.isGiant(draft.handle) && !home.giants().prepareForChange(draft.handle)) {
+            if (!draft.isUnborn()
+                    && Slice.isGiant(draft.handle)
+                    && !home.giants().prepareForChange(draft.handle)) {
                 work.addStepOfCopy();
                 return false;
             }

@@ -55,7 +55,9 @@ public final class Absorption {
     /** For a merge in which no member moves. */
     static void keepSplitsOfTwin(Profile host, Profile twin) {
         takeSplit(host, twin);
-        int end = host.splitAt() == twin.splitAt() || host.holds().heldEnds() == 0 ? 0 : twin.members().slots();
+        int end = host.splitAt() == twin.splitAt() || host.holds().heldEnds() == 0
+                ? 0
+                : twin.members().slots();
         for (int member = twin.nextMember(0); member < end; member = twin.nextMember(member + 1)) {
             host.holds().keepSplit(member, twin.splitAt(), host.splitAt());
         }

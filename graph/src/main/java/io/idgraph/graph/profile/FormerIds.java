@@ -89,8 +89,27 @@ public final class FormerIds {
     /** Takes the rest of a record: for each ID, its member's number and its distance from the profile's own ID. */
     void restore(ByteReader in, int profileSize, long profileId) {
         while (in.hasMore()) {
-            add(ProfileRecord.readMember(in, profileSize), profileId + in.zigzag());
+            // One array for each member, since a profile is unpacked for every event that changes it.
+            int member = ProfileRecord.readMember(in, profileSize);
+            int first = of(member).length;
+            long[] ids = Arrays.copyOf(of(member), first + countOf(member, in.fork()));
+            ids[first] = profileId + in.zigzag();
+            for (int i = first + 1; i < ids.length; i++) {
+                in.varint();
+                ids[i] = profileId + in.zigzag();
+            }
+            put(member, ids.length > PER_MEMBER_MAX ? Arrays.copyOf(ids, PER_MEMBER_MAX) : ids);
         }
+    }
+
+    /** How many of the member's IDs come in a row, from the one that the reader is at. */
+    private static int countOf(int member, ByteReader ahead) {
+        int count = 0;
+        do {
+            ahead.zigzag();
+            count++;
+        } while (ahead.hasMore() && ahead.varint() == member);
+        return count;
     }
 
     void writeTo(ByteWriter out, int from, int to, IntUnaryOperator numberOf, long profileId) {

@@ -1,6 +1,5 @@
 package io.idgraph.graph.profile;
 
-import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.table.Keys;
@@ -8,7 +7,6 @@ import io.idgraph.graph.table.LargeRecord;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -38,7 +38,6 @@ public final class ProfileRecord {
     /** In place of the number of members. */
     static final int OTHER_FORM = 0;
 
-
     private ProfileRecord() {}
 
     /** Replaces the profile's content with the record's. */

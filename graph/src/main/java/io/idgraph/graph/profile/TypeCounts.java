@@ -2,12 +2,12 @@ package io.idgraph.graph.profile;
 
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How many members of each type a profile has. A tenant's own types are counted only once a limit asks about one. */

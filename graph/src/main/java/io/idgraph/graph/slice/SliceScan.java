@@ -58,7 +58,10 @@ final class SliceScan implements Scan, WriteWatcher {
             throw new IllegalStateException("the scan or its slice was closed before the end");
         }
         int seen = 0;
-        while (ready.isEmpty() && giants.isEmpty() && tableNumber < TABLES.length && (seen < RECORDS_PER_STEP || piece.size() == 0)) {
+        while (ready.isEmpty()
+                && giants.isEmpty()
+                && tableNumber < TABLES.length
+                && (seen < RECORDS_PER_STEP || piece.size() == 0)) {
             seen += step();
         }
         if (!ready.isEmpty()) {
