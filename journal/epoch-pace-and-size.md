@@ -31,6 +31,9 @@ A tenant's deliveries go one at a time, and each took 17 to 23 ms at the median 
 By arithmetic two slices then take about 100,000 events a second, and the largest tenant is offered 105,000 at 700,000. So once behind, it could stay behind.
 Epochs now grow with the backlog, to 9,000 a slice. By estimate a round of such a draft holds the loop for 5 ms. Overlapping deliveries would avoid that, and was not tried.
 
+**This has not been shown to be enough.** The one run at 700,000 with both changes, and two loops a node, saved 473,000 a second, with an ack p99 of 11.5 s. Its busiest node used 1.86 of its two cores,
+the compiler was still at work, and the drivers were 479 ms late on a crowded machine. At 400,000 the same nodes had an ack p50 of 97 ms and a p99 of 213.
+
 ## The stages
 
 One thread ran 24 tenants of two slices, after a backfill of 180,000 people. The variants were loaded into one JVM and took turns at each epoch of the same recorded events.
