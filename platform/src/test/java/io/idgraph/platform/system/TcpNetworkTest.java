@@ -73,6 +73,29 @@ class TcpNetworkTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reachesEachLoopOfANodeAtItsOnePort(boolean tls) throws Exception {
+        TestNode a = start("a", credentials, tls, PATIENT);
+        TestNode b = start("b", credentials, tls, PATIENT);
+        var second = new TestNode(b, 1);
+        nodes.add(second);
+
+        for (TestNode caller : List.of(a, b)) {
+            caller.learn("b~1", b.port);
+            caller.send("b~1", (byte) 1);
+            assertThat(next(second.inbox).from()).isEqualTo(caller.name);
+            second.send(caller.name, (byte) 2);
+            assertThat(next(caller.inbox).from()).isEqualTo("b~1");
+        }
+        a.learn("b~2", b.port);
+        a.send("b~2", (byte) 3);
+
+        assertThat(next(a.unreachable)).isEqualTo("b~2");
+        assertThat(b.inbox).isEmpty();
+        assertThat(second.get(second.network::messagesReceived)).isOne();
+    }
+
     @Test
     void answersOnTheConnectionItWasCalledOn() throws Exception {
         TestNode a = start("a", PATIENT);

@@ -3,6 +3,7 @@ package io.idgraph.platform.system;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Network.Lane;
 import io.idgraph.platform.PeerScreen;
 import io.idgraph.wire.ByteReader;
@@ -41,6 +42,18 @@ final class TestNode implements AutoCloseable {
         this.port = port;
         InetSocketAddress listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
         network = TcpNetwork.start(loop, name, listen, address(port), credentials, tls, timeouts);
+        listen();
+    }
+
+    /** A further loop of that node. */
+    TestNode(TestNode first, int index) {
+        name = LoopIds.of(first.name, index);
+        port = first.port;
+        network = first.network.startSibling(loop, index);
+        listen();
+    }
+
+    private void listen() {
         run(() -> {
             for (Lane lane : Lane.values()) {
                 network.listen(lane, (from, message) -> inbox.add(new Received(from, lane, message)));
