@@ -53,7 +53,7 @@ same nodes. All answers were right. Nodes of eight cores had 32 GiB and ZGC, and
 | 3 × 8 | 6, 3 | 1,200 | 985 | 15.7 | 8.7 | 70% | 7,084 | 7,663 |
 | 3 × 8 | 4, 1 | 1,000 | 789 | 20.1 | 10.5 | 86% | 10,352 | 10,645 |
 
-**The target is missed.** Four times the cores saved 3.0 times as much, where the aim was 3.5, and no run on large nodes kept the waits. Their four drivers were 2.5 to 7.7 seconds
+The four drivers of the large nodes were 2.5 to 7.7 seconds
 late, so those waits are partly the drivers'. The last row also lost CPU to its host. A run with four loops and two lookup threads was lost, since its drivers started late.
 
 - A second loop on two cores left the cost at 400,000 level, although messages rose by half, and saved a quarter more under overload. So a node gets three loops for every four
@@ -62,5 +62,34 @@ late, so those waits are partly the drivers'. The last row also lost CPU to its 
 - With six loops, the loops' cost of an event was a third above that of one loop. ZGC, refusals and fan-out all differ between those runs, and were not told apart.
   On a busy machine, four loops on five cores with the serial collector cost 7.2 µs at 500,000, and answered 99.2% of lookups in place.
 
-The next limit is not the loops. With several loops, millions of events were refused as `overloaded` while the busiest loop was half idle. Those refusals come from
-the shards' leaders and not from the gateways' windows. The largest tenant's queue is the first suspect, and was not traced.
+## Refusals beside idle loops
+
+In those runs millions of events were refused as `overloaded` while the busiest loop was half idle. Our first suspect, the bound on a queue's weight, was wrong: ordinary events weigh
+nothing. Under a backlog an epoch shrank to 1,500 events a slice, and deliveries go one at a time. That holds a tenant of two slices to about 100,000 events a second.
+Commit bb58c537 lets such epochs grow. These runs came after it and some other changes, with the default loops, six drivers, 16 to 26 seconds of warm-up and 8 timed. Each is one run.
+
+| Nodes × cores | Variant | Offered, thousands a second | Saved | CPU, µs an event | Of that, loops | Busiest loop | Ack p99, ms | Lookup p99, ms | Drivers late, p99, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| 6 × 2 | | 400 | 403 | 15.0 | 6.8 | 29% | 176 | 6.3 | 2.6 |
+| 6 × 2 | | 700 | 704 | 14.2 | 6.6 | 51% | 3,397 | 3,683 | 9.0 |
+| 3 × 2 | Three drivers | 250 | 249 | 14.2 | 6.8 | 33% | 181 | 10 | 2.8 |
+| 3 × 2 | Three drivers | 400 | 401 | 10.7 | 5.3 | 42% | 191 | 27 | 2.4 |
+| 3 × 8 | Serial collector | 500 | 504 | 15.3 | 7.7 | 34% | 178 | 24 | 16 |
+| 3 × 8 | Serial collector | 1,000 | 1,000 | 13.8 | 7.0 | 65% | 730 | 2,144 | 2,138 |
+| 3 × 8 | ZGC | 700 | 706 | 15.1 | 7.9 | 51% | 290 | 278 | 274 |
+| 3 × 8 | ZGC; the host withheld 44 s | 1,000 | 835 | 13.4 | 7.8 | 63% | 6,719 | 10,679 | 10,670 |
+| 3 × 8 | ZGC | 1,300 | 997 | 16.6 | 8.8 | 86% | 10,008 | 8,489 | 8,485 |
+| 3 × 8 | ZGC, `--spread 0` | 1,000 | 999 | 12.4 | 6.3 | 61% | 401 | 1,153 | 1,150 |
+
+Three nodes of eight cores save a million events a second, but **not within the waits**. That is at most 2.5 times what three of two cores save, where the aim was 3.5.
+Their lookups' wait is not known, since the drivers could not keep up on the eight cores that were left.
+
+- **Fan-out is not free.** With 18 shards the loops take 7.0 µs an event at a million, and with 6 shards 5.3 at 400,000. Messages for each event nearly double.
+  Fewer shards than loops, and messages between a node's loops that skip TCP, were not tried.
+- **The loops are uneven.** The busiest does up to 1.9 times the work of the median one. The remaining refusals were of a few spread tenants, whose oldest write had waited
+  1.5 seconds. These runs are too short to show what the balancer makes of that.
+
+## A false alarm
+
+In one run a loop's first scrub found seven live segments missing. Three nodes of an earlier, failed run were still alive. The script had deleted their directories, lock files
+included, and made new ones under the same names, where the old nodes went on deleting files by name.
