@@ -20,9 +20,12 @@ final class IndexChanges {
     private int recentRemovals;
     private long lastRemovedFrom;
     private int recentRuns;
+    private int additions;
+    private boolean addsToGiant;
 
     void add(long key, long handle) {
         changes.add(key, handle << 1);
+        count(size() - 1);
     }
 
     void remove(long key, long handle) {
@@ -36,20 +39,11 @@ final class IndexChanges {
     }
 
     boolean addsToGiant() {
-        for (int i = 0; i < size(); i++) {
-            if (Slice.isGiant(handle(i)) && !isRemoval(i)) {
-                return true;
-            }
-        }
-        return false;
+        return addsToGiant;
     }
 
     int additions() {
-        int count = 0;
-        for (int i = 0; i < size(); i++) {
-            count += isRemoval(i) ? 0 : 1;
-        }
-        return count;
+        return additions;
     }
 
     /** A giant's handle is kept, since nothing else in the epoch shows who has joined a giant. */
@@ -86,6 +80,7 @@ final class IndexChanges {
         recentRemovals = in.smallVarint();
         for (int left = in.count(); left > 0; left--) {
             changes.add(in.i64(), in.varint());
+            count(size() - 1);
         }
     }
 
@@ -101,6 +96,8 @@ final class IndexChanges {
     /** Sorting brings the changes to one entry together. */
     private void cancelOut() {
         changes.sort();
+        additions = 0;
+        addsToGiant = false;
         int kept = 0;
         for (int i = 0; i < changes.size(); ) {
             long key = changes.key(i);
@@ -110,12 +107,20 @@ final class IndexChanges {
                 net += isRemoval(i) ? -1 : 1;
             }
             for (int left = Math.abs(net); left > 0; left--) {
-                changes.set(kept++, key, handle << 1 | (net < 0 ? REMOVED : 0));
+                changes.set(kept, key, handle << 1 | (net < 0 ? REMOVED : 0));
+                count(kept++);
             }
         }
         changes.truncate(kept);
         recentRemovals = 0;
         recentRuns = 0;
+    }
+
+    private void count(int i) {
+        if (!isRemoval(i)) {
+            additions++;
+            addsToGiant |= Slice.isGiant(handle(i));
+        }
     }
 
     private boolean endsMove(int i) {

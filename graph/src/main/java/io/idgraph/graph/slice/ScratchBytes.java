@@ -3,13 +3,16 @@ package io.idgraph.graph.slice;
 import io.idgraph.graph.table.Stash;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Items that an epoch writes end to end. They leave the heap in parts once there are many, and no item spans two. */
+/** Items that an epoch writes end to end. No item spans two parts, and all but the first few parts lie outside the heap. */
 final class ScratchBytes {
     private final int partBytes;
+    private final List<byte[]> onHeap = new ArrayList<>(0);
     private final ByteWriter last = new ByteWriter();
-    private @Nullable Stash earlier;
+    private @Nullable Stash stashed;
 
     ScratchBytes(int partBytes) {
         this.partBytes = partBytes;
@@ -17,35 +20,48 @@ final class ScratchBytes {
 
     /** The last part, to which the next item is to be added. */
     ByteWriter forNextItem() {
-        if (last.size() >= (long) partBytes * (earlier == null ? Stash.PARTS_ON_HEAP : 1)) {
-            if (earlier == null) {
-                earlier = new Stash();
-            }
-
-            earlier.take(last);
+        if (last.size() < partBytes) {
+            return last;
+        }
+        if (onHeap.size() < Stash.PARTS_ON_HEAP) {
+            onHeap.add(last.toBytes());
+            last.resize(0);
+        } else {
+            stashed = stashed == null ? new Stash() : stashed;
+            stashed.take(last);
         }
         return last;
     }
 
+    boolean outgrewHeap() {
+        return stashed != null;
+    }
+
     int lastPart() {
-        return earlier == null ? 0 : earlier.count();
+        return onHeap.size() + (stashed == null ? 0 : stashed.count());
     }
 
     /** Valid until the next item. */
     ByteReader read(int part) {
-        return earlier != null && part < earlier.count() ? new ByteReader(earlier.get(part)) : last.reader();
+        if (part < onHeap.size()) {
+            return new ByteReader(onHeap.get(part));
+        }
+        return stashed != null && part < lastPart() ? new ByteReader(stashed.get(part - onHeap.size())) : last.reader();
     }
 
     /** Valid until the next item. */
     ByteReader read(int part, int offset, int length) {
-        return earlier != null && part < earlier.count()
-                ? new ByteReader(earlier.get(part, offset, length))
+        if (part < onHeap.size()) {
+            return new ByteReader(onHeap.get(part), offset, length);
+        }
+        return stashed != null && part < lastPart()
+                ? new ByteReader(stashed.get(part - onHeap.size(), offset, length))
                 : new ByteReader(last.array(), offset, length);
     }
 
     void close() {
-        if (earlier != null) {
-            earlier.release();
+        if (stashed != null) {
+            stashed.release();
         }
     }
 }

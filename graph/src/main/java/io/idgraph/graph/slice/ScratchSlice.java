@@ -201,7 +201,7 @@ public final class ScratchSlice extends Slice {
 
     /** Whether so much has been written that {@link #writeTo} must not be asked to put it in one array. */
     public boolean outgrewHeap() {
-        return profiles.outgrewHeap() || idChanges.bytes.lastPart() > 0 || entryChanges.bytes.lastPart() > 0;
+        return profiles.outgrewHeap() || idChanges.bytes.outgrewHeap() || entryChanges.bytes.outgrewHeap();
     }
 
     @Override
