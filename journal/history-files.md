@@ -32,3 +32,5 @@ pushes out its neighbours, a purge would rewrite every block, and a restart read
   it saved.
 
 The blocks of 0.2.0's checkpoints are read once, into tails.
+
+This was not built. [Cold files](cold-history.md) took its place.

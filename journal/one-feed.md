@@ -24,3 +24,8 @@ Each replica notes the last 4,096 tenants that changed, which costs the write pa
 A mark that is too old, or another leader's, makes them survey again. The poll of a single tenant keeps its own wait, which follows a home that moves.
 
 `redirects` are written by the rules, since only they know which member an old ID follows. A merge has none, because `from` and `to` say it all.
+
+## Measured
+
+Three nodes on shared cores had 99,999 idle tenants. A call that listed them all took 0.4 to 0.7 s of the nodes' CPU, without their compilers. Waiting 10 seconds added 0.8 s, and waiting 20 added 1.3 s.
+A change in one of them ended the wait 32 ms after its acknowledgement.

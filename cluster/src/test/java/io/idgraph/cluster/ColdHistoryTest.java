@@ -17,6 +17,7 @@ import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Beat;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -207,7 +209,7 @@ class ColdHistoryTest {
         List<Long> read = new ArrayList<>();
         List<Change> page;
         do {
-            page = cluster.call("n0", service -> service.changes(tenant, read.isEmpty() ? start : read.getLast(), 777));
+            page = pageAfter(tenant, read.isEmpty() ? start : read.getLast());
             page.forEach(change -> read.add(change.position()));
         } while (!page.isEmpty());
         assertThat(read)
@@ -217,6 +219,20 @@ class ColdHistoryTest {
         if (start > 0) {
             assertThat(cluster.failureOf("n0", service -> service.changes(tenant, start - 1, 1)))
                     .isEqualTo(Failure.GONE);
+        }
+    }
+
+    /** A reader who takes more than its share of a node is told to ask again, as the HTTP server then does. */
+    private List<Change> pageAfter(TenantEntry tenant, long after) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return cluster.call("n0", service -> service.changes(tenant, after, 777));
+            } catch (CompletionException e) {
+                if (ServiceException.of(e).failure() != Failure.OVERLOADED || attempt == 10) {
+                    throw e;
+                }
+                cluster.world.runFor(20);
+            }
         }
     }
 

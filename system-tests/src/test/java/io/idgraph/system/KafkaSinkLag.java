@@ -80,7 +80,11 @@ final class KafkaSinkLag {
                                         () -> {
                                             client.tenant(tenant)
                                                     .call(Request.of("POST", "events")
-                                                            .withJson(Map.of("identifiers", List.of(probe))));
+                                                            .withJson(Map.of(
+                                                                    "ts",
+                                                                    System.currentTimeMillis(),
+                                                                    "identifiers",
+                                                                    List.of(probe))));
                                             return System.nanoTime();
                                         },
                                         senders));

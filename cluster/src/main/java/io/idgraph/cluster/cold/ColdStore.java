@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * It does one thing to them at a time. See journal/cold-history.md.
  */
 public final class ColdStore {
-    private static final long TICK_MILLIS = 200;
+    private static final long TICK_MILLIS = 500;
     private static final long PAUSE_AFTER_FAILURE_MILLIS = 5_000;
     private static final int DISK_PER_COLD_BYTE = 10;
 
