@@ -6,3 +6,5 @@
 - **Fix.** A partition that was in a full poll is not paused for the next. That one uses its fetch up, or drops it if there was no room and the partition was set back. The few with over 16 MiB waiting pause at once. The same case now keeps 180 MB live.
 - **Cost.** During an outage the backlog comes nearer to its 128 MiB, and what did not fit is fetched again.
 - **Test.** `FeedTest.pausedPartitionsDoNotKeepTheirFetches`: 51 of 60 kept one before.
+
+The source no longer waits after a poll or pauses single partitions: see [leaving records in the topic](kafka-catch-up.md).

@@ -6,3 +6,5 @@
 - **Fix.** Small polls that are full follow each other for up to 200 ms while their results are out.
 - **Cost.** Their commit can come about half a second later. On real nodes the same record still waited for 10 seconds, against 1 with polls of 500.
 - **Test.** `FeedTest.norDoTheyEachWaitForATenantThatIsDown` and `aRunOfThemEndsThoughEachIsFull`.
+
+The source no longer waits after a poll or pauses single partitions: see [leaving records in the topic](kafka-catch-up.md).

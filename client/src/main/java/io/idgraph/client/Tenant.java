@@ -48,7 +48,8 @@ public final class Tenant {
         this.session = new Session(consistency);
     }
 
-    static boolean isName(String name) {
+    /** Whether a tenant can have this name. */
+    public static boolean isName(String name) {
         return NAME.matcher(name).matches();
     }
 

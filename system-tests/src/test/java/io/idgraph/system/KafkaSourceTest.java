@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.idgraph.cli.local.LocalCluster;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Change;
+import io.idgraph.client.Quota;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -67,6 +71,8 @@ class KafkaSourceTest {
     @Test
     void killingTheSourceMidStreamLosesNothingAndChangesNothingTwice() throws Exception {
         Tenant tenant = SharedCluster.newTenant("killed", Map.of());
+        // It leaves time for the kills.
+        tenant.setQuota(new Quota(1_000L, null, null));
         List<String> events = new ArrayList<>();
         for (int person = 0; person < PEOPLE; person++) {
             String pair = "\"identifiers\":[\"login:u%1$d\",\"cookie:c%1$d\"]}".formatted(person);
@@ -222,6 +228,60 @@ class KafkaSourceTest {
             isSick.set(false);
             await(() -> broker.committed("trouble") == 4);
             assertThat(saved).contains("b");
+        }
+    }
+
+    @Test
+    void aTenantAtItsQuotaHoldsBackNoOtherAndLosesNothingThroughAKill() throws Exception {
+        int people = 75_000;
+        Tenant full = SharedCluster.newTenant("shared-full", Map.of());
+        Tenant well = SharedCluster.newTenant("shared-well", Map.of());
+        full.setQuota(new Quota(null, null, 1_000L));
+        List<String> events = new ArrayList<>();
+        for (int i = 0; i < people; i++) {
+            // The cookie stays with the login that comes first.
+            for (String login : List.of("first", "second")) {
+                events.add(inField(
+                        "shared-full",
+                        "{\"ts\":1,\"identifiers\":[\"login:%s%d\",\"cookie:c%d\"]}".formatted(login, i, i)));
+            }
+            if (i % 250 == 249) {
+                events.add(inField("shared-well", link("w" + i)));
+            }
+        }
+        broker.produce("shared", events);
+        URI metrics = LocalCluster.onFreePorts(directory, 3).url(0);
+        String[] options = SharedCluster.command(
+                "--tenant-from=field:context.shop",
+                "--topic=shared",
+                "--group=idgraph-shared",
+                "--dead-letter-topic=idgraph-shared-refused",
+                "--metrics=" + metrics.getAuthority());
+
+        start("shared", List.of(), options);
+        await(() -> well.info().identifiers() == people / 250);
+        await(() -> {
+            try (var page = metrics.resolve("/metrics").toURL().openStream()) {
+                return new String(page.readAllBytes(), UTF_8)
+                        .contains("idgraph_kafka_tenant_lag_records{tenant=\"shared-full\"}");
+            }
+        });
+        killSource();
+        broker.send(List.of(new ProducerRecord<>("shared", inField("shared-well", link("later")))));
+        start("shared", List.of(), options);
+        await(() -> well.resolve("login:later").isPresent());
+        assertThat(full.info().identifiers()).isLessThan(people);
+
+        full.setQuota(Quota.NONE);
+        await(() -> broker.committed("shared") == events.size() + 1);
+        assertThat(full.info().identifiers()).isEqualTo(3L * people);
+        for (int from = 0; from < people; from += 1_000) {
+            assertThat(full.resolveAll(
+                            IntStream.range(from, from + 1_000)
+                                    .mapToObj(i -> "login:first" + i)
+                                    .toList(),
+                            false))
+                    .allMatch(profile -> profile.orElseThrow().size() == 2);
         }
     }
 
@@ -426,7 +486,7 @@ class KafkaSourceTest {
                         "--dead-letter-topic=idgraph-" + name + "-refused"));
     }
 
-    /** Small polls leave room for a kill, and a fixed instance ID lets the next process take over at once. */
+    /** A fixed instance ID lets the next process take over at once. */
     private void start(String name, List<String> settings, String... options) throws IOException {
         Path config = Files.writeString(directory.resolve("source.properties"), """
                 max.poll.records=200

@@ -64,6 +64,12 @@ public final class KafkaCommand implements Callable<Integer> {
     @Option(names = "--dead-letter-topic", paramLabel = "TOPIC", description = "Default: idgraph[-TENANT]-refused")
     private @Nullable String deadLetterTopic;
 
+    @Option(
+            names = "--metrics",
+            paramLabel = "[HOST:]PORT",
+            description = "Serve /metrics there, to anyone. The default host is 127.0.0.1.")
+    private @Nullable String metrics;
+
     @Mixin
     private KafkaOptions kafka = new KafkaOptions();
 
@@ -97,7 +103,7 @@ public final class KafkaCommand implements Callable<Integer> {
             source.stop();
             ended.completeOnTimeout(false, SHUTDOWN_SECONDS, TimeUnit.SECONDS).join();
         }));
-        try {
+        try (var _ = metrics == null ? null : new MetricsServer(metrics, source.metrics()::scrape)) {
             terminal.remark("Reading " + Objects.requireNonNullElse(topicPattern, String.join(", ", topics))
                     + "; refusals go to " + settings.deadLetterTopic());
             terminal.say(source.run(this::showProgress).toString());

@@ -1,160 +1,90 @@
 package io.idgraph.connectors.kafka;
 
 import io.idgraph.client.Result;
-import java.util.ArrayDeque;
+import io.idgraph.connectors.kafka.PartitionBacklog.Progress;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
-import org.jspecify.annotations.Nullable;
 
-/** The records that have been read, from each partition's first without a result, and the offsets before those. */
+/** What is unfinished of all partitions, and what of their progress is not committed. */
 final class Backlog {
-    /** Never passed, so a writer with a buffer of this size never blocks the thread that polls for all tenants. */
-    static final int BYTES_MAX = 128 << 20;
+    private final Shares shares;
+    private final Destination destination;
+    private final Map<TopicPartition, PartitionBacklog> current = new HashMap<>();
+    private final Map<TopicPartition, Progress> committed = new HashMap<>();
 
-    private static final int PAUSE_BYTES = BYTES_MAX / 4;
+    /** These are another owner's to report and commit, but the writer still holds their records. */
+    private final List<PartitionBacklog> revoked = new ArrayList<>();
 
-    /** The last of the room is divided among the partitions, so that those in trouble cannot take the others'. */
-    private static final int DIVIDED_BYTES = BYTES_MAX / 2;
+    /** Their offsets no longer count, and Kafka may no longer have their records. */
+    private final List<PartitionBacklog> replaced = new ArrayList<>();
 
-    private static final int RECORD_OVERHEAD_BYTES = 400;
-    private static final int HEADER_OVERHEAD_BYTES = 100;
-
-    private record Sent(ConsumerRecord<byte[], byte[]> record, CompletableFuture<Result> result) {}
-
-    /** With nothing sent, it passes over offsets that hold no event. */
-    private record Step(@Nullable Sent sent, OffsetAndMetadata after) {
-        long bytes() {
-            return sent == null ? RECORD_OVERHEAD_BYTES : bytesOf(sent.record());
-        }
+    Backlog(Shares shares, Destination destination) {
+        this.shares = shares;
+        this.destination = destination;
     }
 
-    private static final class Line {
-        final Deque<Step> steps = new ArrayDeque<>();
-        long bytes;
-        /** This many of the first steps are another owner's to report and commit, but the writer still holds them. */
-        int revoked;
+    PartitionBacklog of(TopicPartition partition) {
+        return current.computeIfAbsent(partition, _ -> new PartitionBacklog(shares, destination));
     }
 
-    private final Map<TopicPartition, Line> waiting = new HashMap<>();
-    private final Map<TopicPartition, OffsetAndMetadata> uncommitted = new HashMap<>();
-    private long bytes;
-
-    boolean hasRoom(TopicPartition partition, ConsumerRecord<byte[], byte[]> record, int partitions) {
-        Line line = waiting.get(partition);
-        return bytes + bytesOf(record) <= BYTES_MAX
-                && (bytes < BYTES_MAX - DIVIDED_BYTES || line == null || line.bytes < DIVIDED_BYTES / partitions);
+    Map<TopicPartition, PartitionBacklog> byPartition() {
+        return Collections.unmodifiableMap(current);
     }
 
-    void add(
-            TopicPartition partition,
-            ConsumerRecord<byte[], byte[]> record,
-            CompletableFuture<Result> result,
-            OffsetAndMetadata after) {
-        add(partition, new Step(new Sent(record, result), after));
+    void start(TopicPartition partition, Positions.Start start) {
+        retire(partition, replaced);
+        of(partition).readTo(start.offset());
+        of(partition).resumeFrom(start.behind());
     }
 
-    /** Says that every event before this offset has been added. */
-    void readTo(TopicPartition partition, OffsetAndMetadata next) {
-        add(partition, new Step(null, next));
+    /** Their next owner reads the unfinished records again. */
+    void revoke(Collection<TopicPartition> partitions) {
+        partitions.forEach(partition -> retire(partition, revoked));
     }
 
-    private void add(TopicPartition partition, Step step) {
-        Line line = waiting.computeIfAbsent(partition, _ -> new Line());
-        line.steps.add(step);
-        line.bytes += step.bytes();
-        bytes += step.bytes();
-    }
-
-    /** Passes on the results that are next in their partitions. Throws a failure. */
+    /** Passes on the results that have come. Throws a failure. */
     void takeFinished(BiConsumer<ConsumerRecord<byte[], byte[]>, Result> listener) {
-        waiting.forEach((partition, line) -> {
-            while (!line.steps.isEmpty() && isFinished(line.steps.getFirst())) {
-                Step step = line.steps.removeFirst();
-                line.bytes -= step.bytes();
-                bytes -= step.bytes();
-                if (line.revoked > 0) {
-                    line.revoked--;
-                    continue;
-                }
-                if (step.sent() instanceof Sent(var record, var result)) {
-                    listener.accept(record, resultOf(result));
-                }
-                uncommitted.put(partition, step.after());
+        revoked.forEach(partition -> partition.takeFinished((_, _) -> {}));
+        revoked.removeIf(PartitionBacklog::awaitsNothing);
+        replaced.forEach(partition -> partition.takeFinished(listener));
+        replaced.removeIf(PartitionBacklog::awaitsNothing);
+        current.values().forEach(partition -> partition.takeFinished(listener));
+    }
+
+    Map<TopicPartition, Progress> uncommitted() {
+        Map<TopicPartition, Progress> moved = new HashMap<>();
+        current.forEach((partition, backlog) -> {
+            Progress progress = backlog.progress();
+            if (progress != null && !progress.equals(committed.get(partition))) {
+                moved.put(partition, progress);
             }
         });
-        waiting.values().removeIf(line -> line.steps.isEmpty());
+        return moved;
     }
 
-    /** The only offsets that are safe to commit: every record before them has been taken. */
-    Map<TopicPartition, OffsetAndMetadata> uncommitted() {
-        return Map.copyOf(uncommitted);
+    void committed(Map<TopicPartition, Progress> progress) {
+        committed.putAll(progress);
+        committed.keySet().retainAll(current.keySet());
     }
 
-    void committed(Set<TopicPartition> partitions) {
-        uncommitted.keySet().removeAll(partitions);
+    /** By tenant, over all partitions. See {@link PartitionBacklog#forEachWaiting}. */
+    Map<String, Long> lagOfWaiting() {
+        Map<String, Long> lags = new HashMap<>();
+        current.values()
+                .forEach(partition -> partition.forEachWaiting((tenant, lag) -> lags.merge(tenant, lag, Long::sum)));
+        return lags;
     }
 
-    /** Their next owner reads these records again. */
-    void revoke(Collection<TopicPartition> partitions) {
-        for (TopicPartition partition : partitions) {
-            uncommitted.remove(partition);
-            Line line = waiting.get(partition);
-            if (line != null) {
-                line.revoked = line.steps.size();
-            }
-        }
-    }
-
-    Set<TopicPartition> partitionsToPause() {
-        return isLong() ? waiting.keySet() : Set.of();
-    }
-
-    /** Only a few partitions can have so much waiting. */
-    boolean isAmongLongest(TopicPartition partition) {
-        Line line = waiting.get(partition);
-        return line != null && line.bytes > PAUSE_BYTES / 2;
-    }
-
-    boolean isLong() {
-        return bytes > PAUSE_BYTES;
-    }
-
-    boolean isEmpty() {
-        return waiting.isEmpty();
-    }
-
-    private static boolean isFinished(Step step) {
-        Sent sent = step.sent();
-        return sent == null || sent.result().isDone();
-    }
-
-    private static Result resultOf(CompletableFuture<Result> result) {
-        if (result.state() == Future.State.FAILED && result.exceptionNow() instanceof RuntimeException e) {
-            throw e;
-        }
-        return result.join();
-    }
-
-    static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
-        long headerBytes = 0;
-        for (Header header : record.headers()) {
-            byte[] value = header.value();
-            headerBytes += HEADER_OVERHEAD_BYTES + header.key().length() + (value == null ? 0 : value.length);
-        }
-        // However many headers a record has, there is room for it in the end.
-        return Math.min(headerBytes, PAUSE_BYTES)
-                + RECORD_OVERHEAD_BYTES
-                + (record.value() == null ? 0 : record.value().length)
-                + Math.max(0, record.serializedKeySize());
+    private void retire(TopicPartition partition, List<PartitionBacklog> to) {
+        committed.remove(partition);
+        Optional.ofNullable(current.remove(partition)).ifPresent(to::add);
     }
 }

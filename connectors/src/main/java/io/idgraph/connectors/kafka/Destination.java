@@ -5,26 +5,64 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.client.EventWriter;
 import io.idgraph.client.MultiTenantWriter;
 import io.idgraph.client.Result;
+import io.idgraph.client.Tenant;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 
 /** Where the events of Kafka's records go. */
 public interface Destination {
-    CompletableFuture<Result> add(ConsumerRecord<byte[], byte[]> record, byte[] event);
+    /** Stands for the tenant of a record that names none, or something that cannot be one. */
+    String NO_TENANT = "";
 
-    static Destination oneTenant(String tenant, EventWriter writer) {
-        return (record, event) -> isOthers(record, tenant) ? refusedAsOthers() : writer.addJson(event);
+    boolean hasManyTenants();
+
+    String tenantOf(ConsumerRecord<byte[], byte[]> record, byte[] event);
+
+    /** The tenant is what {@link #tenantOf} gave. */
+    CompletableFuture<Result> add(String tenant, ConsumerRecord<byte[], byte[]> record, byte[] event);
+
+    static Destination oneTenant(String name, EventWriter writer) {
+        return new Destination() {
+            @Override
+            public boolean hasManyTenants() {
+                return false;
+            }
+
+            @Override
+            public String tenantOf(ConsumerRecord<byte[], byte[]> record, byte[] event) {
+                return name;
+            }
+
+            @Override
+            public CompletableFuture<Result> add(String tenant, ConsumerRecord<byte[], byte[]> record, byte[] event) {
+                return isOthers(record, name) ? refusedAsOthers() : writer.addJson(event);
+            }
+        };
     }
 
     static Destination namedBy(TenantSource source, MultiTenantWriter writer) {
-        return (record, event) -> {
-            String tenant = source.tenantOf(record, event);
-            if (tenant == null) {
-                return CompletableFuture.completedFuture(
-                        Result.refused("missing_tenant", "found no tenant in " + source));
+        return new Destination() {
+            @Override
+            public boolean hasManyTenants() {
+                return true;
             }
-            return isOthers(record, tenant) ? refusedAsOthers() : writer.addJson(tenant, event);
+
+            @Override
+            public String tenantOf(ConsumerRecord<byte[], byte[]> record, byte[] event) {
+                String named = source.tenantOf(record, event);
+                return named != null && Tenant.isName(named) ? named : NO_TENANT;
+            }
+
+            @Override
+            public CompletableFuture<Result> add(String tenant, ConsumerRecord<byte[], byte[]> record, byte[] event) {
+                String named = tenant.equals(NO_TENANT) ? source.tenantOf(record, event) : tenant;
+                if (named == null) {
+                    return CompletableFuture.completedFuture(
+                            Result.refused("missing_tenant", "found no tenant in " + source));
+                }
+                return isOthers(record, named) ? refusedAsOthers() : writer.addJson(named, event);
+            }
         };
     }
 

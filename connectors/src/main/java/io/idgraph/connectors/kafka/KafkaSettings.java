@@ -130,6 +130,17 @@ public record KafkaSettings(
         return config;
     }
 
+    /** For reading again what the group's consumer has passed over, so it keeps the interceptors. */
+    Map<String, Object> rereader() {
+        Map<String, Object> config = consumer();
+        config.keySet().removeIf(name -> name.startsWith("group."));
+        config.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (_, id) -> id + "-catch-up");
+        config.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 1 << 20);
+        // A fetch that waits at one partition's end holds up that of the next.
+        config.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 0);
+        return config;
+    }
+
     Map<String, Object> admin() {
         Map<String, Object> config = new HashMap<>(properties);
         // Each call has its own, and this client alone refuses one that is below the timeout of a request.

@@ -1,9 +1,11 @@
 package io.idgraph.connectors.kafka;
 
 import io.idgraph.connectors.Tally;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
@@ -24,12 +26,15 @@ import org.slf4j.LoggerFactory;
  */
 public final class KafkaSource {
     /** With a smaller buffer in its writer, one tenant in trouble could stop the others. */
-    public static final int WRITER_BUFFER_BYTES = Backlog.BYTES_MAX;
+    public static final int WRITER_BUFFER_BYTES = Shares.BYTES_MAX;
 
     private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
 
+    private static final long METRICS_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final KafkaSettings settings;
     private final Destination destination;
+    private final SourceMetrics metrics = new SourceMetrics();
     private volatile boolean stopping;
     private volatile Set<TopicPartition> assigned = Set.of();
 
@@ -44,6 +49,8 @@ public final class KafkaSource {
         try (var producer =
                         new KafkaProducer<>(settings.producer(), new ByteArraySerializer(), new ByteArraySerializer());
                 Admin admin = Admin.create(settings.admin());
+                var rereader = new KafkaConsumer<>(
+                        settings.rereader(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
                 var consumer = new KafkaConsumer<>(
                         settings.consumer(), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             DeadLetters deadLetters = new DeadLetters(producer, settings.deadLetterTopic());
@@ -58,6 +65,7 @@ public final class KafkaSource {
                     InstantSource.system());
             Feed feed = new Feed(
                     consumer,
+                    rereader,
                     positions,
                     destination,
                     deadLetters,
@@ -68,17 +76,34 @@ public final class KafkaSource {
             deadLetters.requireTopic();
             Thread watcher = Thread.ofVirtual().start(() -> watchTransactions(admin));
             try {
+                long measuredAt = System.nanoTime();
                 while (!stopping) {
                     if (feed.step()) {
                         progress.accept(feed.tally());
                     }
                     assigned = Set.copyOf(consumer.assignment());
+                    if (System.nanoTime() - measuredAt >= METRICS_NANOS) {
+                        measuredAt = System.nanoTime();
+                        metrics.update(feed, assigned.size(), unreadRecords(consumer));
+                    }
                 }
+                feed.finish();
             } finally {
                 watcher.interrupt();
             }
             return feed.tally();
         }
+    }
+
+    public SourceMetrics metrics() {
+        return metrics;
+    }
+
+    private long unreadRecords(KafkaConsumer<byte[], byte[]> consumer) {
+        var unread = new LongAdder();
+        assigned.forEach(partition ->
+                Membership.ifAssigned(() -> consumer.currentLag(partition).ifPresent(unread::add)));
+        return unread.sum();
     }
 
     /** Makes {@link #run} return after the records in hand. May be called from any thread. */

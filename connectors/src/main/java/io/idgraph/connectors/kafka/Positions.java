@@ -23,6 +23,7 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ final class Positions {
 
     private static final Logger LOG = LoggerFactory.getLogger(Positions.class);
     private static final String ID_PREFIX = "topic-id=";
+    private static final String BOOKMARKS = ";bookmarks=";
     private static final Pattern WITH_EPOCH = Pattern.compile("(.*);leader-epoch=(\\d{1,9})");
 
     /** Not the oldest that is left: if Kafka has deleted any, the next poll then says so. */
@@ -51,11 +53,14 @@ final class Positions {
     /** For each partition that is being read, the metadata of its offsets. */
     private final Map<TopicPartition, String> labels = new HashMap<>();
 
-    private final Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
+    private final Map<TopicPartition, Start> starts = new HashMap<>();
     /** How far each partition has been passed on. The consumer's own position may be a poll ahead. */
     private final Map<TopicPartition, OffsetAndMetadata> reached = new HashMap<>();
 
     private Instant checkedAt = Instant.EPOCH;
+
+    /** Where a partition is read from, and the tenants that go on from before that. */
+    record Start(OffsetAndMetadata offset, Map<String, Long> behind) {}
 
     Positions(
             Consumer<?, ?> consumer,
@@ -108,7 +113,7 @@ final class Positions {
      * Has the first record that was not passed on fetched again. An earlier epoch may end before that record's offset, so
      * this goes back to the offset that was reached with it. If none is known, the record's own epoch shows a cut too.
      */
-    void goBackFor(TopicPartition partition, ConsumerRecord<?, ?> record) {
+    private void goBackFor(TopicPartition partition, ConsumerRecord<?, ?> record) {
         OffsetAndMetadata last = reached.get(partition);
         OffsetAndMetadata back = last != null && last.leaderEpoch().isPresent()
                 ? last
@@ -116,9 +121,9 @@ final class Positions {
         Membership.ifAssigned(() -> consumer.seek(partition, back));
     }
 
-    /** Where partitions begin that have no offset of their own. Uncommitted, the next owner might begin later. */
-    Map<TopicPartition, OffsetAndMetadata> takeStarts() {
-        Map<TopicPartition, OffsetAndMetadata> taken = Map.copyOf(starts);
+    /** Where partitions have begun since the last call. Uncommitted, the next owner might begin later. */
+    Map<TopicPartition, Start> takeStarts() {
+        Map<TopicPartition, Start> taken = Map.copyOf(starts);
         starts.clear();
         return taken;
     }
@@ -127,16 +132,30 @@ final class Positions {
      * An offset may be committed to a later topic of its name. If it had its epoch in Kafka's own field, the consumer
      * would then take that topic's leader for an outdated one, and never fetch from it.
      */
-    static OffsetAndMetadata toStored(OffsetAndMetadata offset) {
+    static OffsetAndMetadata toStored(OffsetAndMetadata offset, @Nullable Bookmarks bookmarks) {
+        String further = bookmarks == null || bookmarks.behind().isEmpty() ? "" : BOOKMARKS + bookmarks.toText();
         String epoch = offset.leaderEpoch().map(it -> ";leader-epoch=" + it).orElse("");
-        return new OffsetAndMetadata(offset.offset(), offset.metadata() + epoch);
+        return new OffsetAndMetadata(offset.offset(), offset.metadata() + epoch + further);
     }
 
     private static OffsetAndMetadata fromStored(OffsetAndMetadata stored) {
-        Matcher parts = WITH_EPOCH.matcher(stored.metadata());
+        String metadata = stored.metadata().split(BOOKMARKS, 2)[0];
+        Matcher parts = WITH_EPOCH.matcher(metadata);
         return parts.matches()
                 ? new OffsetAndMetadata(stored.offset(), Optional.of(Integer.valueOf(parts.group(2))), parts.group(1))
-                : stored;
+                : new OffsetAndMetadata(stored.offset(), stored.leaderEpoch(), metadata);
+    }
+
+    private void resume(TopicPartition partition, OffsetAndMetadata stored) {
+        OffsetAndMetadata offset = fromStored(stored);
+        String[] parts = stored.metadata().split(BOOKMARKS, 2);
+        if (parts.length == 1) {
+            // The consumer may have taken its own position from an offset that has since gone with its topic.
+            Membership.ifAssigned(() -> seek(partition, offset));
+        } else {
+            var bookmarks = Bookmarks.parse(parts[1]);
+            startAt(partition, new OffsetAndMetadata(bookmarks.ahead(), offset.leaderEpoch(), ""), bookmarks.behind());
+        }
     }
 
     /** Starts the partitions that are new here, and starts again those whose topics were made anew. */
@@ -167,6 +186,26 @@ final class Positions {
             }
         }
         return confirmed;
+    }
+
+    /** For reading a partition again. The epoch that was reached since shows a cut before this offset too. */
+    OffsetAndMetadata earlier(TopicPartition partition, long offset) {
+        return new OffsetAndMetadata(
+                offset, Optional.ofNullable(reached.get(partition)).flatMap(OffsetAndMetadata::leaderEpoch), "");
+    }
+
+    /** Whether records that were just read again are known to be of the topic that is being read. */
+    boolean isSameTopic(TopicPartition partition) {
+        String label = labelsOf(Set.of(partition)).get(partition);
+        return label != null && label.equals(labels.get(partition));
+    }
+
+    /** For an offset that is gone when it is to be read again. */
+    void acceptGap(TopicPartition partition, long missing, long oldest, InvalidOffsetException failure) {
+        if (settings.stopsWithoutOffset()) {
+            throw failure;
+        }
+        warnOfGap(partition, missing, oldest);
     }
 
     /** Kafka's own reset would pass over deleted records in silence, and one to the latest over those that are left too. */
@@ -213,8 +252,7 @@ final class Positions {
                     withoutEpoch.put(partition, offset);
                 } else {
                     checked(partition, label);
-                    // The consumer may have taken its own position from an offset that has since gone with its topic.
-                    Membership.ifAssigned(() -> seek(partition, offset));
+                    resume(partition, Objects.requireNonNull(stored));
                 }
             });
             if (!withoutEpoch.isEmpty()) {
@@ -305,8 +343,12 @@ final class Positions {
     }
 
     private void startAt(TopicPartition partition, OffsetAndMetadata offset) {
+        startAt(partition, offset, Map.of());
+    }
+
+    private void startAt(TopicPartition partition, OffsetAndMetadata offset, Map<String, Long> behind) {
         if (Membership.ifAssigned(() -> seek(partition, offset)) && labels.containsKey(partition)) {
-            starts.put(partition, Objects.requireNonNull(reached.get(partition)));
+            starts.put(partition, new Start(Objects.requireNonNull(reached.get(partition)), behind));
         }
     }
 

@@ -33,7 +33,7 @@ class CutLogTest extends FeedFixture {
     @Test
     void whileRecordsWaitForRoom() {
         kafka.compression = 200;
-        kafka.produce(down, 200, "x".repeat(1_000_000));
+        kafka.produce(down, 200, "x".repeat(500_000));
         steps(2);
         int sent = waiting.size();
         assertThat(sent).isBetween(6, 199);
@@ -43,7 +43,7 @@ class CutLogTest extends FeedFixture {
         waitingBytes = 0;
         drain();
 
-        assertThat(waitingBytes % 1_000_000).isEqualTo(200);
+        assertThat(waitingBytes % 500_000).isEqualTo(200);
         assertThat(kafka.committed(down)).isEqualTo(205);
     }
 

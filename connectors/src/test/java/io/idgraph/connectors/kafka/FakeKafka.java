@@ -123,6 +123,29 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         epochEnds.get(partition).add((long) end);
     }
 
+    /** A second consumer of the same brokers, for one partition at a time. */
+    MockConsumer<byte[], byte[]> rereader() {
+        return new MockConsumer<>("none") {
+            @Override
+            public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+                TopicPartition partition = assignment().iterator().next();
+                long from = position(partition);
+                if (from < oldest.getOrDefault(partition, 0L)) {
+                    throw new OffsetOutOfRangeException(Map.of(partition, from));
+                }
+                var records = recordsOf(partition, from, recordsPerPoll);
+                var next = new OffsetAndMetadata(from + records.size());
+                seek(partition, next);
+                return new ConsumerRecords<>(Map.of(partition, records), Map.of(partition, next));
+            }
+
+            @Override
+            public synchronized Map<TopicPartition, Long> beginningOffsets(Collection<TopicPartition> partitions) {
+                return FakeKafka.this.beginningOffsets(partitions);
+            }
+        };
+    }
+
     Set<String> topics() {
         return ids.keySet();
     }
@@ -333,12 +356,16 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
             return List.of();
         }
         requireUncut(partition);
-        List<byte[]> log = logs.getOrDefault(partition, List.of());
         if (position(partition) < oldest.getOrDefault(partition, 0L)) {
             reset(partition, new OffsetOutOfRangeException(Map.of(partition, position(partition))));
         }
+        return recordsOf(partition, position(partition), recordsMax);
+    }
+
+    private List<ConsumerRecord<byte[], byte[]>> recordsOf(TopicPartition partition, long from, int recordsMax) {
+        List<byte[]> log = logs.getOrDefault(partition, List.of());
         List<ConsumerRecord<byte[], byte[]>> fetched = new ArrayList<>();
-        for (int at = (int) position(partition), bytes = 0;
+        for (int at = (int) from, bytes = 0;
                 at < log.size() && bytes < FETCH_BYTES * compression && fetched.size() < recordsMax;
                 at++) {
             fetched.add(new ConsumerRecord<>(

@@ -3,7 +3,6 @@ package io.idgraph.connectors.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.client.Result;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +14,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Events of the topics named "down…" wait, as those of a tenant that is unavailable. */
-abstract class FeedFixture {
+abstract class FeedFixture implements Destination {
     static final Result SAVED = new Result(Result.Status.SAVED, 1, null, null, List.of(), List.of(), false);
     static final String LARGE = "x".repeat(100_000);
 
@@ -30,7 +29,7 @@ abstract class FeedFixture {
     long waitingBytes;
     boolean isDown = true;
     Instant now = Instant.EPOCH;
-    Duration timePerRecord = Duration.ZERO;
+
     Feed feed;
 
     @BeforeEach
@@ -46,8 +45,9 @@ abstract class FeedFixture {
         var positions = new Positions(kafka, kafka, kafka::ends, seenTopics, settings, () -> now);
         feed = new Feed(
                 kafka,
+                kafka.rereader(),
                 positions,
-                this::send,
+                this,
                 new DeadLetters(new MockProducer<>(), "refused"),
                 new DeniedTopics(settings, () -> now),
                 settings.recordsPerPoll(),
@@ -59,6 +59,7 @@ abstract class FeedFixture {
     void steps(int count) {
         for (int i = 0; i < count; i++) {
             feed.step();
+            now = now.plusMillis(Shares.STALLED_MILLIS / 2);
         }
     }
 
@@ -68,8 +69,18 @@ abstract class FeedFixture {
         steps(20);
     }
 
-    private CompletableFuture<Result> send(ConsumerRecord<byte[], byte[]> record, byte[] event) {
-        now = now.plus(timePerRecord);
+    @Override
+    public boolean hasManyTenants() {
+        return true;
+    }
+
+    @Override
+    public String tenantOf(ConsumerRecord<byte[], byte[]> record, byte[] event) {
+        return record.topic();
+    }
+
+    @Override
+    public CompletableFuture<Result> add(String tenant, ConsumerRecord<byte[], byte[]> record, byte[] event) {
         if (!record.topic().startsWith("down")) {
             saved.add(new String(event, UTF_8) + record.offset());
             return CompletableFuture.completedFuture(SAVED);
