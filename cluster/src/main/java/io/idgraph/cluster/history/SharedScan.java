@@ -33,7 +33,7 @@ public final class SharedScan {
         blocks = history.allBlocks().toList();
     }
 
-    /** As {@link History#page}, for a position that the history keeps. */
+    /** As {@link History#page}. */
     public void add(int tenant, long after, long weightWanted, ByteWriter out) {
         if (probes >= PROBES_MAX) {
             return;
@@ -73,9 +73,13 @@ public final class SharedScan {
             for (var record = new RecordCursor(records); record.next(); ) {
                 PageWriter page = pages.get(record.tenant());
                 if (page != null && record.lastPosition() > page.reached()) {
-                    page.add(record);
-                    bytes += record.contentBytes();
-                    if (page.isFull()) {
+                    // Blocks may have been dropped or sifted while the reader waited.
+                    boolean isKept = history.keeps(record.tenant(), page.reached());
+                    if (isKept) {
+                        page.add(record);
+                        bytes += record.contentBytes();
+                    }
+                    if (!isKept || page.isFull()) {
                         pages.remove(record.tenant());
                     }
                 }

@@ -34,6 +34,22 @@ class HistoryTest {
     }
 
     @Test
+    void aSharedScanNeverPassesOverWhatWasDroppedSinceItsReaderWasChecked() {
+        History history = new History(scratch, 10, HistoryTest::cut, _ -> false, ArchiveHold.none(), damage::add);
+        for (int position = 10; position <= 100; position += 10) {
+            history.append(new HistoryRecord(1, position, 10, new ByteReader(new byte[8])));
+        }
+        var page = new ByteWriter();
+        var scan = new SharedScan(history, 1_000);
+        scan.add(1, 10, 1_000, page);
+
+        history.dropThrough(1, 20);
+
+        assertThat(scan.fill(Runnable::run)).isCompleted();
+        assertThat(page.size()).isZero();
+    }
+
+    @Test
     void aGapOutlastsACheckpointThoughThereIsNoRecord() {
         History history = history();
         history.dropThrough(1, 5);
