@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /** Repeats a call, on other nodes if need be, until it succeeds, is rejected for good, or has taken too long. */
 final class Caller {
@@ -66,9 +67,14 @@ final class Caller {
 
     /** It fails only once none of its attempts can come after whatever its caller does next. */
     <T> T call(RoutedCall<T> call) {
+        return call(call, failure -> {});
+    }
+
+    /** The same, with one more listener for the failures that are retried. */
+    <T> T call(RoutedCall<T> call, Consumer<IdgraphException> onRetry) {
         Doubt doubt = new Doubt();
         try {
-            return repeat(call, doubt);
+            return repeat(call, doubt, onRetry);
         } catch (RuntimeException failure) {
             awaitExpiry(doubt.end);
             throw failure;
@@ -98,7 +104,7 @@ final class Caller {
                         .orElse(millis);
     }
 
-    private <T> T repeat(RoutedCall<T> call, Doubt doubt) {
+    private <T> T repeat(RoutedCall<T> call, Doubt doubt, Consumer<IdgraphException> onRetry) {
         IdgraphException last = null;
         Set<URI> blamed = new HashSet<>();
         Duration upload = Duration.ZERO;
@@ -135,6 +141,7 @@ final class Caller {
             if (!policy.allowsRetries() || pause.toNanos() >= call.deadline().nanosLeft()) {
                 throw last;
             }
+            onRetry.accept(failure);
             policy.onRetry().accept(failure);
             Deadline.in(pause).await();
         }

@@ -2,6 +2,9 @@ package io.idgraph.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Batches a stream of events for one tenant. Thread-safe.
@@ -13,7 +16,8 @@ import java.util.concurrent.CompletableFuture;
 public final class EventWriter implements AutoCloseable {
     public static final int DEFAULT_BUFFER_BYTES = 8 << 20;
 
-    private record OneTenant(BatchSender sender, Session session) implements WriteScheduler.Target {
+    private record OneTenant(BatchSender sender, Session session, AtomicBoolean metQuota)
+            implements WriteScheduler.Target {
         @Override
         public int cellOf(String tenant) {
             return Router.NO_CELL;
@@ -28,16 +32,29 @@ public final class EventWriter implements AutoCloseable {
         public void saved(String tenant, long position) {
             session.observe(position);
         }
+
+        @Override
+        public boolean lastSendMetQuota() {
+            return metQuota.getAndSet(false);
+        }
     }
 
     private final String tenant;
     private final WriteBuffer buffer;
     private final WriteScheduler scheduler;
 
-    EventWriter(String tenant, Session session, BatchSender sender, RetryPolicy policy, int bufferBytes) {
+    /** @param senderTelling makes a sender that tells this listener of each failure that it retries */
+    EventWriter(
+            String tenant,
+            Session session,
+            Function<Consumer<IdgraphException>, BatchSender> senderTelling,
+            RetryPolicy policy,
+            int bufferBytes) {
+        var metQuota = new AtomicBoolean();
+        BatchSender sender = senderTelling.apply(failure -> metQuota.compareAndSet(false, failure.isOverQuota()));
         this.tenant = tenant;
         buffer = new WriteBuffer(bufferBytes);
-        scheduler = new WriteScheduler(buffer, new OneTenant(sender, session), policy);
+        scheduler = new WriteScheduler(buffer, new OneTenant(sender, session, metQuota), policy);
     }
 
     /** Queues an event. Blocks while the buffer is full. */

@@ -13,7 +13,7 @@ public final class IdgraphException extends RuntimeException {
     /** What {@code Retry-After} says in an answer for many tenants. */
     static final Duration OVER_QUOTA_PAUSE = Duration.ofSeconds(1);
 
-    private static final String OVER_QUOTA = "over_quota";
+    static final String OVER_QUOTA = "over_quota";
 
     private static final long serialVersionUID = 1;
 

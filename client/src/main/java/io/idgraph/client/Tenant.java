@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
@@ -93,8 +94,8 @@ public final class Tenant {
 
     /** Saves the events in order and waits for their results, one for each. */
     public List<Result> send(List<Event> events) {
-        List<Result> results =
-                sender(EventFormat.NATIVE).send(events.stream().map(Json::write).toList());
+        List<Result> results = sender(EventFormat.NATIVE, failure -> {})
+                .send(events.stream().map(Json::write).toList());
         results.forEach(result -> observe(result.position()));
         return results;
     }
@@ -106,7 +107,7 @@ public final class Tenant {
 
     /** Opens a writer that holds at most this many bytes of unacknowledged events. */
     public EventWriter writer(EventFormat format, int bufferBytes) {
-        return new EventWriter(name, session, sender(format), caller.policy(), bufferBytes);
+        return new EventWriter(name, session, onRetry -> sender(format, onRetry), caller.policy(), bufferBytes);
     }
 
     /** The identifier's profile, without its members. Empty if the identifier is unknown. */
@@ -243,8 +244,8 @@ public final class Tenant {
         session.observe(seen);
     }
 
-    private BatchSender sender(EventFormat format) {
-        return new BatchSender(body -> exchange(format.request().withBody(body), Http.WHOLE));
+    private BatchSender sender(EventFormat format, Consumer<IdgraphException> onRetry) {
+        return new BatchSender(body -> exchange(format.request().withBody(body), Http.WHOLE, onRetry));
     }
 
     private <T> T read(
@@ -286,7 +287,11 @@ public final class Tenant {
     }
 
     private <T> T exchange(Request request, BodyHandler<T> handler) {
-        return caller.call(routed(request, handler));
+        return exchange(request, handler, failure -> {});
+    }
+
+    private <T> T exchange(Request request, BodyHandler<T> handler, Consumer<IdgraphException> onRetry) {
+        return caller.call(routed(request, handler), onRetry);
     }
 
     private byte[] decide(Request request) {

@@ -41,8 +41,10 @@ final class TenantBacklog {
     /** Those in flight are the first. */
     final Deque<Pending> events = new ArrayDeque<>();
 
-    /** The most to send at once, or 0 before the first request. It settles near what a quota allows in a second. */
+    /** The most to send at once, or 0 before the first request. */
     int eventsMax;
+
+    private boolean hasMetQuota;
 
     private @Nullable Deadline giveUpAt;
     private long pauseMillis;
@@ -56,7 +58,14 @@ final class TenantBacklog {
         return trouble;
     }
 
-    void progressed() {
+    /** Batches then settle near a third of what the quota allows in a second, which uses all of it, and evenly. */
+    void metQuota(int eventsSent) {
+        hasMetQuota = true;
+        eventsMax = Math.max(1, eventsSent / 2);
+    }
+
+    void progressed(int eventsDone) {
+        eventsMax = Math.max(eventsMax, eventsDone + (hasMetQuota ? eventsDone / 4 + 1 : eventsDone));
         giveUpAt = null;
         trouble = trouble.isUnavailable() ? Trouble.SLOW : Trouble.NONE;
     }
@@ -75,7 +84,6 @@ final class TenantBacklog {
         pauseMillis = Math.min(2 * pauseMillis, PAUSE_MILLIS_MAX);
         if (failure.isOverQuota()) {
             pause = IdgraphException.OVER_QUOTA_PAUSE;
-            eventsMax = Math.max(1, Math.min(eventsMax, events.size()) / 2);
         }
         return pause.toNanos() < giveUpAt.nanosLeft() ? pause : null;
     }

@@ -43,6 +43,11 @@ final class WriteScheduler {
 
         void saved(String tenant, long position);
 
+        /** For a target that waits out a quota within {@link #send}, one request at a time. */
+        default boolean lastSendMetQuota() {
+            return false;
+        }
+
         /** When no copy of these that got the result {@code retry} can undo a later decision any more. */
         default Deadline expiryOf(Collection<Pending> events) {
             return Deadline.in(Duration.ZERO);
@@ -169,9 +174,14 @@ final class WriteScheduler {
         }
         synchronized (buffer) {
             if (done > 0) {
-                backlog.progressed();
-                backlog.eventsMax = Math.max(backlog.eventsMax, 2 * done);
+                backlog.progressed(done);
                 firstEventsMax = Math.max(firstEventsMax, 2 * done);
+            }
+            if (target.lastSendMetQuota()
+                    || (done < results.size()
+                            && IdgraphException.OVER_QUOTA.equals(
+                                    results.get(done).reason()))) {
+                backlog.metQuota(results.size());
             }
             boolean hasMore = buffer.release(backlog, done);
             if (done < results.size()) {

@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -92,11 +91,11 @@ public final class TenantCommand {
             name = "quota",
             description = "Limit what a tenant may use in the whole cluster. Only the options given change.")
     static final class SetQuota extends Named {
-        private final Map<String, @Nullable Long> limits = new LinkedHashMap<>();
+        private final Map<String, String> given = new LinkedHashMap<>();
 
         @Option(names = "--events-per-second", paramLabel = "N|none", description = "Events in batches with links.")
         void events(String limit) {
-            set("events_per_second", limit);
+            given.put("events_per_second", limit);
         }
 
         @Option(
@@ -104,24 +103,24 @@ public final class TenantCommand {
                 paramLabel = "N|none",
                 description = "Identifiers and profile IDs looked up.")
         void lookups(String limit) {
-            set("lookups_per_second", limit);
+            given.put("lookups_per_second", limit);
         }
 
         @Option(names = "--identifiers", paramLabel = "N|none", description = "With so many, it takes no more links.")
         void identifiers(String limit) {
-            set("identifiers", limit);
+            given.put("identifiers", limit);
         }
 
         @Override
         Request request(Tenant tenant) {
+            Map<String, @Nullable Long> limits = new LinkedHashMap<>();
+            given.forEach((field, limit) -> {
+                if (!limit.matches("none|[0-9]{1,18}")) {
+                    throw new IllegalArgumentException("a limit is a whole number or none, not " + limit);
+                }
+                limits.put(field, limit.equals("none") ? null : Long.valueOf(limit));
+            });
             return Request.of("PUT", "quota").withJson(limits);
-        }
-
-        private void set(String field, String limit) {
-            if (!limit.matches("none|[0-9]{1,18}")) {
-                throw new CommandLine.TypeConversionException("a limit is a whole number or none, not " + limit);
-            }
-            limits.put(field, limit.equals("none") ? null : Long.valueOf(limit));
         }
     }
 
