@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,6 +19,7 @@ final class DirectoryLock implements AutoCloseable {
 
     private final Path file;
     private final FileChannel channel;
+    private final Object fileKey;
 
     DirectoryLock(Path directory) throws IOException {
         file = directory.toRealPath().resolve(FILE);
@@ -30,7 +32,15 @@ final class DirectoryLock implements AutoCloseable {
                 channel.close();
                 throw inUse(directory);
             }
+            fileKey = keyOf(file);
             HELD.put(file, channel);
+        }
+    }
+
+    /** Emptying a running node's directory takes its lock away, so another node may have started there since. */
+    void requireNoSuccessor() throws IOException {
+        if (Files.exists(file) && !keyOf(file).equals(fileKey)) {
+            throw new IOException(file + " has been replaced, so the directory may be another node's. Stop this one");
         }
     }
 
@@ -40,6 +50,10 @@ final class DirectoryLock implements AutoCloseable {
             HELD.remove(file, channel);
             channel.close();
         }
+    }
+
+    private static Object keyOf(Path file) throws IOException {
+        return Files.getAttribute(file, "fileKey");
     }
 
     private static IOException inUse(Path directory) {

@@ -221,10 +221,11 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    private Path path(String name) {
+    private Path path(String name) throws IOException {
         if (name.isEmpty() || name.contains("/") || name.equals(DirectoryLock.FILE)) {
             throw new IllegalArgumentException("not a name for a data file: " + name);
         }
+        lock.requireNoSuccessor();
         return directory.resolve(name);
     }
 }

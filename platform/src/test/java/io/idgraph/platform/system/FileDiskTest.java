@@ -53,6 +53,19 @@ class FileDiskTest {
     }
 
     @Test
+    void leavesAloneTheFilesOfANodeThatStartedAfterItsDirectoryWasEmptied() throws IOException {
+        Files.delete(directory.resolve(DirectoryLock.FILE));
+        Files.createFile(directory.resolve(DirectoryLock.FILE));
+        Path log = Files.writeString(directory.resolve("log"), "the successor's");
+
+        assertThatIOException().isThrownBy(() -> disk.delete("log")).withMessageContaining("another node's");
+        assertThatIOException().isThrownBy(() -> disk.rename("log", "other"));
+        assertThatIOException().isThrownBy(() -> disk.open("log"));
+        assertThatIOException().isThrownBy(() -> disk.appendTo("log", 0));
+        assertThat(log).hasContent("the successor's");
+    }
+
+    @Test
     void readsAnyPartOfAFilePastTheCacheAndCreatesNone() throws IOException {
         byte[] written = new byte[300_001];
         new SplittableRandom(3).nextBytes(written);
