@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A node's first loop keeps its files in the data directory itself, and each further one in a folder there. */
 public record LoopDirectories(Path root) {
@@ -41,6 +42,15 @@ public record LoopDirectories(Path root) {
             }
         }
         return used;
+    }
+
+    /** Those of the further loops that have no log. */
+    List<Path> missing() throws IOException {
+        List<Path> used = used();
+        return IntStream.range(1, count())
+                .mapToObj(this::of)
+                .filter(folder -> !used.contains(folder))
+                .toList();
     }
 
     /** Makes sure that a further loop's folder will outlast a power loss. */

@@ -79,8 +79,8 @@ public final class NodeProcess implements AutoCloseable {
         change(dataDirectory, "format", Control::format);
     }
 
-    /** See {@link Control#markRestored}. */
-    public static void markRestored(Path dataDirectory, @Nullable RestoreMark mark) throws IOException {
+    /** See {@link Control#markRestored}. Gives the loops' folders that the directory should have, but lacks. */
+    public static List<Path> markRestored(Path dataDirectory, @Nullable RestoreMark mark) throws IOException {
         if (!Files.isDirectory(dataDirectory)) {
             throw new IOException(dataDirectory + " is no directory");
         }
@@ -89,6 +89,7 @@ public final class NodeProcess implements AutoCloseable {
         for (Path directory : directories.used()) {
             change(directory, "mark", disk -> Control.markRestored(disk, mark, loops));
         }
+        return directories.missing();
     }
 
     /** Whether a stopped node's directory is a copy, or was marked, and has not run since. */

@@ -1,13 +1,16 @@
 package io.idgraph.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cluster.NodeSettings;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,12 +79,35 @@ class SeveralLoopsTest {
     }
 
     @Test
+    void aRestoreOnAnyLoopCanBeFollowedByAClientThatEscapesItsId(@TempDir Path archive) throws IOException {
+        try (var cluster = start(Files.createTempDirectory("idgraph-loops"), 3)) {
+            fill(cluster);
+            List<String> ids = new ArrayList<>();
+            TestCluster.await(() -> {
+                cluster.adminOfEachNode()
+                        .forEach(node -> ids.add(node.post("/v1/restores", "{all:true, url:'" + archive + "'}")
+                                .ok()
+                                .get("id")
+                                .asText()));
+                return ids.stream().anyMatch(id -> id.contains("~"));
+            });
+
+            for (String id : ids) {
+                cluster.admin()
+                        .get("/v1/restores/" + URLEncoder.encode(id, UTF_8))
+                        .ok();
+            }
+        }
+    }
+
+    @Test
     void aDirectoryKnowsOfALoopWhoseFolderIsMissing(@TempDir Path root) throws IOException {
         var directories = new LoopDirectories(root);
-        directories.create(1, 3);
+        Files.createFile(directories.create(1, 3).resolve("log-000000000000"));
         Files.delete(directories.create(2, 3));
 
         assertThat(directories.count()).isEqualTo(3);
+        assertThat(directories.missing()).containsExactly(root.resolve("loop-2"));
         assertThatIOException().isThrownBy(() -> NodeProcess.format(root));
     }
 

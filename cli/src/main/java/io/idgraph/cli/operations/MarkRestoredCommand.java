@@ -6,6 +6,7 @@ import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.server.NodeProcess;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,12 +48,19 @@ public final class MarkRestoredCommand implements Callable<Integer> {
         if (token == null && (keepsKeys || after != 0)) {
             throw new IllegalArgumentException("--keep-keys and --after need --token");
         }
-        NodeProcess.markRestored(data, token == null ? null : new RestoreMark(token, keepsKeys, after));
+        List<Path> missing =
+                NodeProcess.markRestored(data, token == null ? null : new RestoreMark(token, keepsKeys, after));
         terminal.say("Marked " + data + " as restored.");
         terminal.remark(
                 token == null
                         ? "The node will catch up with its cluster. If the whole cluster goes back, give --token."
                         : "Mark the other nodes with the same token, and start them all. Name any that will not come with idgraph accept-loss --gone.");
+        if (token != null && !missing.isEmpty()) {
+            terminal.remark(
+                    "The copy lacks " + missing
+                            + ", so the restore will wait for this node. Put those back and mark it again."
+                            + " If they are lost, start it and name it with accept-loss --gone, which gives up only what is missing.");
+        }
         return Exit.OK;
     }
 }

@@ -36,7 +36,8 @@ record RestoreCalls(IdentityService service) {
     }
 
     private CompletableFuture<Response> progress(Call call) {
-        String id = call.parameters().getFirst();
+        // It names a loop, such as a~1. Java's encoder, among others, escapes the tilde.
+        String id = call.parameters().getFirst().replaceFirst("%7[Ee]", "~");
         int after = (int) Math.min(call.number("after", 0, 0), Integer.MAX_VALUE);
         return call.inTime(limit -> service.within(limit).restoreProgress(id, after))
                 .thenApply(progress -> Response.json(json -> {
