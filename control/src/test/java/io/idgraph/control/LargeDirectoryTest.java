@@ -57,6 +57,18 @@ class LargeDirectoryTest {
         cluster.world.machines().forEach(machine -> assertHasAll(machine.name()));
     }
 
+    @Test
+    void aRestoreGoesOnThoughNoNodesCopyHasTheNewDirectory() {
+        List<String> nodes = List.of("n0", "n1", "n2", "n3");
+        fill();
+        cluster.world.runFor(2_000);
+
+        cluster.markAndStart(nodes, "word");
+
+        cluster.awaitServing(nodes);
+        nodes.forEach(this::assertHasAll);
+    }
+
     private void fill() {
         for (int from = 0; from < TENANTS; from += 100) {
             cluster.wish(IntStream.range(from, from + 100)

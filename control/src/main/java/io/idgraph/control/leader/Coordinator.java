@@ -103,7 +103,7 @@ public final class Coordinator {
         timer.cancel();
     }
 
-    Catalog catalog() {
+    public Catalog catalog() {
         return catalog;
     }
 

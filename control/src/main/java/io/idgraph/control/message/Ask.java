@@ -31,6 +31,8 @@ public enum Ask {
     REFRESH,
     /** Only the update, after one that was cut short. */
     MORE_CHANGES,
+    /** Like {@link #PIECE}, but of the control group's own catalog, which no node's copy may have reached. */
+    LEADERS_PIECE,
     HEARTBEAT,
     RECOVER_TENANT,
     ENSURE_TENANTS,

@@ -5,9 +5,7 @@ import io.idgraph.control.catalog.CatalogImage;
 import io.idgraph.control.catalog.Update;
 import io.idgraph.control.message.Ask;
 import io.idgraph.platform.Loop;
-import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
-import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -15,17 +13,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Sends a large catalog from one node's copy to another's, a piece at a time. */
+/** Sends a large catalog to a node's copy, a piece at a time. */
 final class CatalogPieces {
-    private static final long CALL_MILLIS = 1_000;
     private static final int TRIES_PER_PIECE = 5;
     private static final long OFFERED_MILLIS = 300_000;
     private static final int OFFERS_MAX = 8;
 
     private final Loop loop;
-    private final Calls calls;
     private final CatalogCopy copy;
 
     /** By a random number, since two images of one version may be cut differently. */
@@ -33,12 +30,11 @@ final class CatalogPieces {
 
     private boolean isFetching;
 
-    /** A node to fetch from, if its copy has reached this version. */
-    record Source(String node, long versionMin) {}
+    /** Where to fetch from, if the catalog there has reached this version. */
+    record Source(Ask ask, long versionMin, Function<ByteWriter, CompletableFuture<ByteReader>> call) {}
 
-    CatalogPieces(Loop loop, Calls calls, CatalogCopy copy) {
+    CatalogPieces(Loop loop, CatalogCopy copy) {
         this.loop = loop;
-        this.calls = calls;
         this.copy = copy;
     }
 
@@ -55,11 +51,11 @@ final class CatalogPieces {
         }
     }
 
-    ByteWriter answer(long versionMin, ByteReader in) {
+    ByteWriter answer(Catalog catalog, long versionMin, ByteReader in) {
         long offer = in.i64();
         int piece = in.smallVarint();
         if (piece == 0) {
-            offer = offerReaching(versionMin);
+            offer = offerReaching(catalog, versionMin);
         }
         CatalogImage image = offers.get(offer);
         if (image == null || piece >= image.pieces()) {
@@ -69,8 +65,7 @@ final class CatalogPieces {
                 piece, piece == 0 ? new ByteWriter().i64(offer).varint(image.pieces()) : new ByteWriter());
     }
 
-    private long offerReaching(long versionMin) {
-        Catalog catalog = copy.catalog();
+    private long offerReaching(Catalog catalog, long versionMin) {
         if (catalog.version() < versionMin) {
             throw ServiceException.tryOtherNode();
         }
@@ -90,8 +85,8 @@ final class CatalogPieces {
     }
 
     private CompletableFuture<ByteReader> ask(Source source, long offer, int piece, int tries) {
-        ByteWriter request = Ask.PIECE.request(source.versionMin()).i64(offer).varint(piece);
-        CompletableFuture<ByteReader> reply = calls.call(source.node(), Method.CONTROL, request, CALL_MILLIS);
+        ByteWriter request = source.ask().request(source.versionMin()).i64(offer).varint(piece);
+        CompletableFuture<ByteReader> reply = source.call().apply(request);
         return tries == 1 ? reply : reply.exceptionallyCompose(_ -> ask(source, offer, piece, tries - 1));
     }
 

@@ -1,6 +1,7 @@
 package io.idgraph.control.node;
 
 import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
@@ -47,7 +48,7 @@ public final class ControlLink {
         this.calls = calls;
         this.copy = copy;
         this.seeds = seeds;
-        pieces = new CatalogPieces(loop, calls, copy);
+        pieces = new CatalogPieces(loop, copy);
         // Resting a millisecond per node caps the whole cluster near 1,000 refreshes a second, whatever clients send.
         refreshes = new PacedJob(
                 loop,
@@ -64,9 +65,9 @@ public final class ControlLink {
         return copy.catalog().version() >= version ? copy.save() : fetch(peer).thenCompose(_ -> copy.save());
     }
 
-    /** Answers a peer's {@link Ask#PIECE}. */
-    public ByteWriter piece(long versionMin, ByteReader in) {
-        return pieces.answer(versionMin, in);
+    /** Answers a peer's {@link Ask#PIECE} from this catalog. */
+    public ByteWriter piece(Catalog catalog, long versionMin, ByteReader in) {
+        return pieces.answer(catalog, versionMin, in);
     }
 
     /** Answers a peer's {@link Ask#DROP_KEY}. It fails unless that is saved, since a restart would bring the key back. */
@@ -246,13 +247,7 @@ public final class ControlLink {
         if (nextChanges.isDone()) {
             long before = copy.catalog().version();
             CompletableFuture<ByteReader> reply = peer == null
-                    ? Objects.requireNonNull(groupCalls)
-                            .toLeader(
-                                    ShardEntry.CONTROL_GROUP,
-                                    Method.CONTROL,
-                                    Ask.MORE_CHANGES.request(before),
-                                    loop.millis() + ROUND_MILLIS)
-                    : calls.call(peer, Method.CONTROL, Ask.FETCH.request(before), ROUND_MILLIS);
+                    ? callLeader(Ask.MORE_CHANGES.request(before)) : callPeer(peer, Ask.FETCH.request(before));
             nextChanges = reply.thenAccept(in -> {
                 copy.take(Update.read(in));
                 if (copy.catalog().version() == before) {
@@ -270,11 +265,21 @@ public final class ControlLink {
     /** Any node comes first, so that many that have fallen behind do not all fetch from the control group. */
     private List<CatalogPieces.Source> sourcesOf(Update.Withheld withheld, @Nullable String peer) {
         long next = copy.catalog().version() + 1;
-        ShardEntry control = copy.catalog().group(ShardEntry.CONTROL_GROUP);
-        List<String> surest = peer != null ? List.of(peer) : control == null ? knownNodes() : control.nodes();
+        String any = anyOf(knownNodes());
         return List.of(
-                new CatalogPieces.Source(anyOf(knownNodes()), Math.max(next, withheld.nearVersion())),
-                new CatalogPieces.Source(anyOf(surest), next));
+                new CatalogPieces.Source(Ask.PIECE, Math.max(next, withheld.nearVersion()), request -> callPeer(any, request)),
+                peer == null
+                        ? new CatalogPieces.Source(Ask.LEADERS_PIECE, next, this::callLeader)
+                        : new CatalogPieces.Source(Ask.PIECE, next, request -> callPeer(peer, request)));
+    }
+
+    private CompletableFuture<ByteReader> callLeader(ByteWriter request) {
+        return Objects.requireNonNull(groupCalls)
+                .toLeader(ShardEntry.CONTROL_GROUP, Method.CONTROL, request, loop.millis() + ROUND_MILLIS);
+    }
+
+    private CompletableFuture<ByteReader> callPeer(String peer, ByteWriter request) {
+        return calls.call(peer, Method.CONTROL, request, ROUND_MILLIS);
     }
 
     private String anyOf(List<String> nodes) {
