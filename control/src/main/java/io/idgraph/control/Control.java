@@ -260,7 +260,8 @@ public final class Control {
                         clock.reading(new ByteWriter().varint(copy.catalog().version())));
             case FETCH -> CompletableFuture.completedFuture(Update.write(copy.catalog(), knownVersion));
             case PIECE -> CompletableFuture.completedFuture(link.piece(copy.catalog(), knownVersion, in));
-            case LEADERS_PIECE -> CompletableFuture.completedFuture(link.piece(requireLeading().catalog(), knownVersion, in));
+            case LEADERS_PIECE ->
+                CompletableFuture.completedFuture(link.piece(requireLeading().catalog(), knownVersion, in));
             case CATCH_UP ->
                 link.catchUpWith(from, knownVersion).thenApply(_ -> Update.write(copy.catalog(), knownVersion));
             case DROP_KEY ->

@@ -85,7 +85,8 @@ final class CatalogPieces {
     }
 
     private CompletableFuture<ByteReader> ask(Source source, long offer, int piece, int tries) {
-        ByteWriter request = source.ask().request(source.versionMin()).i64(offer).varint(piece);
+        ByteWriter request =
+                source.ask().request(source.versionMin()).i64(offer).varint(piece);
         CompletableFuture<ByteReader> reply = source.call().apply(request);
         return tries == 1 ? reply : reply.exceptionallyCompose(_ -> ask(source, offer, piece, tries - 1));
     }

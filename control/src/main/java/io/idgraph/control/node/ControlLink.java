@@ -247,7 +247,8 @@ public final class ControlLink {
         if (nextChanges.isDone()) {
             long before = copy.catalog().version();
             CompletableFuture<ByteReader> reply = peer == null
-                    ? callLeader(Ask.MORE_CHANGES.request(before)) : callPeer(peer, Ask.FETCH.request(before));
+                    ? callLeader(Ask.MORE_CHANGES.request(before))
+                    : callPeer(peer, Ask.FETCH.request(before));
             nextChanges = reply.thenAccept(in -> {
                 copy.take(Update.read(in));
                 if (copy.catalog().version() == before) {
@@ -267,7 +268,8 @@ public final class ControlLink {
         long next = copy.catalog().version() + 1;
         String any = anyOf(knownNodes());
         return List.of(
-                new CatalogPieces.Source(Ask.PIECE, Math.max(next, withheld.nearVersion()), request -> callPeer(any, request)),
+                new CatalogPieces.Source(
+                        Ask.PIECE, Math.max(next, withheld.nearVersion()), request -> callPeer(any, request)),
                 peer == null
                         ? new CatalogPieces.Source(Ask.LEADERS_PIECE, next, this::callLeader)
                         : new CatalogPieces.Source(Ask.PIECE, next, request -> callPeer(peer, request)));
