@@ -127,6 +127,40 @@ class ErasureTest extends LossFixture {
     }
 
     @ParameterizedTest
+    @CsvSource({"1, false", "3, false", "1, true", "3, true"})
+    void aRestoreBesideItsSourceAppliesWhatTheArchiveLacks(int partitions, boolean isLone) {
+        TenantEntry shop = fixture.tenant("shop", partitions);
+        long before = addPeople(shop);
+        if (isLone) {
+            fixture.loneSnapshot(shop);
+        } else {
+            fixture.archive();
+        }
+        forgetSome(shop, 0);
+
+        TenantEntry copy = fixture.restore(RestoreRequest.ofOne(RestoreFixture.URL, "shop", before, "copy", 0));
+
+        assertThat(membersOf(fixture, copy)).containsOnly("login:stays", "cookie:stays");
+        assertKeptOut(cluster, copy);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aSnapshotOnRequestWaitsForTheRemovalsBeforeIt(int partitions) {
+        TenantEntry shop = fixture.tenant("shop", partitions);
+        long before = addPeople(shop);
+        fixture.archive();
+        forgetSome(shop, 0);
+        fixture.snapshotAll();
+
+        RestoreFixture target = fixture.elsewhere(new TestCluster(NodeSettings.defaults()));
+        TenantEntry copy = target.restore(RestoreRequest.ofOne(RestoreFixture.URL, "shop", before, null, 0));
+
+        assertThat(membersOf(target, copy)).containsOnly("login:stays", "cookie:stays");
+        assertKeptOut(target.cluster, copy);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void aRestoreRepairsNoSplitAgainAfterARemoval(int partitions) {
         TenantEntry shop = cluster.put("shop", partitions);
@@ -235,11 +269,15 @@ class ErasureTest extends LossFixture {
     }
 
     private void forgetSome(TenantEntry shop) {
+        forgetSome(shop, 12_000);
+    }
+
+    private void forgetSome(TenantEntry shop, long restMillis) {
         cluster.write(
                 "n0", shop, erase(Flags.NONE, "cookie:goes"), erase(Flags.SUPPRESS, "cookie:objects", "login:returns"));
-        cluster.world.runFor(12_000);
+        cluster.world.runFor(restMillis);
         cluster.write("n0", shop, operator(Op.UNSUPPRESS, "u", 0, "login:returns"), link(30, "login:returns"));
-        cluster.world.runFor(12_000);
+        cluster.world.runFor(restMillis);
     }
 
     private static void assertKeptOut(TestCluster in, TenantEntry tenant) {

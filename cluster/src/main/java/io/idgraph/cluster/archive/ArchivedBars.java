@@ -60,6 +60,15 @@ public record ArchivedBars(Archive archive, long cluster, long lineage) {
         return list().thenApply(names -> names.isEmpty() ? 0 : names.getLast().position());
     }
 
+    /** The position up to which no change is missing, or 0. */
+    public CompletableFuture<Long> completeThrough() {
+        return list().thenApply(names -> names.stream()
+                .filter(name -> !name.is(Kind.PART))
+                .mapToLong(Name::position)
+                .max()
+                .orElse(0));
+    }
+
     public CompletableFuture<Void> add(long position, Kind kind, ByteWriter pages, RandomGenerator random) {
         String name = Layout.number(position) + "-" + kind.name().toLowerCase(Locale.ROOT) + "-"
                 + Layout.number(random.nextLong());

@@ -65,7 +65,8 @@ final class BarKeeper {
                 (_, _) -> isBusy = false);
     }
 
-    private CompletableFuture<Void> save(TenantEntry tenant, long through) {
+    /** Completes once the archive has every change up to a position that the home has reached. */
+    CompletableFuture<Void> save(TenantEntry tenant, long through) {
         var folder = new ArchivedBars(
                 destination.archive(), destination.cluster(), tenant.lineage().id());
         RandomGenerator random = context.loop().random();
@@ -73,7 +74,7 @@ final class BarKeeper {
                 .thenCompose(after -> after >= through
                         ? CompletableFuture.completedFuture(null)
                         : new Copy(context, tenant, folder, after, through).from(0, new ByteWriter()))
-                .thenRun(() -> saved.put(folder.lineage(), through))
+                .thenRun(() -> saved.merge(folder.lineage(), through, Math::max))
                 .thenCompose(_ -> random.nextInt(SAVES_PER_JOINING) == 0
                         ? folder.joinSmall(random)
                         : CompletableFuture.completedFuture(null));
@@ -81,14 +82,7 @@ final class BarKeeper {
 
     private CompletableFuture<Long> savedIn(ArchivedBars folder) {
         Long known = saved.get(folder.lineage());
-        return known != null
-                ? CompletableFuture.completedFuture(known)
-                : folder.list()
-                        .thenApply(names -> names.stream()
-                                .filter(name -> !name.is(ArchivedBars.Kind.PART))
-                                .mapToLong(ArchivedBars.Name::position)
-                                .max()
-                                .orElse(0));
+        return known != null ? CompletableFuture.completedFuture(known) : folder.completeThrough();
     }
 
     private record Copy(BackupContext context, TenantEntry tenant, ArchivedBars folder, long after, long through) {
@@ -97,6 +91,9 @@ final class BarKeeper {
                             context.groups(), new Address(tenant.home(), tenant.id()), after, key, context.deadline())
                     .thenComposeAsync(
                             page -> {
+                                if (key == 0 && page.isEmpty()) {
+                                    return CompletableFuture.completedFuture(null);
+                                }
                                 if (key == 0 || !page.bars().floors().isEmpty()) {
                                     ArchivedBars.writePage(page.bars(), pages);
                                 }

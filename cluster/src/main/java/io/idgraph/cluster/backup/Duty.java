@@ -3,6 +3,7 @@ package io.idgraph.cluster.backup;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.archive.Archives.Destination;
 import io.idgraph.cluster.archive.SavedSnapshot;
+import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Failure;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 /** One control leader's care of one archive. Its successor needs nothing from it, and starts by listing the archive. */
 final class Duty {
     private static final long SURVEY_MILLIS = 5_000;
+    private static final long PATIENCE_MILLIS = 30_000;
 
     /** A round looks at every tenant, so rounds are fewer in a large cluster. */
     private static final int TENANTS_PER_MILLI_OF_REST = 4;
@@ -75,12 +77,19 @@ final class Duty {
         return register.obstacle();
     }
 
+    /** Also waits for the removals up to the snapshot, which a restore to an earlier position needs. */
     CompletableFuture<SavedSnapshot> take(TenantEntry tenant) {
         if (schedule.find(tenant.lineage().id()) == null) {
             schedule.update(survey);
         }
         TenantBackup backup = schedule.find(tenant.lineage().id());
-        return backup == null ? ServiceException.failed(Failure.UNKNOWN_TENANT, "the tenant is gone") : backup.take();
+        if (backup == null) {
+            return ServiceException.failed(Failure.UNKNOWN_TENANT, "the tenant is gone");
+        }
+        return backup.take()
+                .thenCompose(taken -> new Patience(context.loop(), PATIENCE_MILLIS)
+                        .with(() -> bars.save(backup.tenant(), taken.position()))
+                        .thenApply(_ -> taken));
     }
 
     boolean isUnborn(long lineage) {

@@ -12,7 +12,6 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.BarsPage;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.state.Bars;
-import io.idgraph.graph.table.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -38,7 +37,7 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                 .thenApply(_ -> {
                     if (home != null) {
                         boolean isBehind = archivedTo.getMax() > home.certainPosition();
-                        sources.add(isBehind ? 0 : sources.size(), (since, taker) -> fromHome(home, since, 0, taker));
+                        sources.add(isBehind ? 0 : sources.size(), (since, taker) -> fromHome(home, since, taker));
                     }
                     return new LaterBars(after, sources);
                 });
@@ -54,15 +53,12 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
         return Registers.read(archive).thenApply(all -> all.barsFor(archive, own, tenant.name(), tenant.lineage()));
     }
 
-    private CompletableFuture<Void> fromHome(
-            HomeRemains home, long after, long key, Function<Bars, CompletableFuture<?>> taker) {
-        return patience.with(() -> BarsPage.ask(
-                        context.groups(), new Address(home.shard(), tenant.id()), after, key, context.deadline()))
-                .thenCompose(page -> taker.apply(page.bars())
-                        .thenComposeAsync(
-                                _ -> page.nextKey() == Keys.END
-                                        ? CompletableFuture.completedFuture(null)
-                                        : fromHome(home, after, page.nextKey(), taker),
-                                context.loop()));
+    private CompletableFuture<Void> fromHome(HomeRemains home, long after, Function<Bars, CompletableFuture<?>> taker) {
+        var address = new Address(home.shard(), tenant.id());
+        return BarsPage.forEach(
+                context.loop(),
+                key -> patience.with(() -> BarsPage.ask(context.groups(), address, after, key, context.deadline())),
+                0,
+                taker);
     }
 }

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.replay;
 
-import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.graph.state.Bars;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,10 +16,5 @@ public record LaterBars(long after, List<Source> sources) {
     /** Hands over its pages one at a time, oldest first. */
     public interface Source {
         CompletableFuture<Void> forEach(long after, Function<Bars, CompletableFuture<?>> taker);
-    }
-
-    public static LaterBars in(List<ArchivedBars> folders, long after) {
-        return new LaterBars(
-                after, folders.stream().<Source>map(folder -> folder::forEach).toList());
     }
 }

@@ -144,12 +144,13 @@ final class RestoreJob {
                 .collect(Collectors.toMap(TenantEntry::name, Function.identity()));
         return Sweep.over(names, READS_AT_ONCE, source -> {
             String name = Objects.requireNonNullElse(request.as(), source);
-            return noting(name, () -> findOrigin(registers, source, name, present.get(name)));
+            return noting(name, () -> findOrigin(registers, source, name, present));
         });
     }
 
     private CompletableFuture<?> findOrigin(
-            Registers registers, String source, String name, @Nullable TenantEntry namesake) {
+            Registers registers, String source, String name, Map<String, TenantEntry> present) {
+        TenantEntry namesake = present.get(name);
         List<Registers.Source> sources = registers.find(source, request.cluster());
         // This cluster may know of a deletion that has yet to reach the archive.
         if (sources.isEmpty()
@@ -176,7 +177,8 @@ final class RestoreJob {
             return CompletableFuture.completedFuture(null);
         }
         return patience.with(() -> Origin.find(archive, registers, sources, Math.min(request.from(), request.to())))
-                .thenAccept(origin -> tenants.put(name, new TenantRestore(context, request, name, origin)));
+                .thenAccept(origin ->
+                        tenants.put(name, new TenantRestore(context, request, name, origin, present.get(source))));
     }
 
     private void chooseKeys(Registers registers) {

@@ -19,6 +19,7 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,7 @@ final class TenantRestore {
     private final Origin origin;
     private final SnapshotManifest snapshot;
     private final TenantLineage lineage;
+    private final List<LaterBars.Source> removals = new ArrayList<>();
     private @Nullable ArchivedRun log;
     private @Nullable TenantEntry standIn;
     private boolean isBuilding;
@@ -51,7 +53,9 @@ final class TenantRestore {
     private double loaded;
     private long reached;
 
-    TenantRestore(LeaderContext context, RestoreRequest request, String name, Origin origin) {
+    /** @param namesake this cluster's tenant with the source's name */
+    TenantRestore(
+            LeaderContext context, RestoreRequest request, String name, Origin origin, @Nullable TenantEntry namesake) {
         this.context = context;
         this.request = request;
         this.name = name;
@@ -61,6 +65,10 @@ final class TenantRestore {
         snapshot = origin.snapshot();
         lineage = snapshot.lineage().child(context.loop().random().nextLong());
         reached = snapshot.position();
+        origin.bars().forEach(folder -> removals.add(folder::forEach));
+        if (namesake != null && namesake.lineage().root() == lineage.root()) {
+            removals.add(new LiveSource(context, patience, namesake, origin.bars(), request.acceptsLoss()));
+        }
         if (!origin.hasLog()) {
             requireReachable(reached, null);
         }
@@ -183,7 +191,7 @@ final class TenantRestore {
                     return replay.finish(
                             made,
                             era,
-                            LaterBars.in(origin.bars(), position),
+                            new LaterBars(position, removals),
                             policy -> withPartitions(Objects.requireNonNull(policy)));
                 })
                 .exceptionallyCompose(thrown -> context.directory().cachedTenant(made.id()) == null

@@ -3,6 +3,7 @@ package io.idgraph.cluster.state;
 import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Floor;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
@@ -10,6 +11,9 @@ import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * A home's horizons, and some of the floors that have changed there after a position.
@@ -17,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
  * @param nextKey where the next page starts, or {@link Keys#END}
  */
 public record BarsPage(Bars bars, long nextKey) {
+    public static final BarsPage NONE = new BarsPage(new Bars(Horizons.NONE, List.of()), Keys.END);
+
     private static final int FLOORS_SEEN_MAX = 1024;
 
     public static BarsPage of(Home home, long after, long fromKey) {
@@ -36,6 +42,26 @@ public record BarsPage(Bars bars, long nextKey) {
                         home.request().varint(after).varint(fromKey),
                         deadline)
                 .thenApply(in -> new BarsPage(Bars.read(in), in.varint()));
+    }
+
+    /** Hands over the pages from a key on, one at a time. */
+    public static CompletableFuture<Void> forEach(
+            Executor loop,
+            LongFunction<CompletableFuture<BarsPage>> pageAt,
+            long fromKey,
+            Function<Bars, CompletableFuture<?>> taker) {
+        return pageAt.apply(fromKey)
+                .thenCompose(page -> taker.apply(page.bars)
+                        .thenComposeAsync(
+                                _ -> page.nextKey == Keys.END
+                                        ? CompletableFuture.completedFuture(null)
+                                        : forEach(loop, pageAt, page.nextKey, taker),
+                                loop));
+    }
+
+    /** Whether it has nothing, and none follows. */
+    public boolean isEmpty() {
+        return bars.horizons().isEmpty() && bars.floors().isEmpty() && nextKey == Keys.END;
     }
 
     public void writeTo(ByteWriter out) {
