@@ -31,6 +31,14 @@ every neighbour's day, since a tenant has a run in nearly each.
 
 Runs of positions that a shard has since lost, or of a lost tenant with the same number, are recognised by the leap or the seed. The tenant's other runs on that node are dropped with them.
 
+## Measured
+
+Field traffic ran for 85 seconds at 200,000 events a second on three nodes of two cores, with no reader. In a CPU profile, the cold store and the feed's news took 0.35% of the nodes' time.
+Of that, 0.21% was looking for work every 200 ms, which is now every 500. Each node wrote three files, about a third of its lasting rate, so the lasting share should be near 0.6%.
+No builds were compared, since runs on this machine differ by far more than that.
+
 ## Not covered
 
 The simulator's seeds never fill a block, so they make no cold files. `ColdHistoryTest` covers kills, damage, rebuilds, purges and floods on simulated time.
+
+Its reader first took the node's "over your share" for a failure. It now asks again, as the HTTP server does, and checks the same positions. No test makes a shard lose changes that were already filed.
