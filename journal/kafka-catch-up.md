@@ -22,7 +22,7 @@ for 150 records in each phase, in this order:
 | 0.9 times its quota | 84, 42 | 207, 107 |
 | 10 times | 24, 30 | 64, 134 |
 
-The drift is the compilers warming up. It is larger than any effect of the flood.
+The drift is the compilers warming up. It is larger than any effect of the flood. With another tenant waiting on all of 40 partitions, a record sent just after a rebalance took 0.1 seconds, in one run.
 
 **Tests that changed.** A step is now one joined poll, where it was a run of them, so three cases of `FeedTest` take more steps to the same end.
 The two on small polls now bound a step by its bytes, and that on kept fetches expects waiting tenants in place of paused partitions. `CutLogTest.whileRecordsWaitForRoom` has records of half the size, to fit a tenant's share.

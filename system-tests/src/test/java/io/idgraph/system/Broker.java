@@ -28,6 +28,7 @@ import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -153,6 +154,14 @@ final class Broker implements AutoCloseable {
             admin.createTopics(Stream.of(topics)
                             .map(topic -> new NewTopic(topic, 1, (short) 1))
                             .toList())
+                    .all()
+                    .get();
+        }
+    }
+
+    void setPartitions(String topic, int count) throws Exception {
+        try (Admin admin = Admin.create(config())) {
+            admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(count)))
                     .all()
                     .get();
         }

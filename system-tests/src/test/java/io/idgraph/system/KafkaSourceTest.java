@@ -14,7 +14,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
@@ -33,40 +31,16 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.io.TempDir;
 
 @ExtendWith(SharedCluster.class)
 @Timeout(180)
 @Tag("long")
-class KafkaSourceTest {
+class KafkaSourceTest extends KafkaSourceFixture {
     private static final int PEOPLE = 6_000;
-
-    @TempDir
-    static Path directory;
-
-    @AutoClose
-    static Broker broker;
-
-    private Process source;
-
-    @BeforeAll
-    static void startBroker() throws IOException {
-        broker = new Broker(directory);
-    }
-
-    @AfterEach
-    void killSource() throws InterruptedException {
-        if (source != null) {
-            source.destroyForcibly().waitFor();
-        }
-    }
 
     @Test
     void killingTheSourceMidStreamLosesNothingAndChangesNothingTwice() throws Exception {
@@ -232,24 +206,30 @@ class KafkaSourceTest {
     }
 
     @Test
-    void aTenantAtItsQuotaHoldsBackNoOtherAndLosesNothingThroughAKill() throws Exception {
+    void aTenantAtItsQuotaHoldsBackNoOtherAndLosesNothingThroughAKillAndRebalances() throws Exception {
         int people = 75_000;
         Tenant full = SharedCluster.newTenant("shared-full", Map.of());
         Tenant well = SharedCluster.newTenant("shared-well", Map.of());
         full.setQuota(new Quota(null, null, 1_000L));
-        List<String> events = new ArrayList<>();
+        List<ProducerRecord<String, String>> events = new ArrayList<>();
         for (int i = 0; i < people; i++) {
             // The cookie stays with the login that comes first.
             for (String login : List.of("first", "second")) {
-                events.add(inField(
-                        "shared-full",
-                        "{\"ts\":1,\"identifiers\":[\"login:%s%d\",\"cookie:c%d\"]}".formatted(login, i, i)));
+                events.add(new ProducerRecord<>(
+                        "shared",
+                        i % 40,
+                        null,
+                        inField(
+                                "shared-full",
+                                "{\"ts\":1,\"identifiers\":[\"login:%s%d\",\"cookie:c%d\"]}".formatted(login, i, i))));
             }
             if (i % 250 == 249) {
-                events.add(inField("shared-well", link("w" + i)));
+                events.add(new ProducerRecord<>("shared", i / 250 % 40, null, inField("shared-well", link("w" + i))));
             }
         }
-        broker.produce("shared", events);
+        broker.produce("shared", List.of());
+        broker.setPartitions("shared", 40);
+        broker.send(events);
         URI metrics = LocalCluster.onFreePorts(directory, 3).url(0);
         String[] options = SharedCluster.command(
                 "--tenant-from=field:context.shop",
@@ -260,20 +240,28 @@ class KafkaSourceTest {
 
         start("shared", List.of(), options);
         await(() -> well.info().identifiers() == people / 250);
-        await(() -> {
-            try (var page = metrics.resolve("/metrics").toURL().openStream()) {
-                return new String(page.readAllBytes(), UTF_8)
-                        .contains("idgraph_kafka_tenant_lag_records{tenant=\"shared-full\"}");
-            }
-        });
+        await(() -> scrape(metrics).contains("idgraph_kafka_tenant_lag_records{tenant=\"shared-full\"}"));
         killSource();
         broker.send(List.of(new ProducerRecord<>("shared", inField("shared-well", link("later")))));
         start("shared", List.of(), options);
         await(() -> well.resolve("login:later").isPresent());
         assertThat(full.info().identifiers()).isLessThan(people);
 
-        full.setQuota(Quota.NONE);
-        await(() -> broker.committed("shared") == events.size() + 1);
+        full.setQuota(new Quota(5_000L, null, null));
+        Process first = source;
+        try {
+            start(
+                    "joined",
+                    List.of("group.instance.id=second"),
+                    Arrays.stream(options)
+                            .filter(option -> !option.startsWith("--metrics"))
+                            .toArray(String[]::new));
+            await(() -> scrape(metrics).contains("idgraph_kafka_partitions 20"));
+            full.setQuota(Quota.NONE);
+            await(() -> broker.committed("shared") == events.size() + 1);
+        } finally {
+            first.destroyForcibly().waitFor();
+        }
         assertThat(full.info().identifiers()).isEqualTo(3L * people);
         for (int from = 0; from < people; from += 1_000) {
             assertThat(full.resolveAll(
@@ -447,66 +435,6 @@ class KafkaSourceTest {
             producer.commitTransaction();
         }
         await(() -> broker.committed("open") == 3);
-    }
-
-    private static String link(String login) {
-        return "{\"ts\":1,\"identifiers\":[\"login:" + login + "\"]}";
-    }
-
-    private static String inField(String tenant, String event) {
-        return event.replace("]}", "],\"context\":{\"shop\":\"" + tenant + "\"}}");
-    }
-
-    private static ProducerRecord<String, String> withHeader(String tenant, String login) {
-        var record = new ProducerRecord<String, String>("trouble", link(login));
-        record.headers().add("tenant", tenant.getBytes(UTF_8));
-        return record;
-    }
-
-    private static String log(String name) throws IOException {
-        return Files.readString(directory.resolve(name + ".log"));
-    }
-
-    private void startSource(String name, String format, String brokers, String... settings) throws IOException {
-        start(
-                name,
-                List.of(settings),
-                SharedCluster.command(
-                        "--tenant=" + name, "--topic=" + name, "--format=" + format, "--brokers=" + brokers));
-    }
-
-    private void startForAll(String name, String tenantFrom, String topic) throws IOException {
-        start(
-                name,
-                List.of(),
-                SharedCluster.command(
-                        tenantFrom,
-                        topic,
-                        "--group=idgraph-" + name,
-                        "--dead-letter-topic=idgraph-" + name + "-refused"));
-    }
-
-    /** A fixed instance ID lets the next process take over at once. */
-    private void start(String name, List<String> settings, String... options) throws IOException {
-        Path config = Files.writeString(directory.resolve("source.properties"), """
-                max.poll.records=200
-                group.instance.id=only
-                """ + String.join("\n", settings));
-        List<String> arguments = new ArrayList<>(List.of("kafka", "--config=" + config));
-        arguments.addAll(List.of(options));
-        if (arguments.stream().noneMatch(option -> option.startsWith("--brokers"))) {
-            arguments.add("--brokers=" + broker.address());
-        }
-        source = Run.process(SharedCluster.SHORT_LIVED_JVM, arguments)
-                .redirectOutput(directory.resolve(name + ".log").toFile())
-                .start();
-    }
-
-    private void await(Callable<Boolean> condition) throws Exception {
-        while (!condition.call()) {
-            assertThat(source.isAlive()).as("the source is running").isTrue();
-            Thread.sleep(20);
-        }
     }
 
     private static String header(ConsumerRecord<?, ?> record, String name) {
