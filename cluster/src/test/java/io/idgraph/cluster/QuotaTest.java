@@ -161,6 +161,21 @@ class QuotaTest {
     }
 
     @Test
+    void lookupsThatAreNotYetLoggedFollowAHomeThatMoves() {
+        TenantEntry shop = fixture.tenant("shop", 2);
+        int other = shop.wantedShards().stream()
+                .filter(shard -> shard != shop.home())
+                .findFirst()
+                .orElseThrow();
+        metering("n0").lookupCounter(shop).accept(5);
+        cluster.world.runFor(3_500);
+        cluster.moveHome(shop, other, shop.wantedShards());
+        cluster.world.runFor(15_000);
+
+        assertThat(usage("shop").lookups()).isEqualTo(5);
+    }
+
+    @Test
     void aRestoreBringsBackTheLatestQuotaAndTheCountOfEvents() {
         TenantEntry shop = limited(1, new Quota(1, 2, 30_000));
         cluster.write("n0", shop, RestoreFixture.history(0, 200));

@@ -4,14 +4,18 @@ import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,13 +31,15 @@ final class LookupLedger {
     private final Loop loop;
     private final Shards shards;
     private final Rankings rankings;
+    private final LookupCounters counters;
 
     /** By shard and tenant. */
     private final Map<Integer, Map<Integer, Long>> unlogged = new HashMap<>();
 
     private final Set<Long> recentReports = new HashSet<>();
 
-    LookupLedger(Loop loop, Shards shards, Rankings rankings) {
+    LookupLedger(Loop loop, Shards shards, Rankings rankings, LookupCounters counters) {
+        this.counters = counters;
         this.loop = loop;
         this.shards = shards;
         this.rankings = rankings;
@@ -65,15 +71,24 @@ final class LookupLedger {
         int[] tenants = sums.keySet().stream().mapToInt(Integer::intValue).toArray();
         rankings.noteLookups(shardId, tenants);
         Futures.detach(ShortTasks.forEach(loop, tenants, id -> {
-            Shard shard = shards.replicaIfAny(shardId);
-            TenantReplica tenant = shard == null ? null : shard.tenant(id);
-            if (shard != null && tenant != null && tenant.ownership().active() != null) {
-                var count = Command.of(
-                        Command.Kind.COUNT_LOOKUPS,
-                        tenant.ref(),
-                        new ByteWriter(Long.BYTES).varint(sums.getOrDefault(id, 0L)));
-                Futures.detach(Futures.attempt(() -> shard.propose(count)));
-            }
+            long sum = sums.getOrDefault(id, 0L);
+            Futures.whenDone(Futures.attempt(() -> log(shardId, id, sum)), (_, error) -> {
+                if (error != null
+                        && (error.failure() == Failure.TRY_OTHER_NODE || error.failure() == Failure.HOME_MOVED)) {
+                    // It was not logged, so it goes to the new leader or home with this loop's next report.
+                    counters.of(id).accept((int) Math.min(sum, Integer.MAX_VALUE));
+                }
+            });
         }));
+    }
+
+    private CompletableFuture<List<Outcomes>> log(int shardId, int tenantId, long sum) {
+        Shard shard = shards.leader(shardId);
+        TenantReplica tenant = shard.tenant(tenantId);
+        if (tenant == null || tenant.ownership().active() == null) {
+            throw ServiceException.tryOtherNode();
+        }
+        return shard.propose(
+                Command.of(Command.Kind.COUNT_LOOKUPS, tenant.ref(), new ByteWriter(Long.BYTES).varint(sum)));
     }
 }

@@ -53,7 +53,7 @@ public final class Meters implements Metering {
 
     public void serve(Calls calls) {
         new HomeBuckets(loop, directory).serve(calls, shards);
-        new LookupLedger(loop, shards, rankings).serve(calls);
+        new LookupLedger(loop, shards, rankings, counters).serve(calls);
         rankings.serve(calls, shards);
         surveys.serve(calls, shards);
     }
