@@ -99,6 +99,19 @@ class ComparisonTest {
         assertThat(unequal()).map(Comparison::state).isEqualTo(isFlipped ? List.of(State.DIFFERENT) : List.of());
     }
 
+    @Test
+    void aLeaderThatGaveUpWhileItDidNotLeadBeginsAgain() {
+        TenantEntry tenant = filled();
+        String leader = cluster.lastingLeaderOfHome(tenant);
+        String other = followerOf(leader);
+        var _ = cluster.service(leader).compareReplicas(comparisons + 1);
+        handOver(tenant, leader, other);
+        cluster.world.runFor(11_000);
+        handOver(tenant, other, leader);
+
+        assertThat(unequal()).isEmpty();
+    }
+
     /** A replica that has loaded a checkpoint holds large profiles in another form than one that grew them. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3})

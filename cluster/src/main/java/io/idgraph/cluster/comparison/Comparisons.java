@@ -136,7 +136,12 @@ public final class Comparisons {
             List<String> voters = shard.group().voters();
             Pass pass = begin(shard, false);
             passes.put(id, pass);
-            Futures.onSuccess(pass.result, found -> tellVoters(voters, id, found));
+            Futures.onSuccess(pass.result, found -> {
+                tellVoters(voters, id, found);
+                if (found.state() == State.INCOMPLETE && !shard.group().isLeader()) {
+                    passes.remove(id); // If it leads again, it begins again.
+                }
+            });
         }
         if (passes.size() > RESULTS_KEPT) {
             passes.pollFirstEntry();
