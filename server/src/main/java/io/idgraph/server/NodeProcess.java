@@ -209,6 +209,8 @@ public final class NodeProcess implements AutoCloseable {
                         Thread.startVirtualThread(() -> growTo(listed, network));
                     }
                 }));
+        metrics.counter(
+                "idgraph.peer.trunks.dialed", "Sockets opened to carry many loops' messages", network::trunksDialed);
         watchProcess(first, credentials);
         String adminKey = credentials.adminKey();
         Rehearsal.run(

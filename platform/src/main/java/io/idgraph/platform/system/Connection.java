@@ -260,8 +260,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         channel.writeAndFlush(frame.outgoing().writeTo(channel.alloc().ioBuffer()));
     }
 
-    /** Closes below any TLS handler, which would first wait to flush to a peer that may be gone. */
     void abort() {
+        closeBelowTls(channel);
+    }
+
+    /** A TLS handler would first wait to flush to a peer that may be gone. */
+    static void closeBelowTls(Channel channel) {
         ChannelHandlerContext first = channel.pipeline().firstContext();
         if (first != null) {
             first.close();

@@ -2,7 +2,6 @@ package io.idgraph.platform.system;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.idgraph.platform.LoopIds;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -22,27 +21,33 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The one address at which all of a node's loops are reached. A caller that wants any but the first names it in one
  * leading byte, whose top bit is clear in the first byte both of TLS and of a frame. It runs on the first loop.
  */
 final class PeerPort {
+    /** In place of a loop's index. */
+    static final int TRUNK = 0x7F;
+
     private static final int NAMES_LOOP = 0x80;
 
     private final List<Taker> loops = new CopyOnWriteArrayList<>();
+    private final Supplier<Taker> forTrunk;
     private final long silenceMillis;
     private final SequencedSet<Channel> silent = new LinkedHashSet<>();
 
-    private record Taker(EventLoop thread, Consumer<Channel> take) {}
+    /** Takes a connection over, on its own thread. */
+    record Taker(EventLoop thread, Consumer<Channel> take) {}
 
-    PeerPort(PeerTimeouts timeouts) {
+    PeerPort(PeerTimeouts timeouts, Supplier<Taker> forTrunk) {
+        this.forTrunk = forTrunk;
         silenceMillis = (long) timeouts.handshakeTicks() * timeouts.tickMillis();
     }
 
     /** For the caller's end, before any other handler is added. */
-    static void askFor(String loopId, Channel channel) {
-        int index = LoopIds.indexOf(loopId);
+    static void askFor(int index, Channel channel) {
         if (index > 0) {
             channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
                 @Override
@@ -104,6 +109,8 @@ final class PeerPort {
                 int index = (in.getByte(in.readerIndex()) & NAMES_LOOP) == 0 ? 0 : in.readUnsignedByte() - NAMES_LOOP;
                 if (index < loops.size()) {
                     handOver(channel, loops.get(index));
+                } else if (index == TRUNK) {
+                    handOver(channel, forTrunk.get());
                 } else {
                     channel.close();
                 }

@@ -1,5 +1,6 @@
 package io.idgraph.platform.system;
 
+import io.idgraph.platform.LoopIds;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -19,9 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class PeerSockets {
     private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
+    /** With fewer, there are too few messages to share for a trunk to be worth its thread. */
+    private static final int LOOPS_FOR_TRUNKS = 3;
+
     private final SystemLoop loop;
     private final InetSocketAddress listening;
     private final PeerPort port;
+    private final Trunks trunks;
     private final int connectMillis;
     private final @Nullable SslContext listenerTls;
     private final @Nullable SslContext dialerTls;
@@ -35,16 +40,21 @@ final class PeerSockets {
             throws IOException {
         this.loop = loop;
         this.listening = listening;
-        this.port = new PeerPort(timeouts);
+        this.trunks = new Trunks(timeouts);
         this.connectMillis = timeouts.connectTicks() * timeouts.tickMillis();
         this.listenerTls = tls ? credentials.peerListenerContext() : null;
         this.dialerTls = tls ? credentials.peerDialerContext() : null;
+        this.port = new PeerPort(
+                timeouts,
+                () -> new PeerPort.Taker(
+                        trunks.threads().next(), socket -> prepare(socket, listenerTls, trunks::accept)));
     }
 
     private PeerSockets(SystemLoop loop, PeerSockets first) {
         this.loop = loop;
         listening = first.listening;
         port = first.port;
+        trunks = first.trunks;
         connectMillis = first.connectMillis;
         listenerTls = first.listenerTls;
         dialerTls = first.dialerTls;
@@ -56,11 +66,26 @@ final class PeerSockets {
 
     /** A node's loops must call this in their order. */
     void accept(Consumer<Channel> onChannel) {
+        trunks.add(takerOfStreams(onChannel));
         port.add(loop.eventLoop(), channel -> prepare(channel, listenerTls, onChannel));
     }
 
     void listen() throws IOException {
         port.listen(listening);
+    }
+
+    /** The peer on this connection has shown the secret, and is welcome. */
+    void proved(Channel channel, Hello peer, String localNode) {
+        if (channel instanceof TrunkStream stream) {
+            trunks.proved(
+                    stream.trunk(),
+                    peer.address(),
+                    LoopIds.nodeOf(peer.node()).compareTo(LoopIds.nodeOf(localNode)) < 0);
+        }
+    }
+
+    long trunksDialed() {
+        return trunks.dials();
     }
 
     /** The advertised address may not lead back here from within the machine. */
@@ -71,11 +96,14 @@ final class PeerSockets {
     }
 
     /** A host name may take seconds to look up, so that is done off the loop. One of the callbacks follows, on it. */
-    void dial(String node, String address, Consumer<Channel> onChannel, Consumer<String> onFailure) {
+    void dial(String node, boolean mayShare, String address, Consumer<Channel> onChannel, Consumer<String> onFailure) {
         Thread.startVirtualThread(() -> {
             try {
                 InetSocketAddress resolved = resolve(address);
-                loop.execute(() -> connect(node, resolved, onChannel, onFailure));
+                loop.execute(
+                        mayShare && trunks.loopCount() >= LOOPS_FOR_TRUNKS
+                                ? () -> openStream(node, address, resolved, onChannel, onFailure)
+                                : () -> connect(node, resolved, onChannel, onFailure));
             } catch (IOException | IllegalArgumentException failure) {
                 loop.execute(() -> onFailure.accept(String.valueOf(failure.getMessage())));
             }
@@ -84,6 +112,7 @@ final class PeerSockets {
 
     private void connect(
             String node, InetSocketAddress address, Consumer<Channel> onChannel, Consumer<String> onFailure) {
+
         ChannelFuture registered = new Bootstrap()
                 .group(loop.eventLoop())
                 .channel(Transport.BEST.clientChannel())
@@ -91,7 +120,7 @@ final class PeerSockets {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        PeerPort.askFor(node, channel);
+                        PeerPort.askFor(LoopIds.indexOf(node), channel);
                         prepare(channel, dialerTls, onChannel);
                     }
                 })
@@ -103,6 +132,27 @@ final class PeerSockets {
                 onFailure.accept(String.valueOf(done.cause().getMessage()));
             }
         });
+    }
+
+    private void openStream(
+            String node,
+            String address,
+            InetSocketAddress resolved,
+            Consumer<Channel> onChannel,
+            Consumer<String> onFailure) {
+        try {
+            Trunk trunk = trunks.to(address, resolved, socket -> {
+                PeerPort.askFor(PeerPort.TRUNK, socket);
+                prepare(socket, dialerTls, _ -> {});
+            });
+            trunk.open(LoopIds.indexOf(node), takerOfStreams(onChannel));
+        } catch (IOException failure) {
+            onFailure.accept(String.valueOf(failure.getMessage()));
+        }
+    }
+
+    private PeerPort.Taker takerOfStreams(Consumer<Channel> onChannel) {
+        return new PeerPort.Taker(loop.eventLoop(), stream -> prepare(stream, null, onChannel));
     }
 
     private InetSocketAddress resolve(String address) throws IOException {

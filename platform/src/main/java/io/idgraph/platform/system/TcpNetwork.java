@@ -207,6 +207,11 @@ public final class TcpNetwork implements Network {
         turnedAwayListener = listener;
     }
 
+    /** By the whole node. Any thread. */
+    public long trunksDialed() {
+        return sockets.trunksDialed();
+    }
+
     int connectionCount() {
         return connections.size();
     }
@@ -251,8 +256,9 @@ public final class TcpNetwork implements Network {
     private void dial(Peer peer, String address) {
         if (!peer.dialing) {
             peer.dialing = true;
-            String reached = LoopIds.shareNode(peer.node, localNode) ? sockets.addressForSiblings() : address;
-            sockets.dial(peer.node, reached, channel -> adopt(channel, peer), reason -> {
+            boolean isSibling = LoopIds.shareNode(peer.node, localNode);
+            String reached = isSibling ? sockets.addressForSiblings() : address;
+            sockets.dial(peer.node, !isSibling && !peer.isExpress, reached, channel -> adopt(channel, peer), reason -> {
                 warn("Cannot reach " + peer.node + ": " + reason);
                 dialEnded(peer);
             });
@@ -349,6 +355,7 @@ public final class TcpNetwork implements Network {
         @Override
         public void authenticated(Connection connection, Hello identity) {
             gatekeeper.connected(identity);
+            sockets.proved(connection.channel(), identity, localNode);
             Peer peer = connection.isExpress() ? expressPeer(identity.node()) : peer(identity.node());
             peer.learn(identity.address());
             peer.connection = connection;
