@@ -89,6 +89,28 @@ Their lookups' wait is not known, since the drivers could not keep up on the eig
 - **The loops are uneven.** The busiest does up to 1.9 times the work of the median one. The remaining refusals were of a few spread tenants, whose oldest write had waited
   1.5 seconds. These runs are too short to show what the balancer makes of that.
 
+## Trunks
+
+On twelve separate machines of six loops, packets were the limit, at 3.5 of 8 cores. A request became 72 calls on 72 sockets.
+
+We kept each pair of loops' connection, with its handshake, receipts and duplicate check, and made it a stream inside one socket between the two nodes. Sending by node and
+sorting at the receiver would have needed all of those again for each loop. Each stream has a window of 1 MiB, so a loop that stands still blocks no other.
+
+These are four nodes of six loops and two cores on one busy machine, without TLS, lookups or spread tenants, at 200,000 events a second. Each is one run of 10 seconds.
+
+| | TCP segments between nodes, a second | CPU, µs an event | Of that, loops and trunks | Ack p50 and p99, ms |
+|---|---|---|---|---|
+| A socket for each pair of loops | 11,000 | 14.1 | 9.5, 0 | 61, 99 |
+| Each node dials its own trunk, and writes at most every 3 ms | 6,600 | 13.5 | 7.5, 1.6 | 66, 158 |
+| **Two nodes share one trunk, written on a grid of 5 ms** | 3,700 | 14.7 | 8.5, 1.3 | 75, 116 |
+
+On loopback a packet is cheap, so trunks save no CPU there. At half that rate the first form cost 27 µs against 19, and saved only a quarter of the segments.
+
+## A detour through the same machine
+
+`faults cut-one-link` on nodes of several loops failed once in three runs: a spread tenant took no writes for a minute. A caller that cannot reach a leader tries another of the
+shard's replicas as a relay, and could pick a loop of its own machine. Relays are now on a third machine. `SharedMachineTest` fails without that.
+
 ## A false alarm
 
 In one run a loop's first scrub found seven live segments missing. Three nodes of an earlier, failed run were still alive. The script had deleted their directories, lock files

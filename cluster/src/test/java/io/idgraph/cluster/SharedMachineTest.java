@@ -45,6 +45,21 @@ class SharedMachineTest {
     }
 
     @Test
+    void aBrokenLinkIsPassedThroughAThirdMachineAndNotASiblingLoop() {
+        var cluster = new TestCluster(NodeSettings.defaults(), AMPLE, 3, _ -> 3);
+        List<TenantEntry> tenants =
+                IntStream.range(0, 9).mapToObj(i -> cluster.put("t" + i, 1)).toList();
+        cluster.world.runFor(20_000);
+        cluster.world.network().cut("n0", "n1");
+
+        for (String loop : List.of("n0", "n0~1", "n0~2", "n1", "n1~1", "n1~2")) {
+            tenants.forEach(tenant -> assertThat(cluster.write(loop, tenant, TestCluster.link(1, "login:a", "cookie:b"))
+                            .count())
+                    .isOne());
+        }
+    }
+
+    @Test
     void afterAPowerLossOneWordForEachNodeReopensAllItsLoops() {
         var cluster = new TestCluster(NodeSettings.defaults(), AMPLE, 3, _ -> 3);
         List<TenantEntry> tenants =

@@ -139,9 +139,10 @@ public final class GroupCalls {
         return believed != null ? believed : leaders.get(group);
     }
 
+    /** A loop on the machine of either end is behind the same broken link. */
     private void lookForDetour(int group, String target) {
         nodesOfGroup.apply(group).stream()
-                .filter(node -> !node.equals(target) && !node.equals(calls.localNode()))
+                .filter(node -> !LoopIds.shareNode(node, target) && !LoopIds.shareNode(node, calls.localNode()))
                 .findFirst()
                 .ifPresent(relay -> detours.suspect(target, relay));
     }
