@@ -50,6 +50,7 @@ The changes were timed only together, once each, with the serial collector unles
 
 In the first row, tenants' turns of over 3 ms fell from 176 to 26, and the longest from 74 to 12 ms. But the cut itself was seen later, at 122 ms in place of 91, probably because it now takes turns.
 Single runs of `shatter` say little: on a busier machine the old code gave 85 and 61 on one shard.
+`hub --flood 1000000` gave 266, 72 on one shard and 301, 73 spread, but on a host so busy that a calm took 92 to 113 and 25 to 32.
 
 In `races`, over a third of the collections began where a member's former IDs were unpacked, which grew an array for each ID. It now makes one.
 
