@@ -56,3 +56,5 @@ The longest wait began when `Pacer` slowed one shard for the restarted node, 16 
 judge no voter's speed until it has replayed its log. Eager compiling takes a core from the replay for its first 13 seconds, so it may make this more likely.
 
 In many runs with the Java client, writes took 2 to 3 seconds in the first half minute, with idle nodes. Runs without it had no such stall, and nor did two on a quieter machine. So we suspect the cold driver more than the disk.
+
+A scratch cluster was [built later](rolling-restart.md), as an option.

@@ -150,6 +150,10 @@ public final class NodeProcess implements AutoCloseable {
         return options.advertisedUrl();
     }
 
+    public boolean isReady() {
+        return running.stream().allMatch(loop -> loop.node().isReady());
+    }
+
     long requestsEver() {
         return listener.requestsEver();
     }

@@ -13,7 +13,10 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -136,6 +139,16 @@ public final class NodeCommand implements Callable<Integer> {
                     "How long to serve on after SIGTERM has failed /readyz, for a load balancer to notice. Default: 0")
     private int stopDelaySeconds;
 
+    // It cuts the waits of a rolling restart under load from seconds to tenths. It is off because the node is away for
+    // that
+    // much longer, which is wrong after a crash. See journal/rolling-restart.md.
+    @Option(
+            names = "--warm-up",
+            paramLabel = "SECONDS",
+            description = "First run a scratch cluster under made-up traffic for this long, so that the node is fast"
+                    + " when it first leads. For restarts under load. Default: 0")
+    private int warmUpSeconds;
+
     @Option(names = "--plain-http", description = "Serve clients without TLS, as behind a proxy that ends it.")
     private boolean plainHttp;
 
@@ -163,10 +176,28 @@ public final class NodeCommand implements Callable<Integer> {
             options.noteDirectory(noteDirectory);
         }
         TrainedClasses.initialise();
-        NodeProcess node = NodeProcess.start(options.build());
+        NodeOptions checked = options.build();
+        if (warmUpSeconds != 0) {
+            warmUp(checked);
+        }
+        NodeProcess node = NodeProcess.start(checked);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> node.stop(Duration.ofSeconds(stopDelaySeconds))));
         node.awaitClose();
         return Exit.OK;
+    }
+
+    private void warmUp(NodeOptions options) throws InterruptedException {
+        if (warmUpSeconds < 0 || options.memoryBytes() < WarmUp.MEMORY_BYTES_MIN) {
+            throw new IllegalArgumentException("--warm-up must not be negative, and needs 1 GiB of memory");
+        }
+        Logger log = LoggerFactory.getLogger(WarmUp.class);
+        log.info("Warming up. Until that is over, this log is of a scratch cluster");
+        try {
+            WarmUp.run(options, Duration.ofSeconds(warmUpSeconds));
+            log.info("The warm-up is over");
+        } catch (IOException | ExecutionException | RuntimeException e) {
+            log.warn("The warm-up failed, so the node starts without it: {}", e.toString());
+        }
     }
 
     private NodeSettings tuned(NodeSettings defaults) {
