@@ -35,7 +35,18 @@ revoked key was tried on every node throughout.
 | A power loss with a node missing, twice | No | Only its shards wait. After `vouch` nothing is lost |
 | An empty and a copied duplicate, while the real nodes restart | No | Nothing lost. The empty one took over an ID, and two shards stalled until the duplicates were stopped |
 
-Not tried: releases before 0.4.0 in place, since unpacked files are copies; S3; two commands at once; a machine of its own for each node.
+Another tester ran these on five nodes with two or three loops each, by [a like method](review-machines.md). The archive was on S3, as the mock `moto` serves it.
+
+| Drill | Outcome |
+|---|---|
+| Three `accept-loss --yes` at once, through different nodes | The same answer from each, and nothing lost |
+| Two `tenant recover` at once, for each of nine tenants | Both succeed, or the later finds nothing to do. Exact prefixes |
+| In a restore, two `accept-loss` at once, each naming the other's node as gone | One cluster with both nodes, and nothing lost |
+| Two `restore --all` at once | Both may fail, and a third run completes it. Exact prefixes. One [could not be followed](bug-restore-on-a-later-loop.md) |
+| Copies of a running cluster, restored with a token | All tenants came back from S3, less the last seconds. A key revoked after the copies stayed refused |
+| S3 hangs, which keeps the census open. The nodes are killed and marked again, and `restore --as` begins during the second census | Both end once S3 answers. Exact prefixes. One tenant needed `--yes` |
+
+Not tried: releases before 0.4.0 in place, since unpacked files are copies; a machine of its own for each node.
 
 ## The admitted gaps
 

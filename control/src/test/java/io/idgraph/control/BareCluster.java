@@ -160,12 +160,14 @@ final class BareCluster {
 
     /** Commits changes that the planner might have made. */
     void wish(List<Change> wishes) {
+        world.await(propose(wishes), CALL_MILLIS);
+    }
+
+    CompletableFuture<?> propose(List<Change> wishes) {
         Group leader =
                 hosts.get(ask("n0", Administration::cluster).controlLeader()).group(ShardEntry.CONTROL_GROUP);
-        world.await(
-                leader.propose(
-                        new ByteWriter().u8(1).list(wishes, Change::writeTo).toBytes()),
-                CALL_MILLIS);
+        return leader.propose(
+                new ByteWriter().u8(1).list(wishes, Change::writeTo).toBytes());
     }
 
     ClusterId idOf(String node) {

@@ -408,7 +408,7 @@ public final class Catalog {
         return nextTenantId++;
     }
 
-    boolean isUsed(int tenantId) {
+    public boolean isUsed(int tenantId) {
         return tenant(tenantId) != null || replaced.contains(tenantId) || deleted.hasNumber(tenantId);
     }
 

@@ -47,9 +47,20 @@ final class LocalStandIns implements StandIns {
     @Override
     public CompletableFuture<TenantEntry> make(Wish wish, long deadline) {
         Sizing.requireRoomFor(wish.shardsMin(), copy.catalog().activeNodeCount());
-        int id = Leaps.anyId(loop.random());
+        int id = unusedId();
         return wishes.add(out -> wish.writeTo(out.varint(id)), deadline)
-                .thenCompose(_ -> awaitShards(id, wish, deadline));
+                .thenCompose(_ -> isAnothers(id, wish.name()) ? make(wish, deadline) : awaitShards(id, wish, deadline));
+    }
+
+    /** Among tens of thousands of random IDs, two are likely to be equal. */
+    private int unusedId() {
+        int id = Leaps.anyId(loop.random());
+        return copy.catalog().isUsed(id) ? unusedId() : id;
+    }
+
+    private boolean isAnothers(int id, String name) {
+        TenantRecord holder = copy.catalog().tenant(id);
+        return holder != null && !holder.entry().clientName().equals(name);
     }
 
     @Override
@@ -58,7 +69,7 @@ final class LocalStandIns implements StandIns {
                 .filter(shard -> copy.catalog().group(shard) != null)
                 .toList();
         var entry = new TenantEntry(
-                Leaps.anyId(loop.random()),
+                unusedId(),
                 tenant.name() + TenantEntry.STAND_IN_SUFFIX,
                 tenant.seed(),
                 tenant.lineage(),
@@ -67,7 +78,7 @@ final class LocalStandIns implements StandIns {
                 shards.isEmpty() ? List.of(home) : shards);
         return link.commit(deadline, new Change.StandInMade(new TenantRecord(entry, 1, 0), tenant.id()))
                 .thenApply(_ -> {
-                    if (copy.catalog().tenant(entry.id()) == null) {
+                    if (copy.catalog().tenant(entry.id()) == null || isAnothers(entry.id(), tenant.name())) {
                         throw overtaken(tenant.name());
                     }
                     return entry;
