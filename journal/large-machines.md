@@ -106,6 +106,8 @@ These are four nodes of six loops and two cores on one busy machine, without TLS
 
 On loopback a packet is cheap, so trunks save no CPU there. At half that rate the first form cost 27 µs against 19, and saved only a quarter of the segments.
 
+`TrunkTest` failed in 3 of its first 20 runs. A stream was listed only after its opening had been sent, so a quick answer was dropped, and the handshake had to time out.
+
 ## A detour through the same machine
 
 `faults cut-one-link` on nodes of several loops failed once in three runs: a spread tenant took no writes for a minute. A caller that cannot reach a leader tries another of the

@@ -76,12 +76,12 @@ final class Trunk extends ByteToMessageDecoder {
         return !streams.isEmpty();
     }
 
-    /** Opens a stream to that loop of the other node. Any thread may call this and the next three. */
+    /** Opens a stream to that loop of the other node. This and the next three are called on the stream's loop. */
     void open(int toLoop, PeerPort.Taker from) {
         int number = lastNumber.addAndGet(wasDialedHere ? 1 : -1);
         var stream = new TrunkStream(this, number, from.thread());
+        streams.put(number, stream); // First, since the answer may come before this thread runs again.
         send(new Piece(OPEN, number, toLoop, null));
-        streams.put(number, stream);
         stream.start(from.take());
         if (hasEnded) {
             stream.ended(null);
