@@ -56,6 +56,17 @@ Refusing a body of 550 KB takes 0.5 to 0.7 ms of an HTTP thread. Reading and dro
 pipelined writes in order, and accepting the next were about 0.7 of the 2.4 µs an event that those threads took on six overloaded nodes. Neither can be made much cheaper, so refusals
 are made fewer: they are paced by their bytes, and a swamped thread holds each for half of its request's time limit.
 
+## One slow shard shut every door
+
+On twelve machines, a tenant with 15% of the traffic was backed up behind a slow host. All tenants' events then waited 2.5 s for the window, or got 429, with CPU to spare.
+A refused part holds its room for 500 ms and is timed as that slow. A collector sends it again some 13 times, so such parts soon outnumber the saved ones.
+The window shrank to a size meant for the saved parts, and the refused ones filled it. The queueing model had missed this, since it never sent anything twice.
+With retries, six of its eight new cases failed, at rates from 3.6 MB a second.
+
+Stalled and refused parts now get room on top of the window. It is at most what they hold, and is earned by the other parts: 16 ms for each that they take under 250 ms.
+A flood that slows every shard earns none, and nor does a cluster that refuses everything. All eight cases pass, with no 429 and under 100 ms at the door.
+Giving refused parts their room back at once was not tried, since nothing would then bound the parsing of what is refused.
+
 ## Tests
 
 `WriteWindowsTest` went with its class. `WriteWindowTest` runs floods, cold starts, and dead, slow and full shards against a queueing model, and `TurnsTest` covers the line.

@@ -82,6 +82,8 @@ final class WriteTicket implements WriteProgress {
             window.noteRefused(bytes, turns.nowMillis());
         } else if (failure == null && hasSent) {
             window.noteSaved(bytes, turn.beganAt(), turns.nowMillis());
+        } else if (hasSent) {
+            window.noteFailed(bytes, turn.beganAt(), turns.nowMillis());
         }
         return bytes;
     }
