@@ -8,6 +8,7 @@ import io.idgraph.cli.data.FeedCommands;
 import io.idgraph.cli.data.ImportCommand;
 import io.idgraph.cli.data.KafkaCommand;
 import io.idgraph.cli.data.KafkaSinkCommand;
+import io.idgraph.cli.data.RevertCommand;
 import io.idgraph.cli.demo.DemoCommand;
 import io.idgraph.cli.graph.EraseCommand;
 import io.idgraph.cli.graph.EventCommands;
@@ -89,6 +90,7 @@ import picocli.CommandLine.ScopeType;
             FeedCommands.Changes.class,
             ChangesAcrossCommand.class,
             FeedCommands.Log.class,
+            RevertCommand.class,
             CredentialsCommand.class,
             InitCommand.class,
             NodeCommand.class,

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param stillConnected for an unlink, whether other links keep its ends in one profile
  * @param removed for an erasure, how many identifiers went. A duplicate does not say
  * @param heldPartners for an erasure, the first 1,000 of those that only held pairs tied to them. They stay
+ * @param profileId with {@code version}, see {@link Tenant#sendWithProfiles}
  */
 public record Result(
         Status status,
@@ -26,7 +27,9 @@ public record Result(
         List<Ignored> ignored,
         boolean stillConnected,
         long removed,
-        List<String> heldPartners) {
+        List<String> heldPartners,
+        @Nullable String profileId,
+        long version) {
     public Result(
             Status status,
             long position,
@@ -35,7 +38,7 @@ public record Result(
             List<HeldPair> held,
             List<Ignored> ignored,
             boolean stillConnected) {
-        this(status, position, reason, message, held, ignored, stillConnected, 0, List.of());
+        this(status, position, reason, message, held, ignored, stillConnected, 0, List.of(), null, 0);
     }
 
     /** All but {@link #REFUSED} mean that the event is saved. A write key sees {@link #SAVED} for all but a hold and {@link #EXPIRED}. */

@@ -3,6 +3,7 @@ package io.idgraph.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse.BodyHandler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +22,17 @@ public final class Tenant {
 
     static final String NAME_RULE = "a tenant's name matches " + NAME;
 
+    /** A request of this many stays within its limits, however long the identifiers are. */
+    private static final int UNLINKS_PER_REQUEST = 1_000;
+
     record Wanted(
             List<String> identifiers,
             boolean members,
             @Nullable Long atLeast) {}
 
     private record Resolved(long asOf, List<@Nullable Profile> profiles) {}
+
+    private record LogPage(List<LogEntry> events) {}
 
     private record QuotaSet(Quota quota) {}
 
@@ -94,7 +100,19 @@ public final class Tenant {
 
     /** Saves the events in order and waits for their results, one for each. */
     public List<Result> send(List<Event> events) {
-        List<Result> results = sender(EventFormat.NATIVE, failure -> {})
+        return send(EventFormat.NATIVE.request(), events);
+    }
+
+    /**
+     * The same, with the profile of each saved link's first identifier, at or after its position. That is null if the identifier
+     * is unknown by then, or its lookup failed. It needs an {@code enrich} or admin key.
+     */
+    public List<Result> sendWithProfiles(List<Event> events) {
+        return send(EventFormat.NATIVE.request().with("profiles", true), events);
+    }
+
+    private List<Result> send(Request request, List<Event> events) {
+        List<Result> results = sender(request, failure -> {})
                 .send(events.stream().map(Json::write).toList());
         results.forEach(result -> observe(result.position()));
         return results;
@@ -107,7 +125,8 @@ public final class Tenant {
 
     /** Opens a writer that holds at most this many bytes of unacknowledged events. */
     public EventWriter writer(EventFormat format, int bufferBytes) {
-        return new EventWriter(name, session, onRetry -> sender(format, onRetry), caller.policy(), bufferBytes);
+        return new EventWriter(
+                name, session, onRetry -> sender(format.request(), onRetry), caller.policy(), bufferBytes);
     }
 
     /** The identifier's profile, without its members. Empty if the identifier is unknown. */
@@ -192,6 +211,37 @@ public final class Tenant {
         return call(Request.get("changes").with("cursor", cursor).waiting(wait), ChangePage.class);
     }
 
+    /** The next entries of the log after a position. Empty only at the end. */
+    public List<LogEntry> log(long after, int limit) {
+        return log(Request.get("log"), after, limit);
+    }
+
+    /** The same without the entries that only raised marks. It is kept for longer. */
+    public List<LogEntry> effectiveLog(long after, int limit) {
+        return log(Request.get("log").with("effective", true), after, limit);
+    }
+
+    private List<LogEntry> log(Request request, long after, int limit) {
+        return call(request.with("after", after).with("limit", limit), LogPage.class)
+                .events();
+    }
+
+    /** Finds the pairs that a range of the log newly held or linked. A range that is no longer kept whole is a 410. */
+    public Revert planRevert(LogRange range) {
+        TenantInfo info = info();
+        return Revert.plan(range, this::effectiveLog, info.effectiveFrom(), info.position());
+    }
+
+    /** Sends the plan's unlinks, and gives a result for each. It is safe to repeat. */
+    public List<Result> revert(Revert plan) {
+        List<Event> unlinks = plan.unlinks();
+        List<Result> results = new ArrayList<>(unlinks.size());
+        for (int from = 0; from < unlinks.size(); from += UNLINKS_PER_REQUEST) {
+            results.addAll(send(unlinks.subList(from, Math.min(unlinks.size(), from + UNLINKS_PER_REQUEST))));
+        }
+        return results;
+    }
+
     /** Streams every profile at one position, from which {@link #changes} can carry on. Close it after use. */
     public Export export() {
         Export export = new Export(exchange(Export.REQUEST, Http.STREAMED));
@@ -244,8 +294,8 @@ public final class Tenant {
         session.observe(seen);
     }
 
-    private BatchSender sender(EventFormat format, Consumer<IdgraphException> onRetry) {
-        return new BatchSender(body -> exchange(format.request().withBody(body), Http.WHOLE, onRetry));
+    private BatchSender sender(Request request, Consumer<IdgraphException> onRetry) {
+        return new BatchSender(body -> exchange(request.withBody(body), Http.WHOLE, onRetry));
     }
 
     private <T> T read(

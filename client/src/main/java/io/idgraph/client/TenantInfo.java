@@ -12,6 +12,7 @@ import java.util.Map;
  * @param purgedTo the values of every erasure up to this position have left all replicas' files
  * @param archivePurgedTo the same for the archive
  * @param logFrom the first position from which the log is kept whole
+ * @param effectiveFrom the same for the effective log
  * @param changesFrom the same for the changes
  */
 public record TenantInfo(
@@ -29,6 +30,7 @@ public record TenantInfo(
         long purgedTo,
         long archivePurgedTo,
         long logFrom,
+        long effectiveFrom,
         long changesFrom,
         Quota quota) {
     /** A sign that the policy does not suit the events of some type. The message gives the remedy. */

@@ -259,7 +259,7 @@ class ArchivedLogTest extends LossFixture {
                 assertThat(record.follows()).isEqualTo(position);
                 position = record.lastPosition();
                 for (LogEntry entry : LogEntry.decode(record)) {
-                    if (entry instanceof LogEntry.OfEvent(long at, Event event)
+                    if (entry instanceof LogEntry.OfEvent(long at, Event event, var _, var _)
                             && !String.valueOf(event.id()).startsWith("auto")) {
                         found.put(at, event);
                     }

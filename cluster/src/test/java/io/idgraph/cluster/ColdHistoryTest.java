@@ -119,7 +119,8 @@ class ColdHistoryTest {
 
     @Test
     void aFloodLosesOnlyItsOwnOldest() {
-        cluster.nodeMachines().forEach(machine -> machine.drive().fill(400 << 20));
+        cluster.nodeMachines()
+                .forEach(machine -> machine.drive().fill(800 << 20)); // The effective log takes half of the room.
         for (int i = 0; i < 30; i++) {
             write(shop, 1);
             write(neighbour, 19);
@@ -166,6 +167,14 @@ class ColdHistoryTest {
         cluster.nodeMachines().forEach(Machine::kill);
         cluster.startStopped();
         assertKeptWholeAfter(shop, erasure);
+        assertThat(cluster.call("n0", service -> service.historyStarts(shop)).after(HistoryRequest.Feed.EFFECTIVE))
+                .isEqualTo(erasure);
+        assertThat(cluster.call("n0", service -> service.effectiveLog(shop, erasure, 1))
+                        .getFirst()
+                        .position())
+                .isEqualTo(erasure + 1);
+        assertThat(cluster.failureOf("n0", service -> service.effectiveLog(shop, erasure - 1, 1)))
+                .isEqualTo(Failure.GONE);
         assertKeptWholeAfter(neighbour, 0);
     }
 

@@ -2,6 +2,7 @@ package io.idgraph.system;
 
 import io.idgraph.cli.local.LocalCluster;
 import io.idgraph.client.IdgraphClient;
+import io.idgraph.client.Keys;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +37,10 @@ final class SharedCluster implements BeforeAllCallback {
 
     static IdgraphClient client() {
         return client;
+    }
+
+    static IdgraphClient clientWith(Keys.Key key) {
+        return IdgraphClient.builder(cluster.urls(), key.key()).build();
     }
 
     static Tenant newTenant(String name, Map<String, ?> policy) {

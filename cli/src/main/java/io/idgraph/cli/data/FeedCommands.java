@@ -27,8 +27,18 @@ public final class FeedCommands {
 
     @Command(name = "log", description = "Print the saved events, in order.")
     public static final class Log extends Feed {
+        @Option(
+                names = "--effective",
+                description = "Only those that did more than repeat a link. They are kept longer.")
+        private boolean effective;
+
         Log() {
             super("log", "events");
+        }
+
+        @Override
+        JsonNode page(Tenant tenant, Request request) {
+            return tenant.call(effective ? request.with("effective", true) : request);
         }
     }
 
@@ -89,12 +99,18 @@ public final class FeedCommands {
             for (JsonNode page = join(next); !page.path(field).isEmpty(); page = join(next)) {
                 left -= page.path(field).size();
                 // The next page is fetched while this one is printed.
-                next = fetch(tenant, page.path("cursor").asText(), left);
+                next = fetch(tenant, endOf(page), left);
                 if (!print(json, page.path(field))) {
                     return Exit.FAILED;
                 }
             }
             return Exit.OK;
+        }
+
+        /** The effective log has no cursors. */
+        private String endOf(JsonNode page) {
+            JsonNode last = page.path(field).get(page.path(field).size() - 1);
+            return page.path("cursor").asText(last.path("position").asText());
         }
 
         private CompletableFuture<JsonNode> fetch(Tenant tenant, String after, long left) {

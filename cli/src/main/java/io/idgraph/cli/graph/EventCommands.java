@@ -30,6 +30,14 @@ public final class EventCommands {
         @Option(names = "--confirmed", description = "Vouch that the emails and phones are this person's own.")
         private boolean confirmed;
 
+        @Option(names = "--profiles", description = "Show the profile ID of the first identifier too.")
+        private boolean profiles;
+
+        @Override
+        Request request() {
+            return profiles ? super.request().with("profiles", true) : super.request();
+        }
+
         @Override
         Event event() throws IOException {
             if (hasIdButNoTime()) {
@@ -133,9 +141,12 @@ public final class EventCommands {
             return show(post(tenant, event));
         }
 
-        static ObjectNode post(Tenant tenant, Event event) {
-            return (ObjectNode) tenant.call(Request.of("POST", "events").withJson(List.of(event)))
-                    .requiredAt("/results/0");
+        Request request() {
+            return Request.of("POST", "events");
+        }
+
+        ObjectNode post(Tenant tenant, Event event) {
+            return (ObjectNode) tenant.call(request().withJson(List.of(event))).requiredAt("/results/0");
         }
 
         static boolean has(JsonNode result, String status) {

@@ -80,7 +80,7 @@ public final class KeysCommand {
                 names = "--scope",
                 required = true,
                 paramLabel = "SCOPE",
-                description = "write, read, resolve, admin or metrics.")
+                description = "write, read, resolve, enrich, admin or metrics.")
         private String scope = "";
 
         @Option(names = "--name", paramLabel = "TEXT", description = "A reminder of what it is for.")

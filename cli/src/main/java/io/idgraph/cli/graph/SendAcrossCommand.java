@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "send-across", description = "Save the events of several tenants, in one call.")
@@ -21,6 +22,9 @@ public final class SendAcrossCommand implements Callable<Integer> {
             description = "JSON Lines or a JSON array of up to 10,000 events, each with a tenant.")
     private Path file = Path.of("");
 
+    @Option(names = "--profiles", description = "Show the profile ID of each link's first identifier too.")
+    private boolean profiles;
+
     @Mixin
     private Connection connection = new Connection();
 
@@ -29,8 +33,11 @@ public final class SendAcrossCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        JsonNode answer =
-                connection.client().call(Request.of("POST", "v1", "events").withBody(Files.readAllBytes(file)));
+        JsonNode answer = connection
+                .client()
+                .call(Request.of("POST", "v1", "events")
+                        .with("profiles", profiles ? true : null)
+                        .withBody(Files.readAllBytes(file)));
         terminal.show(answer);
         List<String> statuses = answer.findValuesAsText("status");
         if (statuses.contains("retry")) {

@@ -83,6 +83,9 @@ public interface IdentityService {
     /** Up to {@code limit} entries. Empty only at the end. */
     CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int limit);
 
+    /** Only the entries that did more than raise marks. Empty only at the end. The page has no digests. */
+    CompletableFuture<HistoryPage<LogEntry>> effectiveLog(TenantEntry tenant, long after, int limit);
+
     /** Empty only at the end. The limit never cuts a position in two. */
     CompletableFuture<HistoryPage<Change>> changes(TenantEntry tenant, long after, int limit);
 

@@ -1,6 +1,8 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.history.EffectiveLog;
 import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.history.HistoryRequest.Feed;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
@@ -8,6 +10,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.state.Floor;
 import io.idgraph.graph.table.Fingerprint;
@@ -35,28 +38,31 @@ final class Concealment {
     private final Map<Fingerprint, Floor> floors = new HashMap<>();
     private final Set<Long> keysOfFloors = new HashSet<>();
     private final Function<ByteWriter, CompletableFuture<ByteReader>> home;
-    private final Iterator<EventBatch> batches;
+    private final Iterator<EventCursor> batches;
     private EventCursor event = new EventCursor();
 
-    private Concealment(HomeRouter router, TenantEntry tenant, List<HistoryRecord> records, long deadline) {
+    private Concealment(HomeRouter router, TenantEntry tenant, Feed feed, List<HistoryRecord> records, long deadline) {
         keys = new Keys(tenant.seed());
         home = asked -> router.toLeader(tenant, Method.FIND_FLOORS, (out, _) -> out.raw(asked.toBytes()), deadline);
         batches = records.stream()
-                .flatMap(record -> Stream.ofNullable(LogEntry.eventsOf(record)))
+                .flatMap(record -> feed == Feed.EFFECTIVE
+                        ? EffectiveLog.rows(record).map(Effects.Row::event)
+                        : Stream.ofNullable(LogEntry.eventsOf(record)).map(EventBatch::cursor))
                 .iterator();
     }
 
     /** Must be asked after the records were read. */
     static CompletableFuture<Concealment> of(
-            HomeRouter router, TenantEntry tenant, List<HistoryRecord> records, long deadline) {
-        var concealment = new Concealment(router, tenant, records, deadline);
+            HomeRouter router, TenantEntry tenant, Feed feed, List<HistoryRecord> records, long deadline) {
+        var concealment = new Concealment(router, tenant, feed, records, deadline);
         return records.isEmpty()
                 ? CompletableFuture.completedFuture(concealment)
                 : concealment.ask(new ByteWriter(), records.getLast().lastPosition());
     }
 
     LogEntry shown(LogEntry entry) {
-        if (floors.isEmpty() || !(entry instanceof LogEntry.OfEvent(long position, Event saved))) {
+        if (floors.isEmpty()
+                || !(entry instanceof LogEntry.OfEvent(long position, Event saved, var origin, var notes))) {
             return entry;
         }
         List<Identifier> shown = saved.identifiers().stream()
@@ -75,7 +81,10 @@ final class Concealment {
                 ? Fingerprint.ofText(keys, Objects.requireNonNull(saved.id())).toString()
                 : saved.id();
         return new LogEntry.OfEvent(
-                position, new Event(saved.op(), id, saved.ts(), shown, saved.flags(), saved.ignoredTs()));
+                position,
+                new Event(saved.op(), id, saved.ts(), shown, saved.flags(), saved.ignoredTs()),
+                origin,
+                notes);
     }
 
     private CompletableFuture<Concealment> ask(ByteWriter asked, long lastPosition) {
@@ -97,7 +106,7 @@ final class Concealment {
                 if (!batches.hasNext()) {
                     return next;
                 }
-                event = batches.next().cursor();
+                event = batches.next();
             }
             for (int i = 0; i < event.identifierCount(); i++) {
                 Mutations.writeKey(

@@ -267,7 +267,12 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int entries) {
-            return history.log(tenant, after, entries, readDeadline());
+            return new LogReader(loop, history, tenant, after, entries, readDeadline()).all();
+        }
+
+        @Override
+        public CompletableFuture<HistoryPage<LogEntry>> effectiveLog(TenantEntry tenant, long after, int entries) {
+            return new LogReader(loop, history, tenant, after, entries, readDeadline()).effective();
         }
 
         @Override

@@ -5,7 +5,6 @@ import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.HistoryStarts;
 import io.idgraph.cluster.history.FeedPage;
 import io.idgraph.cluster.history.HistoryRequest;
-import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.Histories;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.FormerHome;
@@ -20,21 +19,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads a tenant's log and changes. They travel packed, and stay so until they are looked at. */
 record HistoryReader(HomeRouter router, GroupCalls groups) {
-    CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int limit, long deadline) {
-        return page(tenant, new HistoryRequest(HistoryRequest.Feed.LOG, after, limit), deadline)
-                .thenCompose(page -> Concealment.of(router, tenant, page.records(), deadline)
-                        .thenApply(concealment -> new HistoryPage<>(
-                                page.contentBytes(),
-                                () -> page.records().stream()
-                                        .flatMap(record -> LogEntry.decode(record).stream())
-                                        .filter(entry -> entry.position() > after)
-                                        .limit(limit)
-                                        .map(concealment::shown)
-                                        .toList(),
-                                position -> page.digestAt(HistoryRequest.Feed.LOG, position),
-                                page::asOf)));
-    }
-
     CompletableFuture<HistoryPage<Change>> changes(TenantEntry tenant, long after, int limit, long deadline) {
         var request = new HistoryRequest(HistoryRequest.Feed.CHANGES, after, (long) limit * Histories.BYTES_PER_CHANGE);
         return changes(tenant, request, limit, deadline);

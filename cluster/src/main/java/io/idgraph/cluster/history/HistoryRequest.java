@@ -9,11 +9,13 @@ public record HistoryRequest(Feed feed, long after, long weight) {
     /** The ordinal is sent. */
     public enum Feed {
         LOG,
-        CHANGES;
+        CHANGES,
+        /** See {@link EffectiveLog}. */
+        EFFECTIVE;
 
         /** Those whose older records go to cold files. */
         public static List<Feed> keptCold() {
-            return List.of(CHANGES);
+            return List.of(CHANGES, EFFECTIVE);
         }
 
         /** See {@link Cut.Trimmer}. */
@@ -21,6 +23,7 @@ public record HistoryRequest(Feed feed, long after, long weight) {
             return switch (this) {
                 case LOG -> Cut.eventsAfter(record, position);
                 case CHANGES -> Cut.changesAfter(record, position);
+                case EFFECTIVE -> EffectiveLog.after(record, position);
             };
         }
     }

@@ -3,8 +3,10 @@ package io.idgraph.cluster.history;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.graph.result.Effects;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -21,6 +23,10 @@ public sealed interface LogEntry {
     int AFTER_REPAIRS = 3;
 
     long position();
+
+    /** Null for the system's own entries, and for those that a release before 0.5.0 took. */
+    @Nullable
+    Origin origin();
 
     /** The content of a {@link HistoryRecord} in the log. */
     static ByteWriter encode(EventBatch batch) {
@@ -50,9 +56,14 @@ public sealed interface LogEntry {
     }
 
     static ByteWriter encode(Policy policy, boolean isUpgrade) {
+        return encode(policy, isUpgrade, null);
+    }
+
+    static ByteWriter encode(Policy policy, boolean isUpgrade, @Nullable Origin origin) {
         var content = new ByteWriter().bool(true);
         policy.writeTo(content);
-        return content.bool(isUpgrade);
+        content.bool(isUpgrade);
+        return origin == null ? content : origin.writeTo(content);
     }
 
     /** Null if the record is of a policy. In records of 0.4.0 the events' outcomes follow, which nothing reads. */
@@ -104,20 +115,42 @@ public sealed interface LogEntry {
         readEndOfIdGap(in);
         readRepairedBefore(in);
         if (in.bool()) {
-            return List.of(new OfPolicy(record.lastPosition(), Policy.read(in), in.hasMore() && in.bool()));
+            return List.of(new OfPolicy(
+                    record.lastPosition(),
+                    Policy.read(in),
+                    in.hasMore() && in.bool(),
+                    in.hasMore() ? Origin.read(in) : null));
         }
         var batch = EventBatch.of(in);
         List<LogEntry> entries = new ArrayList<>(batch.count());
         long position = record.lastPosition() - batch.count();
         for (EventCursor cursor = batch.cursor(); cursor.next(); ) {
-            entries.add(new OfEvent(++position, cursor.event()));
+            entries.add(new OfEvent(++position, cursor.event(), cursor.origin(), null));
         }
         return entries;
     }
 
-    /** A saved event, normalised. */
-    record OfEvent(long position, Event event) implements LogEntry {}
+    static LogEntry of(Effects.Row row) {
+        EventCursor event = row.event();
+        event.next();
+        return new OfEvent(row.position(), event.event(), event.origin(), row.notes());
+    }
+
+    /**
+     * A saved event, normalised.
+     *
+     * @param notes what it did to its pairs. Only the effective log has that, and without it this is null
+     */
+    record OfEvent(
+            long position,
+            Event event,
+            @Nullable Origin origin,
+            @Nullable List<Effects.Note> notes) implements LogEntry {}
 
     /** The whole policy after a change. The upgrade's is where the current rules begin. */
-    record OfPolicy(long position, Policy policy, boolean isUpgrade) implements LogEntry {}
+    record OfPolicy(
+            long position,
+            Policy policy,
+            boolean isUpgrade,
+            @Nullable Origin origin) implements LogEntry {}
 }

@@ -84,9 +84,11 @@ public final class HistoryReads {
                     .orElse(null);
             LogChain chain = home.chain();
             long position = home.rules().position();
-            var end = request.feed() == HistoryRequest.Feed.LOG
-                    ? new FeedPage.End(chain.digest(), position, position)
-                    : new FeedPage.End(chain.changesDigest(), endOfChanges(shard, tenant), position);
+            var end = switch (request.feed()) {
+                case LOG -> new FeedPage.End(chain.digest(), position, position);
+                case CHANGES -> new FeedPage.End(chain.changesDigest(), endOfChanges(shard, tenant), position);
+                case EFFECTIVE -> new FeedPage.End(0, position, position);
+            };
             var reply = end.writeTo(new ByteWriter()).optional(former, FormerHome::writeTo);
             return former != null
                     ? CompletableFuture.completedFuture(reply)

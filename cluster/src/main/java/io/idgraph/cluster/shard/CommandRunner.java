@@ -15,6 +15,7 @@ import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.graph.epoch.EpochPlan;
 import io.idgraph.graph.epoch.EpochRun;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Decided;
@@ -273,7 +274,7 @@ final class CommandRunner {
         } else if (LogEntry.decode(record).getFirst() instanceof LogEntry.OfPolicy entry) {
             home.takePendingLeap();
             home.rules().replacePolicy(entry.policy());
-            policyChanged(home, entry.isUpgrade());
+            policyChanged(home, entry.isUpgrade(), entry.origin());
         }
     }
 
@@ -386,13 +387,13 @@ final class CommandRunner {
         }
         home.takePendingLeap();
         rules.changePolicy(change);
-        policyChanged(home, change.upgradeAt() != null);
+        policyChanged(home, change.upgradeAt() != null, change.origin());
     }
 
-    private void policyChanged(HomeReplica home, boolean isUpgrade) {
+    private void policyChanged(HomeReplica home, boolean isUpgrade, @Nullable Origin origin) {
         Home rules = home.rules();
         home.recent().interrupt();
         home.receipts().policyChangedAt(rules.position());
-        histories.policyChanged(tenant, home, isUpgrade);
+        histories.policyChanged(tenant, home, isUpgrade, origin);
     }
 }

@@ -4,6 +4,7 @@ import io.idgraph.cluster.history.ArchiveHold;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.history.ChainLink;
 import io.idgraph.cluster.history.Cut;
+import io.idgraph.cluster.history.EffectiveLog;
 import io.idgraph.cluster.history.FeedNews;
 import io.idgraph.cluster.history.History;
 import io.idgraph.cluster.history.HistoryRecord;
@@ -14,6 +15,8 @@ import io.idgraph.cluster.state.LogChain;
 import io.idgraph.cluster.state.Purges;
 import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Origin;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Decided;
@@ -26,11 +29,18 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** Records what a shard's tenants did: the events, and the changes to profiles. */
+/** Records what a shard's tenants did: the events, those of them that had an effect, and the changes to profiles. */
 public final class Histories {
     /** Changes are weighed in bytes, and one takes about this many. */
     public static final int BYTES_PER_CHANGE = 64;
+
+    /** The same for the effective log, with room to spare, since the log's pairs are read from there. */
+    public static final int BYTES_PER_EFFECTIVE_ENTRY = 128;
+
+    /** Where cold files take the rest. Each checkpoint copies this much. */
+    private static final long HOT_EFFECTIVE_BYTES_MAX = 32 << 20;
 
     private static final int RECORD_BYTES_WANTED = 128 << 10;
 
@@ -38,6 +48,7 @@ public final class Histories {
     private final FeedNews news = new FeedNews();
     private final History log;
     private final History changes;
+    private final History effective;
     private long work;
 
     /** A tenant that awaits recovery is rebuilt from its log and changes, so they do not expire. */
@@ -57,7 +68,15 @@ public final class Histories {
                 awaitsRecovery,
                 ArchiveHold.none(),
                 onDamage);
-        if (context.settings().coldHours() > 0) {
+        boolean keepsCold = context.settings().coldHours() > 0;
+        effective = new History(
+                context.scratch(),
+                Math.min(eventsKept * BYTES_PER_EFFECTIVE_ENTRY, keepsCold ? HOT_EFFECTIVE_BYTES_MAX : Long.MAX_VALUE),
+                EffectiveLog::cut,
+                awaitsRecovery,
+                ArchiveHold.none(),
+                onDamage);
+        if (keepsCold) {
             Feed.keptCold().forEach(feed -> of(feed).holdUntilFiled());
         }
     }
@@ -66,6 +85,7 @@ public final class Histories {
         return switch (feed) {
             case LOG -> log;
             case CHANGES -> changes;
+            case EFFECTIVE -> effective;
         };
     }
 
@@ -79,6 +99,10 @@ public final class Histories {
 
     public ArchiveMarks archived() {
         return archived;
+    }
+
+    public History effective() {
+        return effective;
     }
 
     public History changes() {
@@ -96,7 +120,9 @@ public final class Histories {
 
     /** Takes all that is no longer served out of the blocks. */
     public CompletableFuture<Void> compact() {
-        return log.compact(Cut::eventsAfter).thenCompose(_ -> changes.compact(Cut::changesAfter));
+        return log.compact(Cut::eventsAfter)
+                .thenCompose(_ -> changes.compact(Cut::changesAfter))
+                .thenCompose(_ -> effective.compact(EffectiveLog::after));
     }
 
     /** An event that names an erased value again changes no profile, so the changes need not go as far. */
@@ -106,11 +132,15 @@ public final class Histories {
         log.dropThrough(tenant, Math.min(end, reach.last()));
         changes.dropThrough(tenant, Math.min(end, reach.erasure()));
         changes.bar(tenant, reach.erasure());
+        effective.dropThrough(tenant, Math.min(end, reach.last()));
+        effective.bar(tenant, reach.last());
     }
 
     void dropAll(int tenant) {
-        dropThrough(tenant, Math.max(log.lastPosition(tenant), changes.lastPosition(tenant)));
+        long end = Math.max(changes.lastPosition(tenant), effective.lastPosition(tenant));
+        dropThrough(tenant, Math.max(log.lastPosition(tenant), end));
         changes.bar(tenant, Long.MAX_VALUE);
+        effective.bar(tenant, Long.MAX_VALUE);
     }
 
     void dropThrough(int tenant, long position) {
@@ -118,6 +148,8 @@ public final class Histories {
         log.dropThrough(tenant, position);
         changes.dropThrough(tenant, position);
         changes.bar(tenant, position);
+        effective.dropThrough(tenant, position);
+        effective.bar(tenant, position);
     }
 
     void saveTo(List<Snapshot> parts) {
@@ -126,6 +158,7 @@ public final class Histories {
         parts.add(Snapshots.of(Section.BARS.label().add(this::writeBars)));
         parts.add(Snapshots.labelled(Section.LOG.label(), log.snapshot()));
         parts.add(Snapshots.labelled(Section.CHANGES.label(), changes.snapshot()));
+        parts.add(Snapshots.labelled(Section.EFFECTIVE.label(), effective.snapshot()));
     }
 
     private void writeBars(ByteWriter out) {
@@ -148,6 +181,9 @@ public final class Histories {
         long lastPosition = piece.firstPosition() + piece.eventCount() - 1;
         if (piece.changes().length > 0) {
             changed(tenant, piece.changes(), lastPosition, chain);
+        }
+        if (piece.effects().length > 0) {
+            EffectiveLog.append(effective, tenant, piece.effects(), RECORD_BYTES_WANTED);
         }
         if (firstEvent + piece.eventCount() == batch.count()) {
             chain.countEvents(batch);
@@ -172,16 +208,22 @@ public final class Histories {
         });
     }
 
-    void policyChanged(int tenant, HomeReplica home, boolean isUpgrade) {
+    void policyChanged(int tenant, HomeReplica home, boolean isUpgrade, @Nullable Origin origin) {
         Home rules = home.rules();
-        ByteWriter content = LogEntry.encode(rules.policy(), isUpgrade);
+        ByteWriter content = LogEntry.encode(rules.policy(), isUpgrade, origin);
         int checksum = Checksum.of(content.array(), 0, content.size());
         home.chain().begin(rules.edition(), rules.position(), ProfileIds.NONE, checksum);
         log.append(new HistoryRecord(tenant, rules.position(), 1, home.chain().end(), content.reader()));
+        if (isUpgrade || !rules.edition().isAtLeast(Edition.FOURTH)) { // Earlier editions tell no effects.
+            effective.dropThrough(tenant, rules.position());
+        } else {
+            effective.append(EffectiveLog.ofPolicy(tenant, rules.position(), content));
+        }
     }
 
     void close() {
         log.close();
         changes.close();
+        effective.close();
     }
 }

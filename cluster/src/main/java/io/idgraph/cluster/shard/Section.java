@@ -14,7 +14,8 @@ enum Section {
     ARCHIVED,
     CLOSURE,
     REWRITES,
-    BARS;
+    BARS,
+    EFFECTIVE;
 
     ByteWriter label() {
         return new ByteWriter().u8(Shard.FORMAT_VERSION).constant(this);

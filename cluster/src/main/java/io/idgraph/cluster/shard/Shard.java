@@ -397,6 +397,7 @@ public final class Shard implements StateMachine {
             case ARCHIVED -> histories.archived().apply(ArchiveMarks.Update.read(in));
             case LOG -> histories.log().restore(in);
             case CHANGES -> histories.changes().restore(in);
+            case EFFECTIVE -> histories.effective().restore(in);
             case BARS -> histories.restoreBars(in);
             case MIXED_RECEIPTS -> mixedBatches.restore(in);
             case REWRITES -> rewrites = in.varint();

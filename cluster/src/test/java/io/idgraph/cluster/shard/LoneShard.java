@@ -6,6 +6,7 @@ import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.platform.Disk;
@@ -85,13 +86,13 @@ final class LoneShard {
         return Entries.of(Command.ofEvents(refOf(tenant), events));
     }
 
-    /** A mixed batch. */
+    /** A mixed batch, each from a key of its own. */
     byte[] entryOf(Map<Integer, List<Event>> parts) {
         var entry = new ByteWriter().u8(Command.FORMAT_VERSION).u8(Command.MIXED_BATCH);
         requests++;
         new RequestId(1, 1, requests, requests).writeTo(entry).varint(parts.size());
-        parts.forEach((tenant, events) ->
-                EventBatch.of(events).writeTo(entry.varint(tenant).bool(true)));
+        parts.forEach((tenant, events) -> EventBatch.of(events, new Origin(requests, requests))
+                .writeTo(entry.varint(tenant).bool(true)));
         return entry.toBytes();
     }
 

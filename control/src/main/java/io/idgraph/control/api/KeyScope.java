@@ -7,5 +7,7 @@ public enum KeyScope {
     ADMIN,
     /** Look up identifiers and profile IDs, without members. */
     RESOLVE,
-    METRICS
+    METRICS,
+    /** {@link #WRITE} and {@link #RESOLVE} together. */
+    ENRICH
 }

@@ -1,6 +1,7 @@
 package io.idgraph.graph.draft;
 
 import io.idgraph.graph.result.Changes;
+import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
@@ -13,6 +14,7 @@ public record Decision(
         ProfileStore profiles,
         Outcomes.Builder outcomes,
         Changes.Writer changes,
+        Effects.Writer effects,
         Work work,
         Steps steps) {
 
@@ -22,9 +24,10 @@ public record Decision(
             Work work,
             DraftBuffers buffers,
             Outcomes.Builder outcomes,
-            Changes.Writer changes) {
+            Changes.Writer changes,
+            Effects.Writer effects) {
         ProfileStore profiles = new ProfileStore(home, slice, work, buffers);
         Workspace workspace = new Workspace(home, slice, profiles, buffers);
-        return new Decision(home, slice, workspace, profiles, outcomes, changes, work, new Steps(work));
+        return new Decision(home, slice, workspace, profiles, outcomes, changes, effects, work, new Steps(work));
     }
 }

@@ -35,6 +35,9 @@ public final class End implements Party {
 
     public int member;
 
+    /** Among the identifiers of its event, if it is from one. */
+    public int place;
+
     public void pointAt(byte[] newArray, int newOffset, int newLength, long newKey, Edition edition) {
         array = newArray;
         offset = newOffset;

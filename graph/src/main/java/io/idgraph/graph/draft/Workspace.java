@@ -48,6 +48,7 @@ public final class Workspace {
             int at = Integer.numberOfTrailingZeros(rest);
             ends[i].pointAt(
                     event.array(), event.identifierOffset(at), event.identifierLength(at), keys[at], home.edition());
+            ends[i].place = at;
             locate(ends[i]);
             for (int place = i; place > 0 && ends[place].kind.compareTo(ends[place - 1].kind) < 0; place--) {
                 ObjectArrays.swap(ends, place, place - 1);

@@ -17,9 +17,16 @@ final class BatchCheck {
         int header = in.i32();
         int count = 0;
         boolean hasLinks = false;
+        boolean hasMarkers = false;
         long weight = 0;
         for (; in.hasMore(); count++) {
             int first = in.u8();
+            if (Origin.isMarker(first)) {
+                require(count == 0 || hasMarkers, "only some of a batch's events have a marker");
+                hasMarkers = true;
+                in.skip(Origin.markerBytes(first) - 1);
+                first = in.u8();
+            }
             Op op = opOf(first);
             hasLinks |= op == Op.LINK;
             weight += skipEvent(first, op, in);

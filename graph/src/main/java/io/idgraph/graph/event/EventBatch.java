@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * batch    3 bytes: the number of events times 2, plus 1 if any is a link
- *          a byte of zeros: its bits are kept for announcing fields of the whole batch, such as who sent it and when
- *          the events
+ *          a byte of zeros: its bits are kept for announcing fields of the whole batch
+ *          the events. Each may follow the marker of an {@link Origin}. If any does, so does the first
  * event    a short header, one byte: 1 bit "has an ID", 3 bits op, 4 bits identifiers less one
  *          or a long one: 1 bit "has an ID", 3 ones, 4 bits op; a byte of {@link Flags}; identifiers, as a varint
  *          ts, as a zigzag varint; then a link's ignored time in the same way, if a bit beside the flags says so
@@ -47,8 +47,10 @@ public final class EventBatch {
     private final int offset;
     private final int length;
 
-    /** The event at which a cursor is likely to start next, and its offset. A long batch is run in many turns, each from further on. */
-    private volatile long bookmark;
+    /** The event at which a cursor is likely to start next. A long batch is run in many turns, each from further on. */
+    private volatile @Nullable Bookmark bookmark;
+
+    private record Bookmark(int event, int offset, int marker) {}
 
     private EventBatch(byte[] bytes, int offset, int length) {
         this.bytes = bytes;
@@ -78,9 +80,13 @@ public final class EventBatch {
     }
 
     public static EventBatch of(List<Event> events) {
-        Builder builder = new Builder();
+        return of(events, null);
+    }
+
+    public static EventBatch of(List<Event> events, @Nullable Origin origin) {
+        Builder builder = new Builder().from(origin);
         events.forEach(event -> builder.add(event));
-        return builder.build();
+        return builder.finish();
     }
 
     public void writeTo(ByteWriter out) {
@@ -180,12 +186,11 @@ public final class EventBatch {
     public EventCursor start(EventCursor cursor, int firstEvent) {
         cursor.start(bytes, offset + HEADER_BYTES, offset + length);
         if (firstEvent > 0) {
-            long known = bookmark;
-            int passed = known >>> Integer.SIZE <= firstEvent ? (int) (known >>> Integer.SIZE) : 0;
-            if (passed > 0) {
-                cursor.skipTo(passed, (int) known);
+            Bookmark known = bookmark;
+            if (known != null && known.event <= firstEvent) {
+                cursor.skipTo(known.event, known.offset, known.marker);
             }
-            for (; passed < firstEvent; passed++) {
+            for (int passed = cursor.index() + 1; passed < firstEvent; passed++) {
                 cursor.next();
             }
             bookmarkAfter(cursor);
@@ -195,7 +200,7 @@ public final class EventBatch {
 
     /** Spares a cursor that starts at the next event the walk there. This one must be in the same batch. */
     public void bookmarkAfter(EventCursor cursor) {
-        bookmark = (long) (cursor.index() + 1) << Integer.SIZE | cursor.nextOffset();
+        bookmark = new Bookmark(cursor.index() + 1, cursor.nextOffset(), cursor.marker());
     }
 
     /** A copy of the events from {@code from} up to, but without, {@code to}. */
@@ -203,14 +208,17 @@ public final class EventBatch {
         Objects.checkFromToIndex(from, to, count());
         EventCursor cursor = cursor(from);
         int start = cursor.nextOffset();
+        int marker = Math.max(0, cursor.marker());
+        int markerBytes = from == to || Origin.isMarker(bytes[start]) ? 0 : cursor.markerBytes();
         boolean links = false;
         for (int i = from; i < to; i++) {
             cursor.next();
             links |= cursor.op() == Op.LINK;
         }
         int size = cursor.nextOffset() - start;
-        return of(new ByteWriter(HEADER_BYTES + size)
+        return of(new ByteWriter(HEADER_BYTES + markerBytes + size)
                 .i32(header(to - from, links))
+                .raw(bytes, marker, markerBytes)
                 .raw(bytes, start, size)
                 .array());
     }
@@ -218,8 +226,18 @@ public final class EventBatch {
     public static EventBatch concat(List<EventBatch> batches) {
         var out = new ByteWriter(byteSize(batches))
                 .i32(header(count(batches), batches.stream().anyMatch(EventBatch::hasLinks)));
-        batches.forEach(batch -> out.raw(batch.bytes, batch.offset + HEADER_BYTES, batch.length - HEADER_BYTES));
+        boolean anyMarkers = batches.stream().anyMatch(EventBatch::hasMarkers);
+        for (EventBatch batch : batches) {
+            if (anyMarkers && batch.count() > 0 && !batch.hasMarkers()) {
+                out.u8(Origin.NONE);
+            }
+            out.raw(batch.bytes, batch.offset + HEADER_BYTES, batch.length - HEADER_BYTES);
+        }
         return new EventBatch(out.array(), 0, out.size());
+    }
+
+    private boolean hasMarkers() {
+        return length > HEADER_BYTES && Origin.isMarker(bytes[offset + HEADER_BYTES]);
     }
 
     public List<Event> events() {
@@ -265,6 +283,14 @@ public final class EventBatch {
 
         public Builder(int expectedBytes) {
             out = new ByteWriter(expectedBytes).i32(0);
+        }
+
+        /** Must come before the first event, and the batch must end with {@link #finish}. */
+        public Builder from(@Nullable Origin origin) {
+            if (origin != null) {
+                origin.writeTo(out);
+            }
+            return this;
         }
 
         /** The identifiers may come in any order and may repeat. */
@@ -356,6 +382,9 @@ public final class EventBatch {
 
         /** The same for the builder's last use, which need not copy an array that is well filled. */
         public EventBatch finish() {
+            if (count == 0) {
+                clear(); // A marker needs an event.
+            }
             writeHeader(out.array(), 0, count, hasLinks);
             return out.size() < out.array().length / 4 * 3 ? build() : of(out.array(), 0, out.size());
         }

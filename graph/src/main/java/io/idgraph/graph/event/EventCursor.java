@@ -3,6 +3,8 @@ package io.idgraph.graph.event;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.PackedText;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;
 import io.idgraph.wire.MalformedException;
 import io.idgraph.wire.VarintWords;
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks a batch's events in place, without allocating. It starts before the first event. */
 public final class EventCursor {
+    private static final int NO_MARKER = -1;
+
     private static final Op[] OPS = Op.values();
 
     private static final byte[] NOTHING = {};
@@ -21,6 +25,7 @@ public final class EventCursor {
     private int nextOffset;
     private int end;
     private int index = -1;
+    private int start;
     private boolean hasId;
     private int op;
     private int flags;
@@ -28,6 +33,9 @@ public final class EventCursor {
     private long ts;
     private long ignoredTs;
     private int idOffset;
+
+    /** Where the last marker of an {@link Origin} lies. */
+    private int marker = NO_MARKER;
 
     /** Leaves it without events, and lets go of the last batch. */
     public void clear() {
@@ -39,9 +47,11 @@ public final class EventCursor {
         nextOffset = from;
         end = to;
         index = -1;
+        marker = NO_MARKER;
     }
 
-    void skipTo(int event, int offset) {
+    void skipTo(int event, int offset, int lastMarker) {
+        marker = lastMarker;
         index = event - 1;
         nextOffset = offset;
     }
@@ -52,6 +62,7 @@ public final class EventCursor {
         nextOffset = other.nextOffset;
         end = other.end;
         index = other.index;
+        marker = other.marker;
         return next();
     }
 
@@ -63,6 +74,12 @@ public final class EventCursor {
         // The batch has been checked, so its bytes are read without a reader's checks.
         int at = nextOffset;
         int header = bytes[at++];
+        if (Origin.isMarker(header)) {
+            marker = at - 1;
+            at = marker + Origin.markerBytes(header);
+            header = bytes[at++];
+        }
+        start = at - 1;
         hasId = (header & EventBatch.HAS_ID) != 0;
         if ((header & EventBatch.LONG_HEADER) == EventBatch.LONG_HEADER) {
             op = header & EventBatch.COUNT_MASK;
@@ -176,7 +193,36 @@ public final class EventCursor {
         return new Event(op(), id(), ts, identifiers, flags, ignoredTs);
     }
 
-    /** Where in {@link #array} the next event starts. */
+    /** Null for the system's own events, and for those that a release before 0.5.0 took. */
+    public @Nullable Origin origin() {
+        return marker == NO_MARKER ? null : Origin.at(bytes, marker);
+    }
+
+    /** Writes the event with its origin, as a blob for {@link #readOne}. */
+    public void writeOne(ByteWriter out) {
+        int markerBytes = markerBytes();
+        out.varint(markerBytes + nextOffset - start);
+        out.raw(bytes, Math.max(0, marker), markerBytes).raw(bytes, start, nextOffset - start);
+    }
+
+    /** A cursor before that one event. It shares the reader's array. */
+    public static EventCursor readOne(ByteReader in) {
+        int length = in.count();
+        int from = in.skip(length);
+        var cursor = new EventCursor();
+        cursor.start(in.array(), from, from + length);
+        return cursor;
+    }
+
+    int marker() {
+        return marker;
+    }
+
+    int markerBytes() {
+        return marker == NO_MARKER ? 0 : Origin.markerBytes(bytes[marker]);
+    }
+
+    /** Where in {@link #array} the next event, or its marker, starts. */
     int nextOffset() {
         return nextOffset;
     }

@@ -1,6 +1,7 @@
 package io.idgraph.graph.policy;
 
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.LowerCase;
 import io.idgraph.wire.ByteReader;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param writtenUnder the edition of the release that logged the change, which a tenant that it creates starts with
  * @param expireAfterDays a null value ends that type's expiry
  * @param upgradeAt the present time, if the change puts the tenant under the rules that it was written under
+ * @param origin only for the log
  */
 public record PolicyChange(
         @Nullable Integer maxProfileSize,
@@ -37,7 +39,8 @@ public record PolicyChange(
         @Nullable Long upgradeAt,
         @Nullable WeakJoins weakJoins,
         @Nullable Map<String, @Nullable Integer> expireAfterDays,
-        @Nullable Integer purgeAfterHours) {
+        @Nullable Integer purgeAfterHours,
+        @Nullable Origin origin) {
 
     public static final PolicyChange NONE = new PolicyChange(null, null, null, null, null, null);
     public static final String NO_REGION = "";
@@ -59,6 +62,9 @@ public record PolicyChange(
 
     /** Comes before all of these, with that field. */
     private static final int HAS_PURGE = 5;
+
+    /** The same, before that. */
+    private static final int HAS_ORIGIN = 6;
 
     private static final int HOURS_MAX = 8_760;
     private static final int DAYS_MAX = 36_500;
@@ -105,6 +111,7 @@ public record PolicyChange(
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 
@@ -145,23 +152,31 @@ public record PolicyChange(
                 at,
                 weakJoins,
                 expireAfterDays,
-                purgeAfterHours);
+                purgeAfterHours,
+                origin);
     }
 
     public PolicyChange withWeakJoins(@Nullable WeakJoins joins) {
-        return with(joins, expireAfterDays, purgeAfterHours);
+        return with(joins, expireAfterDays, purgeAfterHours, origin);
     }
 
     public PolicyChange withExpiry(@Nullable Map<String, @Nullable Integer> days) {
-        return with(weakJoins, days, purgeAfterHours);
+        return with(weakJoins, days, purgeAfterHours, origin);
     }
 
     public PolicyChange withPurgeAfter(@Nullable Integer hours) {
-        return with(weakJoins, expireAfterDays, hours);
+        return with(weakJoins, expireAfterDays, hours, origin);
+    }
+
+    public PolicyChange from(Origin sender) {
+        return with(weakJoins, expireAfterDays, purgeAfterHours, sender);
     }
 
     private PolicyChange with(
-            @Nullable WeakJoins joins, @Nullable Map<String, @Nullable Integer> days, @Nullable Integer hours) {
+            @Nullable WeakJoins joins,
+            @Nullable Map<String, @Nullable Integer> days,
+            @Nullable Integer hours,
+            @Nullable Origin sender) {
         return new PolicyChange(
                 maxProfileSize,
                 limits,
@@ -175,7 +190,8 @@ public record PolicyChange(
                 upgradeAt,
                 joins,
                 days,
-                hours);
+                hours,
+                sender);
     }
 
     /** Why this change does not fit that policy, in words for the user, or null if it does. */
@@ -228,6 +244,7 @@ public record PolicyChange(
     }
 
     public static PolicyChange read(ByteReader in) {
+        Origin origin = in.skipIf(HAS_ORIGIN) ? Origin.read(in) : null;
         Integer hours = in.skipIf(HAS_PURGE) ? in.smallVarint() : null;
         boolean hasExpiry = in.skipIf(HAS_EXPIRY);
         boolean hasWeakJoins = !hasExpiry && in.skipIf(HAS_WEAK_JOINS);
@@ -246,13 +263,17 @@ public record PolicyChange(
                     hasEdition ? in.optional(ByteReader::zigzag) : null,
                     hasWeakJoins || (hasExpiry && in.bool()) ? in.constant(WeakJoins.values()) : null,
                     hasExpiry ? readByType(in) : null,
-                    hours);
+                    hours,
+                    origin);
         } catch (IllegalArgumentException badValue) {
             throw new MalformedException(String.valueOf(badValue.getMessage()));
         }
     }
 
     public void writeTo(ByteWriter out) {
+        if (origin != null) {
+            origin.writeTo(out.u8(HAS_ORIGIN));
+        }
         if (purgeAfterHours != null) {
             out.u8(HAS_PURGE).varint(purgeAfterHours);
         }

@@ -5,5 +5,7 @@ package io.idgraph.graph.result;
  *
  * @param work in units of about one repeated link
  * @param changes for {@link Changes#decode}; empty if no profile's members changed. Several may be joined end to end
+ * @param effects rows of {@link Effects}
  */
-public record Decided(long firstPosition, int eventCount, long work, Outcomes outcomes, byte[] changes) {}
+public record Decided(
+        long firstPosition, int eventCount, long work, Outcomes outcomes, byte[] changes, byte[] effects) {}

@@ -2,6 +2,7 @@ package io.idgraph.graph.rules;
 
 import io.idgraph.graph.draft.DraftBuffers;
 import io.idgraph.graph.result.Changes;
+import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.Outcomes;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ final class Buffers {
 
     final Outcomes.Builder outcomes = new Outcomes.Builder();
     final Changes.Writer changes = new Changes.Writer();
+    final Effects.Writer effects = new Effects.Writer();
     final Repeats repeats = new Repeats();
 
     /** For callers that bring none. */
@@ -55,7 +57,8 @@ final class Buffers {
         if (usedDrafts) {
             drafts.release();
         }
-        taken = outcomes.byteSize() + changes.byteSize() > RESULT_BYTES_MAX;
+        taken = outcomes.byteSize() + changes.byteSize() + effects.byteSize() > RESULT_BYTES_MAX;
         changes.clear();
+        effects.clear();
     }
 }

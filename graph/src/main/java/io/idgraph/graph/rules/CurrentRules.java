@@ -7,6 +7,7 @@ import io.idgraph.graph.draft.Rulebook;
 import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.FormerHistory;
@@ -43,6 +44,9 @@ final class CurrentRules implements Rulebook {
     public void apply(EventCursor event) {
         for (int i = 0; event.op().changesProfiles() && i < workspace.draftCount(); i++) {
             upgrade(workspace.draft(i));
+        }
+        if (!event.op().sees() && event.op() != Op.RETRY) { // Of those, only the linker can tell.
+            decision.effects().add(home.position(), event);
         }
         switch (event.op()) {
             case LINK, RELEASE, RETRY -> linker().apply(event);

@@ -13,6 +13,8 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.LinkFlags;
+import io.idgraph.graph.result.Changes;
+import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -32,16 +34,21 @@ final class Linker {
     private final Watch watch;
     private final IgnoredTimes ignoredTimes;
     private final Outcomes.Builder outcomes;
+    private final Changes.Writer changes;
+    private final Effects.Writer effects;
     private final Work work;
     private final Steps steps;
     private boolean anyHeld;
     private boolean anyStale;
+    private boolean isEffective;
 
     Linker(Decision decision, Claims claims) {
         this.claims = claims;
         home = decision.home();
         workspace = decision.workspace();
         outcomes = decision.outcomes();
+        changes = decision.changes();
+        effects = decision.effects();
         work = decision.work();
         steps = decision.steps();
         doubts = new Doubts(decision, claims);
@@ -58,6 +65,7 @@ final class Linker {
         }
         anyHeld = false;
         anyStale = false;
+        isEffective = false;
         applyToPairsAfter(event, 0, 0);
     }
 
@@ -80,7 +88,11 @@ final class Linker {
             }
         }
         watch.finishEvent();
+        int changeBytes = changes.byteSize();
         joiner.saveAll();
+        if (isEffective || changes.byteSize() > changeBytes) {
+            effects.add(home.position(), event);
+        }
         outcomes.add(anyHeld ? Status.HELD : anyStale ? Status.STALE : Status.APPLIED, anyHeld && anyStale);
     }
 
@@ -91,11 +103,27 @@ final class Linker {
     /** Returns the pair's claim afterwards, or null if it has none. */
     private @Nullable Claim applyToPair(EventCursor event, End a, End b) {
         Claim before = claims.of(a, b);
-        return switch (event.op()) {
+        Claim after = switch (event.op()) {
             case LINK -> before == null ? linkAnew(event, a, b) : linkAgain(event, a, b, before);
             case RELEASE -> release(event, a, b, before);
             default -> before != null && before.isHeld() ? attempt(a, b, before, before, false) : before;
         };
+        if (after != null) {
+            noteEffect(a, b, before, after);
+        }
+        return after;
+    }
+
+    private void noteEffect(End a, End b, @Nullable Claim before, Claim after) {
+        if (before == null) {
+            effects.note(after.isHeld() ? Effects.Kind.HELD : Effects.Kind.LINKED, a.place, b.place);
+        } else if (before.isHeld() && !after.isHeld()) {
+            var kind = before.is(Claim.CUT) ? Effects.Kind.LINKED_AFTER_CUT : Effects.Kind.LINKED_AFTER_HOLD;
+            effects.note(kind, a.place, b.place);
+        }
+        isEffective |= before == null
+                || before.reason() != after.reason()
+                || before.is(LinkFlags.CONFIRMED) != after.is(LinkFlags.CONFIRMED);
     }
 
     private @Nullable Claim linkAnew(EventCursor link, End a, End b) {

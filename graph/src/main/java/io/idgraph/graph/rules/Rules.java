@@ -19,6 +19,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.legacy.OldRules;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.result.Decided;
+import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.slice.Slice;
@@ -221,12 +222,18 @@ public final class Rules {
 
     private Decided pause() {
         home.pause(this::resume);
-        return new Decided(firstPosition, 0, work.units(), Outcomes.concat(List.of()), new byte[0]);
+        return new Decided(firstPosition, 0, work.units(), Outcomes.concat(List.of()), new byte[0], Effects.NONE);
     }
 
     private Decided result() {
         Outcomes built = outcomes.build();
-        return new Decided(firstPosition, built.count(), work.units(), built, buffers.changes.toBytes());
+        return new Decided(
+                firstPosition,
+                built.count(),
+                work.units(),
+                built,
+                buffers.changes.toBytes(),
+                buffers.effects.toBytes());
     }
 
     private boolean applyHinted(Scouted link, @Nullable Hints hints) {
@@ -289,7 +296,7 @@ public final class Rules {
             return;
         }
         if (decision == null) {
-            decision = Decision.over(home, slice, work, buffers.drafts, outcomes, buffers.changes);
+            decision = Decision.over(home, slice, work, buffers.drafts, outcomes, buffers.changes, buffers.effects);
             rulebook = home.edition() == Edition.CURRENT ? new CurrentRules(decision) : new OldRules(decision);
         }
         decision.profiles().beginEvent();

@@ -2,6 +2,7 @@ package io.idgraph.graph.epoch;
 
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.ScatterGather;
@@ -109,11 +110,12 @@ final class EpochBenchmark {
     }
 
     private void receive(FieldTraffic traffic) {
+        tenants.values().forEach(tenant -> tenant.arriving = new EventBatch.Builder().from(new Origin(1, serial)));
         for (int i = 0; i < EVENTS_PER_REQUEST; i++, events++) {
             FieldTraffic.Event event = traffic.nextEvent();
             tenants.get(event.tenant()).add(event.visit().visitor(), event.step());
         }
-        tenants.values().forEach(tenant -> tenant.waiting.add(tenant.arriving.build()));
+        tenants.values().forEach(tenant -> tenant.waiting.add(tenant.arriving.finish()));
     }
 
     private void report() {
@@ -141,7 +143,7 @@ final class EpochBenchmark {
     }
 
     private final class Tenant {
-        final EventBatch.Builder arriving = new EventBatch.Builder();
+        EventBatch.Builder arriving = new EventBatch.Builder();
         final List<EventBatch> waiting = new ArrayList<>();
 
         private final Home home;

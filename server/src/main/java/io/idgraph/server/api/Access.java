@@ -12,6 +12,8 @@ enum Access {
     WRITE,
     /** Lookups of identifiers and profile IDs. */
     RESOLVE,
+    /** Profile IDs in the answer to a write. */
+    ENRICH,
     READ,
     READ_EVERY_TENANT,
     TENANT_ADMIN,
@@ -21,8 +23,9 @@ enum Access {
     boolean allows(KeyScope scope) {
         return switch (this) {
             case OPEN, ANY_KEY -> true;
-            case SEGMENT, WRITE -> scope == KeyScope.WRITE || scope == KeyScope.ADMIN;
-            case RESOLVE -> scope == KeyScope.RESOLVE || READ.allows(scope);
+            case SEGMENT, WRITE -> scope == KeyScope.WRITE || ENRICH.allows(scope);
+            case ENRICH -> scope == KeyScope.ENRICH || scope == KeyScope.ADMIN;
+            case RESOLVE -> scope == KeyScope.RESOLVE || scope == KeyScope.ENRICH || READ.allows(scope);
             case READ, READ_EVERY_TENANT -> scope == KeyScope.READ || scope == KeyScope.ADMIN;
             case TENANT_ADMIN -> scope == KeyScope.ADMIN;
             case METRICS -> scope == KeyScope.METRICS;

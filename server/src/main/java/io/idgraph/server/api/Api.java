@@ -65,7 +65,7 @@ public final class Api implements Application {
                         new RecoveryCalls(tenants).routes(),
                         new FeedCalls(tenants, readShares, authenticator).routes(),
                         new RouteCalls(backend.service(), backend.administration()).routes(),
-                        new TenantCalls(tenants).routes(),
+                        new TenantCalls(tenants, health).routes(),
                         new QuotaCalls(tenants, backend.metering()).routes(),
                         new DeletionCalls(tenants.service(), backend.backups()).routes(),
                         new RestoreCalls(backend.service()).routes(),

@@ -3,6 +3,7 @@ package io.idgraph.server.api;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Rank;
 import java.util.Locale;
@@ -29,9 +30,13 @@ record Caller(
                 : new Caller(key.tenant(), key.scope(), false, key.tenant(), key.hash());
     }
 
+    Origin at(long receivedAt) {
+        return new Origin(key == null ? Origin.CLUSTER_ADMIN : key.first(), receivedAt);
+    }
+
     Rank rank() {
         return switch (scope) {
-            case WRITE -> Rank.WRITE;
+            case WRITE, ENRICH -> Rank.WRITE;
             case RESOLVE, READ, METRICS -> Rank.READ;
             case ADMIN -> isClusterAdmin ? Rank.OPERATOR : Rank.ADMIN;
         };

@@ -5,6 +5,7 @@ import io.idgraph.cluster.api.Refusal;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.NodeHealth;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Futures;
 import io.idgraph.server.intake.Remark;
@@ -48,8 +49,14 @@ final class EventIntake {
         return format;
     }
 
+    static Origin originOf(Call call, long receivedAt) {
+        return Objects.requireNonNull(call.caller()).at(receivedAt);
+    }
+
+    /** Such a key sends only links, and is told little of what became of them. */
     static boolean hasWriteKey(Call call) {
-        return Objects.requireNonNull(call.caller()).scope() == KeyScope.WRITE;
+        KeyScope scope = Objects.requireNonNull(call.caller()).scope();
+        return scope == KeyScope.WRITE || scope == KeyScope.ENRICH;
     }
 
     /** Completes on the request's thread. Long bodies of one account take turns with those of others. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -18,9 +19,12 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +51,17 @@ final class EventResults {
      *
      * @param outcomes null if every event was refused or must be sent again
      * @param places for each event of the batch, its place among the outcomes, or that of an {@link Unsaved}
+     * @param profiles by event of the batch, those that {@link Enrichment} has looked up
      */
-    record Part(Submission submission, @Nullable Outcomes outcomes, IntUnaryOperator places) {
+    record Part(
+            Submission submission,
+            @Nullable Outcomes outcomes,
+            IntUnaryOperator places,
+            Map<Integer, Optional<ProfileView>> profiles) {
+        Part(Submission submission, @Nullable Outcomes outcomes, IntUnaryOperator places) {
+            this(submission, outcomes, places, new HashMap<>());
+        }
+
         Part(Submission submission, @Nullable Outcomes outcomes) {
             this(submission, outcomes, IntUnaryOperator.identity());
         }
@@ -129,8 +142,21 @@ final class EventResults {
                 sink.bytes().raw(UNSAVED[Unsaved.at(place).ordinal()]);
                 return Unsaved.at(place).refusal() != null;
             }
-            writeSaved(Objects.requireNonNull(part.outcomes), place, remark, isUnlink, sink);
+            JsonFields profile = part.profiles.isEmpty() ? null : profileOf(inBatch - 1);
+            writeSaved(Objects.requireNonNull(part.outcomes), place, remark, isUnlink, profile, sink);
             return true;
+        }
+
+        private @Nullable JsonFields profileOf(int event) {
+            Optional<ProfileView> profile = part.profiles.getOrDefault(event, Optional.empty());
+            return !part.profiles.containsKey(event)
+                    ? null
+                    : json -> {
+                        json.writeStringField(
+                                "profile_id", profile.map(ProfileView::id).orElse(null));
+                        json.writeObjectField(
+                                "version", profile.map(ProfileView::version).orElse(null));
+                    };
         }
 
         private @Nullable Remark takeRemark() {
@@ -159,7 +185,13 @@ final class EventResults {
         });
     }
 
-    private void writeSaved(Outcomes all, int event, @Nullable Remark remark, boolean isUnlink, BodySink sink)
+    private void writeSaved(
+            Outcomes all,
+            int event,
+            @Nullable Remark remark,
+            boolean isUnlink,
+            @Nullable JsonFields profile,
+            BodySink sink)
             throws IOException {
         ByteWriter out = sink.bytes();
         Status status = all.status(event);
@@ -171,7 +203,7 @@ final class EventResults {
         boolean showStatus = status == Status.HELD || status == Status.EXPIRED || !discreet;
         boolean showHeld = status == Status.HELD && !discreet;
         Erasure erasure = all.erasure(event);
-        if (remark == null && !showHeld && !isUnlink && erasure == null) {
+        if (remark == null && !showHeld && !isUnlink && erasure == null && profile == null) {
             out.raw(showStatus ? OPENINGS[status.ordinal()] : SAVED_OPENING);
             JsonParts.number(out, all.position(event)).u8('}');
             return;
@@ -179,6 +211,9 @@ final class EventResults {
         append(out, json -> {
             json.writeStringField("status", showStatus ? status.text() : SAVED);
             json.writeNumberField("position", all.position(event));
+            if (profile != null) {
+                profile.write(json);
+            }
             if (showHeld) {
                 JsonParts.held(json, all.held(event));
             }

@@ -11,8 +11,10 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Change;
+import io.idgraph.graph.result.Effects;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
@@ -22,6 +24,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The calls with which a consumer keeps a copy: the log, the changes and the export. */
 record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator) {
@@ -49,11 +53,15 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
 
     private CompletableFuture<Response> log(Call call) {
         var after = FeedCursor.of(call, Feed.LOG);
+        boolean effective = call.flag("effective");
+        JsonBody.require(!effective || after.digest().isEmpty(), "the effective log takes after, and no cursor");
         int limit = call.limit(DEFAULT_PAGE, PAGE_MAX);
         ReadFloors floors = tenants.floors().of(call);
         return tenants.onLoop(
                         call,
-                        (service, tenant) -> service.log(tenant, after.position(), limit)
+                        (service, tenant) -> (effective
+                                        ? service.effectiveLog(tenant, after.position(), limit)
+                                        : service.log(tenant, after.position(), limit))
                                 .thenApply(entries -> new TenantPage<>(tenant, after, after.requireLeadsTo(entries))))
                 .thenApply(page -> answer(page.entries().packedBytes(), json -> {
                     long reached = page.after().position();
@@ -62,9 +70,11 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
                         floors.raise(page.tenant(), reached);
                     }
                     JsonParts.objects(json, "events", page.entries(), entry -> write(json, entry));
-                    json.writeStringField(
-                            "cursor",
-                            new FeedCursor(Feed.LOG, reached, page.entries().digestAt(reached)).text());
+                    if (!effective) {
+                        json.writeStringField(
+                                "cursor",
+                                new FeedCursor(Feed.LOG, reached, page.entries().digestAt(reached)).text());
+                    }
                 }));
     }
 
@@ -201,8 +211,44 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
                 if (event.is(Flags.RECEIVED)) {
                     json.writeBooleanField("received", true);
                 }
+                if (saved.notes() != null && (event.op().sees() || event.op() == Op.RETRY)) {
+                    writePairs(json, event, saved.notes());
+                }
             }
         }
+        Origin origin = entry.origin();
+        if (origin == null) {
+            json.writeNullField("received_at");
+        } else {
+            json.writeNumberField("received_at", origin.receivedAt());
+        }
+        json.writeStringField("key_id", origin == null ? null : origin.keyId());
+    }
+
+    private static void writePairs(JsonGenerator json, Event event, List<Effects.Note> notes) throws IOException {
+        writePairs(json, "linked", event, notes, kind -> kind != Effects.Kind.HELD);
+        writePairs(json, "held", event, notes, Effects.Kind.HELD::equals);
+        if (notes.stream().anyMatch(note -> note.kind().wasHeld())) {
+            writePairs(json, "were_held", event, notes, Effects.Kind::wasHeld);
+            writePairs(json, "were_cut", event, notes, Effects.Kind.LINKED_AFTER_CUT::equals);
+        }
+    }
+
+    private static void writePairs(
+            JsonGenerator json, String field, Event event, List<Effects.Note> notes, Predicate<Effects.Kind> isListed)
+            throws IOException {
+        json.writeArrayFieldStart(field);
+        for (Effects.Note note : notes) {
+            if (isListed.test(note.kind())) {
+                String[] ends = Stream.of(note.first(), note.second())
+                        .map(event.identifiers()::get)
+                        .sorted(Identifier.STRONGEST_FIRST)
+                        .map(Identifier::toString)
+                        .toArray(String[]::new);
+                json.writeArray(ends, 0, ends.length);
+            }
+        }
+        json.writeEndArray();
     }
 
     private static void write(JsonGenerator json, Change change) throws IOException {

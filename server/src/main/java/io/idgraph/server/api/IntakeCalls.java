@@ -38,6 +38,9 @@ final class IntakeCalls {
     /** Some Segment SDKs put the key at the end of the body. Their batches stop at 500 KiB. */
     static final int KEYLESS_BYTES_MAX = 1 << 20;
 
+    /** Lookups end this much before their call, which would else fail though its events are saved. */
+    private static final long ANSWER_MILLIS = 100;
+
     private static final List<String> SEGMENT_BATCH_PATHS = List.of("batch", "b", "import");
 
     private static final Set<Flaw> NAMING_NOBODY = Set.of(Flaw.PLACEHOLDER, Flaw.NOT_READ, Flaw.EMPTY);
@@ -88,10 +91,14 @@ final class IntakeCalls {
     private CompletableFuture<Response> events(Call call) {
         String format = EventIntake.formatOf(call);
         boolean writeKey = EventIntake.hasWriteKey(call);
+        boolean profiles = Enrichment.isAsked(call);
         return save(
                 call,
                 format,
-                parser -> format.equals("native") ? parser.nativeEvents(writeKey) : parser.segmentEvents(),
+                parser -> {
+                    parser.notingLeads(profiles);
+                    return format.equals("native") ? parser.nativeEvents(writeKey) : parser.segmentEvents();
+                },
                 saved -> new EventResults(List.of(saved), null, writeKey).toResponse());
     }
 
@@ -209,11 +216,17 @@ final class IntakeCalls {
             long now = intake.nowMillis();
             Upgrades upgrades = source.equals("segment") ? service.upgradesOf(tenant.entry()) : Upgrades.NONE;
             var recipient = new Recipient(call.tenant(), tenant.spelling(), upgrades);
-            var parser = new EventParser(body.array(), body.length(), recipient, now);
+            var parser =
+                    new EventParser(body.array(), body.length(), recipient, now).from(EventIntake.originOf(call, now));
             return intake.parse(call, body.length(), () -> parse.apply(parser))
                     .thenCompose(sent -> write(call, ticket, tenant, sent)
-                            .thenApply(outcomes ->
-                                    answer.of(intake.saved(call, tenant.entry(), sent, outcomes, source, now))));
+                            .thenApply(outcomes -> intake.saved(call, tenant.entry(), sent, outcomes, source, now)))
+                    .thenCompose(saved -> {
+                        var profiles = new Enrichment(tenants, call);
+                        profiles.add(saved, _ -> tenant.entry());
+                        return profiles.endWithin(call.timeoutMillis() - ANSWER_MILLIS)
+                                .thenApply(_ -> answer.of(saved));
+                    });
         });
     }
 

@@ -44,7 +44,7 @@ record KeyCalls(Administration administration, BackupService backups, Authentica
                 .filter(candidate ->
                         Caller.textOf(candidate).equals(body.path("scope").asText()))
                 .findAny()
-                .orElseThrow(() -> HttpError.malformed("scope must be write, read, resolve, admin or metrics"));
+                .orElseThrow(() -> HttpError.malformed("scope must be write, read, resolve, enrich, admin or metrics"));
         if (scope == KeyScope.METRICS && !Objects.requireNonNull(call.caller()).isClusterAdmin()) {
             throw Caller.forbidden("metrics are the whole cluster's, so only its admin key may make a key for them");
         }

@@ -37,7 +37,9 @@ final class MixedEventCalls {
         String source = EventIntake.formatOf(call);
         long now = intake.nowMillis();
         RequestBody body = call.request().body();
-        var parser = new EventParser(body.array(), body.length(), Policy.DEFAULT.spelling(), now);
+        var parser = new EventParser(body.array(), body.length(), Policy.DEFAULT.spelling(), now)
+                .from(EventIntake.originOf(call, now))
+                .notingLeads(Enrichment.isAsked(call));
         return shedder.runOrRefuse(
                 call,
                 ticket -> intake.parse(

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Saves and answers one parsed request for many tenants. */
 final class MixedRequest {
+    /** One tenant that uses up the time must not cost the others their profiles. */
+    private static final long LATE_LOOKUP_MILLIS = 250;
+
     private final Tenants tenants;
     private final EventIntake intake;
     private final Call call;
@@ -78,19 +81,41 @@ final class MixedRequest {
         underWay.add(call.onLoop(() -> send(writes)));
         CompletableFuture<?> all = Futures.all(underWay);
         ticket.lastUntil(all);
-        return call.request().within(timeoutMillis, all.copy()).handle((_, _) -> {
-            isAnswered = true;
-            List<EventResults.Part> results = new ArrayList<>();
-            results.add(MixedResults.of(mixed, intake, call, source, now));
-            late.forEach(tenant -> results.add(tenant.result()));
-            writes.forEach(this::stopBehindUnsaved);
-            if (!all.isDone()) {
-                call.request().body().keepCountedUntil(all, unfinishedBytes(writes, late));
+        return call.request()
+                .within(timeoutMillis, all.copy())
+                .handle((_, _) -> {
+                    isAnswered = true;
+                    List<EventResults.Part> results = new ArrayList<>();
+                    results.add(MixedResults.of(mixed, intake, call, source, now));
+                    late.forEach(tenant -> results.add(tenant.result()));
+                    writes.forEach(this::stopBehindUnsaved);
+                    if (!all.isDone()) {
+                        call.request().body().keepCountedUntil(all, unfinishedBytes(writes, late));
+                    }
+                    return results;
+                })
+                .thenCompose(results -> enrich(mixed, late, results, timeoutMillis)
+                        .thenApply(_ -> {
+                            Response response = new EventResults(
+                                            results, mixed.pileOfEvent(), EventIntake.hasWriteKey(call))
+                                    .toResponse();
+                            return isAnyOverQuota ? response.withHeader("retry-after", "1") : response;
+                        }));
+    }
+
+    private CompletableFuture<?> enrich(
+            MixedSubmission mixed, List<LateTenant> late, List<EventResults.Part> results, long timeoutMillis) {
+        var profiles = new Enrichment(tenants, call);
+        profiles.add(
+                results.getFirst(),
+                event -> mixed.parts().tenants()[mixed.partOfParsed().getInt(event)]);
+        for (int i = 0; i < late.size(); i++) {
+            LateTenant.Parsed parsed = late.get(i).parsed;
+            if (parsed != null) {
+                profiles.add(results.get(i + 1), _ -> parsed.tenant().entry());
             }
-            Response response =
-                    new EventResults(results, mixed.pileOfEvent(), EventIntake.hasWriteKey(call)).toResponse();
-            return isAnyOverQuota ? response.withHeader("retry-after", "1") : response;
-        });
+        }
+        return profiles.endWithin(Math.max(timeoutMillis, call.request().ageMillis() + LATE_LOOKUP_MILLIS));
     }
 
     /** On the loop. */
@@ -211,7 +236,9 @@ final class MixedRequest {
         }
 
         private Submission parse(Recipient recipient) {
-            var parser = new EventParser(events.json(), events.json().length, recipient, now);
+            var parser = new EventParser(events.json(), events.json().length, recipient, now)
+                    .from(EventIntake.originOf(call, now))
+                    .notingLeads(Enrichment.isAsked(call));
             return source.equals("segment")
                     ? parser.segmentEvents()
                     : parser.nativeEvents(EventIntake.hasWriteKey(call));

@@ -4,9 +4,11 @@ import io.idgraph.cluster.api.HistoryStarts;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.history.HistoryRequest;
+import io.idgraph.control.api.NodeHealth;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
@@ -20,7 +22,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A tenant's policy and recent refusals. */
-record TenantCalls(Tenants tenants) {
+record TenantCalls(Tenants tenants, NodeHealth health) {
     private record Notice(String kind, String type, String message) {
         static Notice mostlyShared(String type) {
             return new Notice(
@@ -46,7 +48,8 @@ record TenantCalls(Tenants tenants) {
     }
 
     private CompletableFuture<Response> put(Call call) {
-        PolicyChange change = PolicyJson.read(JsonBody.read(call, PolicyJson.FIELDS));
+        PolicyChange change =
+                PolicyJson.read(JsonBody.read(call, PolicyJson.FIELDS)).from(EventIntake.originOf(call, nowMillis()));
         boolean mayCreate = Objects.requireNonNull(call.caller()).isClusterAdmin();
         WriteOrder.Turn turn = WriteOrder.turnOf(call);
         boolean allowsUndated = ExpiryGuard.allowsUndated(call);
@@ -69,6 +72,15 @@ record TenantCalls(Tenants tenants) {
                         : tenants.onLoop(
                                 call, (service, tenant) -> put.apply(service, it -> it.changePolicy(tenant, change))))
                 .thenApply(Supplier::get);
+    }
+
+    /** A policy can be changed while the clocks disagree. */
+    private long nowMillis() {
+        try {
+            return health.nowMillis();
+        } catch (ServiceException inDoubt) {
+            return System.currentTimeMillis();
+        }
     }
 
     /** A change that has been made must not fail for want of them. */
@@ -118,6 +130,7 @@ record TenantCalls(Tenants tenants) {
             json.writeNumberField("archive_purged_to", info.archivePurgedTo());
             if (starts != null) {
                 json.writeNumberField("log_from", starts.after(HistoryRequest.Feed.LOG) + 1);
+                json.writeNumberField("effective_from", starts.after(HistoryRequest.Feed.EFFECTIVE) + 1);
                 json.writeNumberField("changes_from", starts.after(HistoryRequest.Feed.CHANGES) + 1);
             }
             json.writeNumberField("home", info.home());

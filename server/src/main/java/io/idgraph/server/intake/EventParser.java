@@ -1,5 +1,6 @@
 package io.idgraph.server.intake;
 
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Spelling;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -14,6 +15,8 @@ public final class EventParser {
     private final int length;
     private final Recipient recipient;
     private final long nowMillis;
+    private @Nullable Origin origin;
+    private boolean notesLeads;
 
     /**
      * The tenants that a request's events may name.
@@ -35,6 +38,18 @@ public final class EventParser {
         this.nowMillis = nowMillis;
     }
 
+    /** Has the batches say who sent them. */
+    public EventParser from(Origin sender) {
+        origin = sender;
+        return this;
+    }
+
+    /** See {@link Submission#leads}. */
+    public EventParser notingLeads(boolean wanted) {
+        notesLeads = wanted;
+        return this;
+    }
+
     /** Reads a JSON array or JSON Lines of idgraph's own events. */
     public Submission nativeEvents(boolean linksOnly) {
         return arrayOrLines(() -> single(new NativeFormat(linksOnly))).events().build();
@@ -50,8 +65,7 @@ public final class EventParser {
     /** Reads a JSON array or JSON Lines of events that each name their tenant, whose spelling then counts. */
     public MixedSubmission mixedEvents(Addressees to, boolean isSegment, boolean linksOnly) {
         EventFormat format = isSegment ? new SegmentFormat(null, SegmentCall.UNKNOWN) : new NativeFormat(linksOnly);
-        return arrayOrLines(
-                        () -> new TenantSorter(to, format, new SubmissionBuilder(recipient, nowMillis, length), length))
+        return arrayOrLines(() -> new TenantSorter(to, format, builder(), length, origin))
                 .build();
     }
 
@@ -70,8 +84,12 @@ public final class EventParser {
         return pass.sorter.events().build();
     }
 
+    private SubmissionBuilder builder() {
+        return new SubmissionBuilder(recipient, nowMillis, length).notingLeads(notesLeads);
+    }
+
     private EventSorter single(EventFormat format) {
-        return new EventSorter.Single(new SubmissionBuilder(recipient, nowMillis, length), format);
+        return new EventSorter.Single(builder().from(origin), format);
     }
 
     private <S extends EventSorter> S arrayOrLines(Supplier<S> sorters) {

@@ -4,6 +4,8 @@ import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventWeight;
+import io.idgraph.graph.event.Origin;
+import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -25,6 +27,9 @@ final class Parts {
 
     private final TenantTable table;
 
+    /** The origin, with which each part begins. */
+    private final byte[] marker;
+
     // By packed event.
     private final IntArrayList partOfPacked;
     private final IntArrayList bytesOfPacked;
@@ -32,7 +37,8 @@ final class Parts {
     private int[] sums;
     private int count;
 
-    Parts(TenantTable table, int expectedEvents) {
+    Parts(TenantTable table, int expectedEvents, @Nullable Origin origin) {
+        marker = origin == null ? new byte[0] : origin.writeTo(new ByteWriter()).toBytes();
         this.table = table;
         partOfPacked = new IntArrayList(expectedEvents);
         bytesOfPacked = new IntArrayList(expectedEvents);
@@ -47,7 +53,7 @@ final class Parts {
         }
         sums = IntArrays.grow(sums, (count + 1) * PART_INTS);
         sums[count * PART_INTS + ROW] = row;
-        sums[count * PART_INTS + BYTES] = EventBatch.HEADER_BYTES;
+        sums[count * PART_INTS + BYTES] = EventBatch.HEADER_BYTES + marker.length;
         table.notePart(row, count);
         return count++;
     }
@@ -124,7 +130,8 @@ final class Parts {
                 sum(part, EVENTS),
                 sum(part, BYTES));
         EventBatch.writeHeader(write.call().array(), start, sum(part, EVENTS), hasLinks);
-        return start + EventBatch.HEADER_BYTES;
+        System.arraycopy(marker, 0, write.call().array(), start + EventBatch.HEADER_BYTES, marker.length);
+        return start + EventBatch.HEADER_BYTES + marker.length;
     }
 
     private int sum(int part, int column) {

@@ -19,17 +19,29 @@ import java.util.stream.IntStream;
  * @param eventCount all the events, refused ones too
  * @param remarks in order of index
  * @param doubts the links whose time cannot outrank any retraction
+ * @param leads one for each link, if profiles were asked for
  */
 public record Submission(
-        EventBatch batch, int eventCount, boolean hasUnlinks, List<Remark> remarks, List<Doubt> doubts) {
+        EventBatch batch,
+        int eventCount,
+        boolean hasUnlinks,
+        List<Remark> remarks,
+        List<Doubt> doubts,
+        List<Lead> leads) {
     private static final int OBJECT_OVERHEAD = 96;
 
     /** What to say of a link if it turns out to be stale, since its sender may be right and would never know. */
     public record Doubt(int indexInBatch, Remark ifStale) {}
 
+    /** A link's first valid identifier, in the order in which they were sent. */
+    public record Lead(int index, int indexInBatch, Identifier identifier) {}
+
     /** About how much memory this holds while it waits to be saved. */
     public long bytes() {
         long bytes = batch.byteSize();
+        for (Lead lead : leads) {
+            bytes += OBJECT_OVERHEAD + lead.identifier().packed().length;
+        }
         for (Remark remark : remarks) {
             bytes += bytesOf(remark);
         }
@@ -43,7 +55,7 @@ public record Submission(
         List<Remark> remarks = IntStream.range(0, eventCount)
                 .mapToObj(index -> new Remark(index, null, reason, List.of()))
                 .toList();
-        return new Submission(EventBatch.of(List.of()), eventCount, false, remarks, List.of());
+        return new Submission(EventBatch.of(List.of()), eventCount, false, remarks, List.of(), List.of());
     }
 
     /**
@@ -54,12 +66,12 @@ public record Submission(
         List<Remark> certain = remarks.stream()
                 .filter(remark -> remark.ignored().isEmpty() && remark.refusal() != RefusalReason.TOO_MANY_IDENTIFIERS)
                 .toList();
-        return new Submission(EventBatch.of(List.of()), eventCount, false, certain, List.of());
+        return new Submission(EventBatch.of(List.of()), eventCount, false, certain, List.of(), List.of());
     }
 
     /** For events of which any might be valid. */
     public static Submission unjudged(int eventCount) {
-        return new Submission(EventBatch.of(List.of()), eventCount, false, List.of(), List.of());
+        return new Submission(EventBatch.of(List.of()), eventCount, false, List.of(), List.of(), List.of());
     }
 
     /** Adds the remarks that the batch's outcomes call for. */
@@ -83,7 +95,7 @@ public record Submission(
         if (outcomes.hasLeftOut()) {
             addExpired(outcomes, places, all);
         }
-        return new Submission(batch, eventCount, hasUnlinks, List.copyOf(all.values()), List.of());
+        return new Submission(batch, eventCount, hasUnlinks, List.copyOf(all.values()), List.of(), leads);
     }
 
     private void addExpired(Outcomes outcomes, IntUnaryOperator places, SortedMap<Integer, Remark> all) {

@@ -8,6 +8,7 @@ import io.idgraph.graph.event.EventWeight;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.IdentifierSet;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
@@ -37,6 +38,8 @@ final class SubmissionBuilder {
     private final EventBatch.Builder batch;
     private final List<Remark> remarks = new ArrayList<>();
     private final List<Submission.Doubt> doubts = new ArrayList<>();
+    private final List<Submission.Lead> leads = new ArrayList<>();
+    private boolean notesLeads;
     private Normaliser normaliser;
     private Recipient recipient;
     private Measure measure = (_, addedWeight, _) -> requireWithinLimits(addedWeight);
@@ -79,6 +82,17 @@ final class SubmissionBuilder {
         this.normaliser = Normaliser.of(recipient.spelling());
         this.recipient = recipient;
         this.nowMillis = nowMillis;
+    }
+
+    /** Must come before the first event. */
+    SubmissionBuilder from(@Nullable Origin origin) {
+        batch.from(origin);
+        return this;
+    }
+
+    SubmissionBuilder notingLeads(boolean wanted) {
+        notesLeads = wanted;
+        return this;
     }
 
     /** For a body with many tenants' events, where the limits of size are each tenant's own. */
@@ -281,6 +295,9 @@ final class SubmissionBuilder {
             if (losesToAnyUnlink) {
                 doubts.add(new Submission.Doubt(batchCount, remark(RefusalReason.STALE_WITHOUT_TS)));
             }
+            if (notesLeads && op == Op.LINK) {
+                leads.add(new Submission.Lead(eventCount, batchCount, identifiers.first()));
+            }
             batchCount++;
             int bytesBefore = batch.byteSize();
             boolean received = ts == Timestamps.ABSENT;
@@ -304,7 +321,7 @@ final class SubmissionBuilder {
     }
 
     Submission build() {
-        return new Submission(batch.finish(), eventCount, hasUnlinks, remarks, doubts);
+        return new Submission(batch.finish(), eventCount, hasUnlinks, remarks, doubts, leads);
     }
 
     private void note(@Nullable Flaw flaw, JsonScanner json) {

@@ -3,6 +3,7 @@ package io.idgraph.server.intake;
 import static io.idgraph.server.intake.MixedSubmission.NO_PART;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -39,7 +40,12 @@ final class TenantSorter implements EventSorter, EventFormat {
     private int part;
     private @Nullable Kept keeper;
 
-    TenantSorter(EventParser.Addressees to, EventFormat format, SubmissionBuilder events, int bodyBytes) {
+    TenantSorter(
+            EventParser.Addressees to,
+            EventFormat format,
+            SubmissionBuilder events,
+            int bodyBytes,
+            @Nullable Origin origin) {
         table = to.table();
         onlyTenant = to.onlyTenant() == null ? null : to.onlyTenant().getBytes(US_ASCII);
         isName = to.isName();
@@ -48,7 +54,7 @@ final class TenantSorter implements EventSorter, EventFormat {
         int expectedEvents = Math.min(1 + bodyBytes / SHORT_EVENT_BYTES, SubmissionBuilder.EVENTS_MAX);
         partOfParsed = new IntArrayList(expectedEvents);
         pileOfEvent = new IntArrayList(expectedEvents);
-        parts = new Parts(table, expectedEvents);
+        parts = new Parts(table, expectedEvents, origin);
         table.refresh();
         events.measureWith((bytes, weight, isLink) -> parts.addEvent(part, bytes, weight, isLink));
     }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -32,7 +33,7 @@ class AccessTest {
         this.cluster = cluster;
         this.tenant = cluster.newTenant("{}");
         this.otherTenant = cluster.newTenant("{}");
-        this.keys = Map.of(
+        this.keys = new HashMap<>(Map.of(
                 "write", cluster.newKey(tenant, "write"),
                 "read", cluster.newKey(tenant, "read"),
                 "admin", cluster.newKey(tenant, "admin"),
@@ -42,7 +43,8 @@ class AccessTest {
                 "every-resolve", keyForEveryTenant("resolve"),
                 "every-read", keyForEveryTenant("read"),
                 "every-admin", keyForEveryTenant("admin"),
-                "cluster", cluster.admin().key());
+                "cluster", cluster.admin().key()));
+        keys.put("enrich", cluster.newKey(tenant, "enrich"));
     }
 
     List<Operation> described() {
@@ -73,7 +75,7 @@ class AccessTest {
         call(null, operation, tenant).fails(401, "unauthorized");
         call("idg_" + "f".repeat(48), operation, tenant).fails(401, "unauthorized");
         keys.forEach((scope, key) -> {
-            boolean isSdkCall = operation.keys().equals(List.of("write", "admin"));
+            boolean isSdkCall = operation.keys().equals(List.of("write", "enrich", "admin"));
             if (operation.keys().contains(scope)
                     || (!isSdkCall && operation.keys().contains(scope.replace("every-", "")))) {
                 // Some calls are let in, and then find no archive, or no tenant that is set aside.

@@ -194,8 +194,12 @@ class GraphCallsTest {
         assertThat(log.findValuesAsText("op")).containsExactly("policy", "link");
         assertThat(log.at("/0/phone_region").textValue()).isEqualTo("US");
         assertThat(log.get(1))
-                .isEqualTo(json("{position:%s, op:'link', id:'e', ts:1000, identifiers:['email:a@b.c','cookie:c']}"
-                        .formatted(get("").get("position"))));
+                .isEqualTo(json(
+                        "{position:%s, op:'link', id:'e', ts:1000, identifiers:%2$s, linked:[%2$s], held:[], key_id:'admin', received_at:%3$d}"
+                                .formatted(
+                                        get("").get("position"),
+                                        "['email:a@b.c','cookie:c']",
+                                        log.at("/1/received_at").longValue())));
         assertThat(get("/log?after=" + log.at("/1/position")).get("events")).isEmpty();
     }
 

@@ -80,7 +80,7 @@ class ReadPositionsTest {
 
     static Stream<Arguments> otherReads() {
         var change = new Change(SEEN, Change.Kind.CREATED, List.of(), List.of("p"), Map.of(), List.of(), Map.of());
-        var entry = new LogEntry.OfPolicy(SEEN, Policy.DEFAULT, false);
+        var entry = new LogEntry.OfPolicy(SEEN, Policy.DEFAULT, false, null);
         return Stream.of(
                 arguments("/changes", "changes", new HistoryPage<>(1, () -> List.of(change), _ -> 0, at -> at)),
                 arguments("/log", "log", new HistoryPage<>(1, () -> List.of(entry), _ -> 0, at -> at)),

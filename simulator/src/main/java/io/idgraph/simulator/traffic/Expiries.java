@@ -16,7 +16,7 @@ public final class Expiries {
     private final SortedMap<Long, LogEntry> entries = new TreeMap<>();
 
     void see(LogEntry entry) {
-        if (!(entry instanceof LogEntry.OfEvent(var _, var event)) || event.op() == Op.EXPIRE) {
+        if (!(entry instanceof LogEntry.OfEvent(var _, var event, var _, var _)) || event.op() == Op.EXPIRE) {
             entries.put(entry.position(), entry);
         }
     }
@@ -39,7 +39,7 @@ public final class Expiries {
         Map<String, Integer> days = Map.of();
         Map<String, Long> horizons = new TreeMap<>();
         for (LogEntry entry : entries.values()) {
-            if (entry instanceof LogEntry.OfEvent(var _, var expiry)) {
+            if (entry instanceof LogEntry.OfEvent(var _, var expiry, var _, var _)) {
                 if (expiry.ts() > Marks.FIRST_DATE) {
                     horizons.merge(String.valueOf(expiry.id()), expiry.ts(), Math::min);
                 }

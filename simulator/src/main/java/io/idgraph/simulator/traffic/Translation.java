@@ -5,6 +5,7 @@ import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.Spelling;
@@ -46,16 +47,18 @@ final class Translation {
     private Translation() {}
 
     static EventBatch batch(List<Event> events, long receivedMillis, Spelling spelling) {
-        return EventBatch.of(events.stream()
-                .map(event -> new io.idgraph.graph.event.Event(
-                        io.idgraph.graph.event.Op.valueOf(event.op().name()),
-                        event.id(),
-                        event.ts() == Event.NO_TS ? receivedMillis : event.ts(),
-                        identifiers(event.identifiers(), spelling),
-                        (event.confirmed() ? Flags.CONFIRMED : 0)
-                                | (event.onlyNamed() ? Flags.ONLY_NAMED : 0)
-                                | (event.suppress() ? Flags.SUPPRESS : 0)))
-                .toList());
+        return EventBatch.of(
+                events.stream()
+                        .map(event -> new io.idgraph.graph.event.Event(
+                                io.idgraph.graph.event.Op.valueOf(event.op().name()),
+                                event.id(),
+                                event.ts() == Event.NO_TS ? receivedMillis : event.ts(),
+                                identifiers(event.identifiers(), spelling),
+                                (event.confirmed() ? Flags.CONFIRMED : 0)
+                                        | (event.onlyNamed() ? Flags.ONLY_NAMED : 0)
+                                        | (event.suppress() ? Flags.SUPPRESS : 0)))
+                        .toList(),
+                new Origin(1, receivedMillis));
     }
 
     static PolicyChange change(Policy policy, int partitions) {
@@ -130,7 +133,7 @@ final class Translation {
 
     static io.idgraph.testkit.history.LogEntry logEntry(LogEntry logged) {
         Entry entry = switch (logged) {
-            case LogEntry.OfEvent(var _, var event) ->
+            case LogEntry.OfEvent(var _, var event, var _, var _) ->
                 new Event(
                         Op.valueOf(event.op().name()),
                         event.id(),
@@ -139,7 +142,7 @@ final class Translation {
                         event.is(Flags.CONFIRMED),
                         event.is(Flags.ONLY_NAMED),
                         event.is(Flags.SUPPRESS));
-            case LogEntry.OfPolicy(var _, var policy, var _) ->
+            case LogEntry.OfPolicy(var _, var policy, var _, var _) ->
                 new Policy(
                                 policy.maxProfileSize(),
                                 policy.limits(),

@@ -1,0 +1,51 @@
+package io.idgraph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RangeReaderTest {
+    private static final long KEPT_FROM = 1_000;
+    private static final long END = 100_000_000;
+
+    private long entriesRead;
+
+    @Test
+    void timesAreFoundInALongLogThoughTheyAreOutOfOrder() {
+        List<Long> found = read(new LogRange(5_000_000_000L, 5_000_003_000L, true, null));
+
+        assertThat(found).containsExactly(5_000_001L, 5_000_003L, 5_000_060L, 5_000_062L);
+        assertThat(entriesRead).isLessThan(30_000);
+    }
+
+    @Test
+    void aRangeThatIsNotKeptWholeIsRefused() {
+        assertThat(read(LogRange.ofPositions(KEPT_FROM, KEPT_FROM + 1))).containsExactly(KEPT_FROM, KEPT_FROM + 1);
+        assertThatThrownBy(() -> read(LogRange.ofPositions(KEPT_FROM - 1, END))).hasMessageContaining("not kept whole");
+        assertThatThrownBy(() -> read(new LogRange(timeOf(KEPT_FROM), timeOf(2_000), true, null)))
+                .hasMessageContaining("not kept whole");
+    }
+
+    private List<Long> read(LogRange range) {
+        List<Long> found = new ArrayList<>();
+        new RangeReader(this::page, KEPT_FROM, END).read(range, entry -> found.add(entry.position()));
+        return found;
+    }
+
+    private List<LogEntry> page(long after, int limit) {
+        entriesRead += limit;
+        return LongStream.rangeClosed(after + 1, Math.min(END, after + limit))
+                .mapToObj(at -> new LogEntry(
+                        at, "link", null, 1L, List.of(), timeOf(at), "k", List.of(), List.of(), List.of(), List.of()))
+                .toList();
+    }
+
+    /** One a second, and every second one took a minute to be saved. */
+    private static long timeOf(long position) {
+        return 1_000 * (position % 2 == 0 ? position - 60 : position);
+    }
+}

@@ -1,0 +1,95 @@
+package io.idgraph.graph.result;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The events that did more than raise marks, with what they did to their pairs. This is a stored format. Its rows lie end to
+ * end and need no others, so they can be cut anywhere:
+ *
+ * <pre>
+ * row   the position, as a varint; a blob with the event and its origin; a blob of notes
+ * note  a {@link Kind}; a byte with the places of the pair's ends among the event's identifiers
+ * </pre>
+ */
+public final class Effects {
+    public static final byte[] NONE = {};
+
+    private static final Kind[] KINDS = Kind.values();
+
+    /** The ordinal is stored. */
+    public enum Kind {
+        /** It was neither linked nor held. */
+        HELD,
+        /** The same. */
+        LINKED,
+        LINKED_AFTER_HOLD,
+        /** It was linked until a block cut it. */
+        LINKED_AFTER_CUT;
+
+        public boolean wasHeld() {
+            return this == LINKED_AFTER_HOLD || this == LINKED_AFTER_CUT;
+        }
+    }
+
+    public record Note(Kind kind, int first, int second) {}
+
+    /** The cursor is before its only event. */
+    public record Row(long position, EventCursor event, ByteReader packedNotes) {
+        public static Row read(ByteReader in) {
+            return new Row(in.varint(), EventCursor.readOne(in), in.nested());
+        }
+
+        public List<Note> notes() {
+            List<Note> notes = new ArrayList<>();
+            for (ByteReader in = packedNotes.fork(); in.hasMore(); ) {
+                Kind kind = in.constant(KINDS);
+                int places = in.u8();
+                notes.add(new Note(kind, places / Event.IDENTIFIERS_MAX, places % Event.IDENTIFIERS_MAX));
+            }
+            return notes;
+        }
+    }
+
+    private Effects() {}
+
+    /** Passes over a row, and gives its position. */
+    public static long skipRow(ByteReader in) {
+        long position = in.varint();
+        in.skip(in.count());
+        in.skip(in.count());
+        return position;
+    }
+
+    public static final class Writer {
+        private final ByteWriter rows = new ByteWriter(0);
+        private final ByteWriter notes = new ByteWriter(0);
+
+        /** For the event that is added next. */
+        public void note(Kind kind, int first, int second) {
+            notes.constant(kind).u8(first * Event.IDENTIFIERS_MAX + second);
+        }
+
+        public void add(long position, EventCursor event) {
+            event.writeOne(rows.varint(position));
+            rows.varint(notes.size()).raw(notes.array(), 0, notes.size());
+            notes.resize(0);
+        }
+
+        public int byteSize() {
+            return rows.size();
+        }
+
+        public byte[] toBytes() {
+            return rows.size() == 0 ? NONE : rows.toBytes();
+        }
+
+        public void clear() {
+            rows.resize(0);
+        }
+    }
+}

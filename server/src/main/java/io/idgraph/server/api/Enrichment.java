@@ -1,0 +1,93 @@
+package io.idgraph.server.api;
+
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.rpc.Futures;
+import io.idgraph.server.intake.Submission.Lead;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/** Looks up the profiles of one request's saved links. They are saved already, so a lookup that fails only leaves its profile out. */
+final class Enrichment {
+    private static final int LOOKUPS_PER_READ = 1_000;
+
+    private final Tenants tenants;
+    private final Call call;
+    private final List<CompletableFuture<?>> reads = new ArrayList<>(0);
+    private boolean hasEnded;
+
+    Enrichment(Tenants tenants, Call call) {
+        this.tenants = tenants;
+        this.call = call;
+    }
+
+    /** Throws if the key may not ask. */
+    static boolean isAsked(Call call) {
+        boolean asked = call.flag("profiles");
+        if (asked) {
+            Objects.requireNonNull(call.caller()).require(Access.ENRICH, null);
+        }
+        return asked;
+    }
+
+    /** Begins to fill in the part's profiles. */
+    void add(EventResults.Part part, IntFunction<TenantEntry> tenantOfEvent) {
+        Map<String, List<Lead>> byTenant = new HashMap<>();
+        for (Lead lead : part.submission().leads()) {
+            if (part.places().applyAsInt(lead.indexInBatch()) >= 0) {
+                byTenant.computeIfAbsent(tenantOfEvent.apply(lead.index()).name(), _ -> new ArrayList<>())
+                        .add(lead);
+            }
+        }
+        for (List<Lead> leads : byTenant.values()) {
+            TenantEntry tenant = tenantOfEvent.apply(leads.getFirst().index());
+            for (int from = 0; from < leads.size(); from += LOOKUPS_PER_READ) {
+                List<Lead> some = leads.subList(from, Math.min(leads.size(), from + LOOKUPS_PER_READ));
+                reads.add(Futures.attempt(() -> read(tenant, some, part)));
+            }
+        }
+    }
+
+    /** Completes once all have ended, or the request is this old. It never fails. */
+    CompletableFuture<?> endWithin(long millis) {
+        return call.request().within(millis, Futures.allEnded(reads)).handle((_, _) -> hasEnded = true);
+    }
+
+    private CompletableFuture<Void> read(TenantEntry tenant, List<Lead> leads, EventResults.Part part) {
+        Outcomes outcomes = Objects.requireNonNull(part.outcomes());
+        long position =
+                outcomes.position(part.places().applyAsInt(leads.getLast().indexInBatch()));
+        List<Identifier> identifiers = leads.stream().map(Lead::identifier).toList();
+        return tenants.quotas()
+                .lookUp(call, tenant, leads.size(), () -> resolve(tenant, identifiers, position))
+                .thenAccept(found -> {
+                    for (int i = 0; !hasEnded && i < leads.size(); i++) {
+                        part.profiles()
+                                .put(
+                                        leads.get(i).indexInBatch(),
+                                        Optional.ofNullable(found.profiles().get(i)));
+                    }
+                });
+    }
+
+    private CompletableFuture<Resolution> resolve(TenantEntry tenant, List<Identifier> identifiers, long atLeast) {
+        IdentityService service = tenants.service();
+        return tenants.floors()
+                .of(call)
+                .read(
+                        tenant,
+                        atLeast,
+                        least -> ReadShares.persistently(
+                                call, () -> call.onLoop(() -> service.resolve(tenant, identifiers, false, least))),
+                        Resolution::asOf);
+    }
+}

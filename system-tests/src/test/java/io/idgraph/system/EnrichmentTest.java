@@ -1,0 +1,94 @@
+package io.idgraph.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.client.Event;
+import io.idgraph.client.IdgraphClient;
+import io.idgraph.client.Keys;
+import io.idgraph.client.Profile;
+import io.idgraph.client.Request;
+import io.idgraph.client.Result;
+import io.idgraph.client.Tenant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(SharedCluster.class)
+class EnrichmentTest {
+    private static final long SEEN = 1_700_000_000_000L;
+
+    @Test
+    void eachSavedLinkGetsTheProfileOfTheIdentifierThatItNamesFirst() {
+        Tenant tenant = SharedCluster.newTenant("enriched", Map.of("partitions", 3));
+        tenant.send(List.of(Event.link(SEEN, "login:gone"), Event.erase("e", "login:gone")));
+        IdgraphClient client = SharedCluster.clientWith(tenant.keys().create("enrich", ""));
+        Tenant sender = client.tenant("enriched");
+        List<Result> results = sender.sendWithProfiles(List.of(
+                Event.unlink("u", "login:a", "login:b"),
+                Event.link(SEEN, "login:b", "login:a"),
+                Event.link(SEEN, "nonsense", "login:a", "login:b"),
+                Event.link(SEEN, "login:gone")));
+
+        Profile a = sender.resolve("login:a").orElseThrow();
+        assertThat(results.getFirst().reason()).isEqualTo("forbidden_op");
+        assertThat(results).map(Result::profileId).containsExactly(null, idOf(sender, "login:b"), a.profileId(), null);
+        assertThat(results.get(2).version()).isEqualTo(a.version());
+        assertThat(results.getLast().status()).isEqualTo(Result.Status.SAVED);
+        assertThatThrownBy(() -> sender.profile(a.profileId(), true)).hasMessageContaining("may not see members");
+        assertThatThrownBy(() -> sender.log(0, 1)).hasMessageContaining("may not make this call");
+        assertThat(sender.sendWithProfiles(IntStream.range(0, 2_500)
+                        .mapToObj(i -> Event.link(SEEN, "cookie:c" + i))
+                        .toList()))
+                .map(Result::profileId)
+                .doesNotContainNull()
+                .doesNotHaveDuplicates();
+        assertThat(Run.onSharedCluster("link", "-t", "enriched", "--profiles", "login:a")
+                        .out())
+                .contains(a.profileId());
+    }
+
+    @Test
+    void aWriteKeyMayNotAskAndSavesNothing() {
+        Tenant tenant = SharedCluster.newTenant("unenriched", Map.of());
+        IdgraphClient client = SharedCluster.clientWith(tenant.keys().create("write", ""));
+        assertThatThrownBy(() -> client.tenant("unenriched").sendWithProfiles(List.of(Event.link(SEEN, "login:a"))))
+                .hasMessageContaining("scope write");
+        assertThatThrownBy(() -> sendAcross(client, List.of("unenriched"), "login:a"))
+                .hasMessageContaining("scope write");
+        assertThat(tenant.info().identifiers()).isZero();
+    }
+
+    /** The nodes know the tenants only in the later calls. */
+    @Test
+    void aCallForManyTenantsGetsEachOnesOwnProfiles() {
+        List<String> names = List.of("enriched-a", "no-such-tenant", "enriched-b", "enriched-a");
+        Tenant a = SharedCluster.newTenant("enriched-a", Map.of());
+        Tenant b = SharedCluster.newTenant("enriched-b", Map.of("partitions", 2));
+        Keys.Key key = SharedCluster.client().keys().create("enrich", "");
+        IdgraphClient client = SharedCluster.clientWith(key);
+        for (int call = 0; call < 8; call++) {
+            String cookie = "cookie:c" + call + "-";
+            assertThat(sendAcross(client, names, cookie).findValuesAsText("profile_id"))
+                    .containsExactly(idOf(a, cookie + 0), idOf(b, cookie + 2), idOf(a, cookie + 3));
+        }
+        SharedCluster.client().keys().revoke(key.keyId());
+    }
+
+    private static JsonNode sendAcross(IdgraphClient client, List<String> tenants, String prefix) {
+        return client.call(Request.of("POST", "v1", "events")
+                .with("profiles", true)
+                .withJson(IntStream.range(0, tenants.size())
+                        .mapToObj(i -> Map.of("tenant", tenants.get(i), "ts", SEEN, "identifiers", List.of(prefix + i)))
+                        .toList()));
+    }
+
+    private static String idOf(Tenant tenant, String identifier) {
+        return tenant.call(Request.get("resolve").with("identifier", identifier))
+                .path("profile_id")
+                .asText();
+    }
+}
