@@ -34,7 +34,7 @@ It has a price. After stopping A, waiting five seconds, and stopping B and then 
 ## Tests
 
 `PartingWordTest` has a case for each of these arguments. The simulator's fault `PLANNED_STOP` cuts the stop short at a random step, and often restores its snapshot later.
-Words admitted 10 replicas in the first 130 seeds. A planted witness that keeps a used word was caught at seed 277, before the fault was given a calmer start.
+Words admitted 10 replicas in the first 130 seeds. A planted witness that keeps a used word was caught at seed 103.
 
 `SecondFaultTest.aMajorityServesAfterOneOfThemReboots` cut B's power, which no safe rule can serve through. It is now `aMajorityServesAfterOneOfThemIsStoppedAndRebooted`, with six seconds and a
 planned stop before the cut. Its old steps are in `PartingWordTest.aCrashWaitsForAnOperator`, which requires the wait.
