@@ -26,7 +26,7 @@ In the drills of disks and recovery, a revoked key was tried on new connections 
 
 With that archive, `SURVEY_LOGS` held a loop for up to 87 ms, waits for a core included. The segments that a benchmark had found missing were [another process's doing](bug-old-process-in-emptied-directory.md).
 
-Not tried: the console, the alert rules under Prometheus, and `idgraph faults` beyond its first fault.
+`idgraph faults` passed `kill`, `kill-all`, `old-disk`, `empty-disk-meets-laggard` and `grow`. Not tried: its other faults, the console, and the alert rules under Prometheus.
 
 ## What idle tenants share
 
