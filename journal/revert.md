@@ -31,6 +31,14 @@ With three replicas and 45% of events spread, that is about 0.08 µs an event, o
 In one profile of three nodes at 150,000 events a second, the new code had 0.4% of the CPU. All cold files had 0.5% and the scratch file 1.8%, of which the new history is a part.
 So the whole is estimated at 1 to 1.5%. Two runs of real nodes differ by more, so that was not measured directly, nor were the markers' bytes on the network and in the replicated log.
 
+## On real nodes
+
+Three local nodes of 0.4.0 got a whole and a spread tenant of 200,000 profiles each, and were upgraded. For ten minutes one key then sent each tenant 53,400 links that tied an old pair to a stranger's email, among repeats.
+Another key sent right links, and two nodes were killed in turn. Each tenant ended with 34,853 wrong profiles. `revert` by time and key retracted 37,094 held and 69,706 linked pairs, in 10 and 7 seconds.
+Both exports then had exactly the right profiles, and nothing was held.
+
+`RevertTest` does the like on simulated time, with blocks, parts and cold files. All four of its seeds fail if either cut or parted pairs are not spared.
+
 ## What is left
 
 A `part` does not mark the pairs that it holds, since a claim has no flag left. So `revert` spares each pair of a parted identifier that was held before the range, also if a wrong event has linked it.
