@@ -19,10 +19,17 @@ final class BatchSender {
     private record Results(List<Result> results) {}
 
     private final UnaryOperator<byte[]> exchange;
+    private final boolean handsBackOverQuota;
 
     /** The exchange posts a body of JSON Lines, and gives the answer's. */
     BatchSender(UnaryOperator<byte[]> exchange) {
+        this(exchange, false);
+    }
+
+    /** @param handsBackOverQuota whether a request that fails for a quota gives results that must be resent */
+    BatchSender(UnaryOperator<byte[]> exchange, boolean handsBackOverQuota) {
         this.exchange = exchange;
+        this.handsBackOverQuota = handsBackOverQuota;
     }
 
     List<Result> send(List<byte[]> events) {
@@ -55,6 +62,10 @@ final class BatchSender {
         try {
             answered = Json.read(exchange.apply(lines(events)), Results.class).results();
         } catch (IdgraphException e) {
+            if (handsBackOverQuota && e.isOverQuota()) {
+                results.addAll(Collections.nCopies(events.size(), Result.toResend(e.code(), e.getMessage())));
+                return;
+            }
             // A node refuses a body as a whole if it can read none of its events.
             if (e.code().equals("malformed") && events.stream().noneMatch(Json::isOneObject)) {
                 results.addAll(Collections.nCopies(events.size(), EventJson.MALFORMED));

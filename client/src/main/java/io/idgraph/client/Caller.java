@@ -14,7 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Repeats a call, on other nodes if need be, until it succeeds, is rejected for good, or has taken too long. */
 final class Caller {
@@ -67,14 +67,14 @@ final class Caller {
 
     /** It fails only once none of its attempts can come after whatever its caller does next. */
     <T> T call(RoutedCall<T> call) {
-        return call(call, failure -> {});
+        return call(call, failure -> false);
     }
 
-    /** The same, with one more listener for the failures that are retried. */
-    <T> T call(RoutedCall<T> call, Consumer<IdgraphException> onRetry) {
+    /** The same, but for temporary failures that its caller handles. */
+    <T> T call(RoutedCall<T> call, Predicate<IdgraphException> endsCall) {
         Doubt doubt = new Doubt();
         try {
-            return repeat(call, doubt, onRetry);
+            return repeat(call, doubt, endsCall);
         } catch (RuntimeException failure) {
             awaitExpiry(doubt.end);
             throw failure;
@@ -104,7 +104,7 @@ final class Caller {
                         .orElse(millis);
     }
 
-    private <T> T repeat(RoutedCall<T> call, Doubt doubt, Consumer<IdgraphException> onRetry) {
+    private <T> T repeat(RoutedCall<T> call, Doubt doubt, Predicate<IdgraphException> endsCall) {
         IdgraphException last = null;
         Set<URI> blamed = new HashSet<>();
         Duration upload = Duration.ZERO;
@@ -121,7 +121,7 @@ final class Caller {
                 router.servedInPlaceOf(node, blamed);
                 return Objects.requireNonNull(answer.body());
             }
-            if (!failure.isTemporary()) {
+            if (!failure.isTemporary() || endsCall.test(failure)) {
                 throw failure;
             }
             if (failure.blamesNode()) {
@@ -141,7 +141,6 @@ final class Caller {
             if (!policy.allowsRetries() || pause.toNanos() >= call.deadline().nanosLeft()) {
                 throw last;
             }
-            onRetry.accept(failure);
             policy.onRetry().accept(failure);
             Deadline.in(pause).await();
         }

@@ -2,9 +2,6 @@ package io.idgraph.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * Batches a stream of events for one tenant. Thread-safe.
@@ -16,8 +13,7 @@ import java.util.function.Function;
 public final class EventWriter implements AutoCloseable {
     public static final int DEFAULT_BUFFER_BYTES = 8 << 20;
 
-    private record OneTenant(BatchSender sender, Session session, AtomicBoolean metQuota)
-            implements WriteScheduler.Target {
+    private record OneTenant(BatchSender sender, Session session) implements WriteScheduler.Target {
         @Override
         public int cellOf(String tenant) {
             return Router.NO_CELL;
@@ -32,29 +28,16 @@ public final class EventWriter implements AutoCloseable {
         public void saved(String tenant, long position) {
             session.observe(position);
         }
-
-        @Override
-        public boolean lastSendMetQuota() {
-            return metQuota.getAndSet(false);
-        }
     }
 
     private final String tenant;
     private final WriteBuffer buffer;
     private final WriteScheduler scheduler;
 
-    /** @param senderTelling makes a sender that tells this listener of each failure that it retries */
-    EventWriter(
-            String tenant,
-            Session session,
-            Function<Consumer<IdgraphException>, BatchSender> senderTelling,
-            RetryPolicy policy,
-            int bufferBytes) {
-        var metQuota = new AtomicBoolean();
-        BatchSender sender = senderTelling.apply(failure -> metQuota.compareAndSet(false, failure.isOverQuota()));
+    EventWriter(String tenant, Session session, BatchSender sender, RetryPolicy policy, int bufferBytes) {
         this.tenant = tenant;
         buffer = new WriteBuffer(bufferBytes);
-        scheduler = new WriteScheduler(buffer, new OneTenant(sender, session, metQuota), policy);
+        scheduler = new WriteScheduler(buffer, new OneTenant(sender, session), policy);
     }
 
     /** Queues an event. Blocks while the buffer is full. */

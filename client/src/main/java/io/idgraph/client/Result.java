@@ -71,6 +71,10 @@ public record Result(
         return new Result(Status.REFUSED, 0, reason, message, List.of(), List.of(), false);
     }
 
+    static Result toResend(String reason, @Nullable String message) {
+        return new Result(Status.UNKNOWN, 0, reason, message, List.of(), List.of(), false);
+    }
+
     public boolean isSaved() {
         return status != Status.REFUSED && !mustBeResent();
     }

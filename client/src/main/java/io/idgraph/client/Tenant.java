@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
@@ -112,7 +111,7 @@ public final class Tenant {
     }
 
     private List<Result> send(Request request, List<Event> events) {
-        List<Result> results = sender(request, failure -> {})
+        List<Result> results = sender(request)
                 .send(events.stream().map(Json::write).toList());
         results.forEach(result -> observe(result.position()));
         return results;
@@ -125,8 +124,10 @@ public final class Tenant {
 
     /** Opens a writer that holds at most this many bytes of unacknowledged events. */
     public EventWriter writer(EventFormat format, int bufferBytes) {
-        return new EventWriter(
-                name, session, onRetry -> sender(format.request(), onRetry), caller.policy(), bufferBytes);
+        // The writer waits out a quota itself, since only a smaller batch may ever pass.
+        var sender = new BatchSender(
+                body -> caller.call(routed(format.request().withBody(body), Http.WHOLE), IdgraphException::isOverQuota), true);
+        return new EventWriter(name, session, sender, caller.policy(), bufferBytes);
     }
 
     /** The identifier's profile, without its members. Empty if the identifier is unknown. */
@@ -294,8 +295,8 @@ public final class Tenant {
         session.observe(seen);
     }
 
-    private BatchSender sender(Request request, Consumer<IdgraphException> onRetry) {
-        return new BatchSender(body -> exchange(request.withBody(body), Http.WHOLE, onRetry));
+    private BatchSender sender(Request request) {
+        return new BatchSender(body -> exchange(request.withBody(body), Http.WHOLE));
     }
 
     private <T> T read(
@@ -337,11 +338,7 @@ public final class Tenant {
     }
 
     private <T> T exchange(Request request, BodyHandler<T> handler) {
-        return exchange(request, handler, failure -> {});
-    }
-
-    private <T> T exchange(Request request, BodyHandler<T> handler, Consumer<IdgraphException> onRetry) {
-        return caller.call(routed(request, handler), onRetry);
+        return caller.call(routed(request, handler));
     }
 
     private byte[] decide(Request request) {

@@ -43,11 +43,6 @@ final class WriteScheduler {
 
         void saved(String tenant, long position);
 
-        /** For a target that waits out a quota within {@link #send}, one request at a time. */
-        default boolean lastSendMetQuota() {
-            return false;
-        }
-
         /** When no copy of these that got the result {@code retry} can undo a later decision any more. */
         default Deadline expiryOf(Collection<Pending> events) {
             return Deadline.in(Duration.ZERO);
@@ -177,10 +172,7 @@ final class WriteScheduler {
                 backlog.progressed(done);
                 firstEventsMax = Math.max(firstEventsMax, 2 * done);
             }
-            if (target.lastSendMetQuota()
-                    || (done < results.size()
-                            && IdgraphException.OVER_QUOTA.equals(
-                                    results.get(done).reason()))) {
+            if (done < results.size() && IdgraphException.OVER_QUOTA.equals(results.get(done).reason())) {
                 backlog.metQuota(results.size());
             }
             boolean hasMore = buffer.release(backlog, done);

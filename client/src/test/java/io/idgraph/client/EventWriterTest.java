@@ -53,6 +53,27 @@ class EventWriterTest {
     }
 
     @Test
+    void aBatchThatIsTooLargeForAQuotaIsSentInSmallerOnes() {
+        List<String> saved = new CopyOnWriteArrayList<>();
+        var allAdded = new CountDownLatch(1);
+        node.behaviour = call -> {
+            allAdded.await();
+            if (call.body().lines().count() > 3) {
+                return Reply.error(429, "over_quota");
+            }
+            saved.addAll(call.body().lines().toList());
+            return Reply.applied(call);
+        };
+
+        try (EventWriter writer = tenant.writer()) {
+            links(8).forEach(writer::add);
+            allAdded.countDown();
+        }
+
+        assertThat(saved).isEqualTo(links(8).stream().map(event -> new String(Json.write(event), UTF_8)).toList());
+    }
+
+    @Test
     void blocksWhenTheBufferIsFull() throws InterruptedException {
         CountDownLatch answer = new CountDownLatch(1);
         node.behaviour = call -> {

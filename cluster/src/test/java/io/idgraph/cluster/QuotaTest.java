@@ -1,5 +1,6 @@
 package io.idgraph.cluster;
 
+import java.util.function.IntFunction;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static io.idgraph.control.api.Quota.UNLIMITED;
@@ -70,6 +71,45 @@ class QuotaTest {
         for (int from = 0; from + WINDOW_STEPS <= flood.length; from++) {
             assertThat(Arrays.stream(flood, from, from + WINDOW_STEPS).sum()).isBetween(RATE * 30 / 4, RATE * 50 / 4);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_400, 3_300, 4_900, 8_000, 12_500})
+    void largeBatchesAreSpacedToHoldTheRate(int batch) {
+        TenantEntry shop = limited(1, new Quota(RATE, UNLIMITED, UNLIMITED));
+        int[] flood = offer(shop, Spread.EVEN::node, batch, 100 * RATE);
+
+        // A request is granted a moment after it is made.
+        int window = WINDOW_STEPS - 30;
+        for (int from = 0; from + window <= flood.length; from++) {
+            assertThat(Arrays.stream(flood, from, from + window).sum()).isLessThanOrEqualTo(RATE * 50 / 4);
+        }
+        assertThat(Arrays.stream(flood).sum()).isGreaterThanOrEqualTo(15 * RATE);
+    }
+
+    @Test
+    void aBatchThatNoTenSecondsCouldHoldIsDeniedAndCostsNothing() {
+        TenantEntry shop = limited(1, new Quota(RATE, UNLIMITED, UNLIMITED));
+
+        assertThat(offer(shop, Spread.EVEN::node, 13 * RATE, 10 * RATE)).containsOnly(0);
+        assertThat(Arrays.stream(offer(shop, Spread.EVEN::node, 100, RATE / 2)).sum()).isEqualTo(10 * RATE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aLargeBatchIsJudgedByTheIdentifiersThatItWouldAdd(int partitions) {
+        TenantEntry shop = limited(partitions, new Quota(UNLIMITED, UNLIMITED, 1_000));
+        String spelling = cluster.call("n0", service -> service.spelling(shop));
+        IntFunction<EventBatch> ofPeople = people -> EventBatch.of(IntStream.range(0, 3_000)
+                .mapToObj(n -> link(1, "login:" + n % people, "cookie:" + n % people))
+                .toList());
+
+        cluster.call("n0", service -> service.write(shop, spelling, ofPeople.apply(450)));
+        assertThat(cluster.failureOf("n1", service -> service.write(shop, spelling, ofPeople.apply(626))))
+                .isEqualTo(Failure.OVER_QUOTA);
+        assertThat(usage("shop").identifiers()).isEqualTo(900);
+        cluster.call("n2", service -> service.write(shop, spelling, ofPeople.apply(625)));
+        assertThat(usage("shop").identifiers()).isEqualTo(1_250);
     }
 
     @Test

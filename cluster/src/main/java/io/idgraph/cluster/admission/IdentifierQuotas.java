@@ -1,5 +1,9 @@
 package io.idgraph.cluster.admission;
 
+import java.util.function.Function;
+import java.util.List;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.answer.Resolution;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.shard.WriteLimits;
 import io.idgraph.control.api.Directory;
@@ -23,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds tenants to their quotas of identifiers, at their homes' leaders. Any identifier in a batch may be new, so near the
- * quota batches wait until those before them have run.
+ * quota batches wait until those before them have run. One that could go too far by itself has its identifiers looked up.
  */
 public final class IdentifierQuotas {
     private static final long POLL_MILLIS = 5;
@@ -79,6 +83,7 @@ public final class IdentifierQuotas {
             EventBatch batch,
             IntSupplier proposedBytes,
             TimeLimit limit,
+            Function<List<Identifier>, CompletableFuture<Resolution>> lookUp,
             Supplier<CompletableFuture<T>> write) {
         if (!directory.hasWriteQuota() || !batch.hasLinks() || quotaOf(tenant) == Quota.UNLIMITED) {
             return write.get();
@@ -93,7 +98,7 @@ public final class IdentifierQuotas {
         var waiter = new Waiter(
                 tenant, proposedBytes, batch.byteSize(), identifiersIn(batch), limit, new CompletableFuture<>());
         CompletableFuture<T> result =
-                waiter.turn.thenCompose(_ -> Futures.attempt(write).whenComplete((_, _) -> {
+                waiter.turn.thenCompose(_ -> Futures.attempt(() -> requireFit(waiter, batch, lookUp).thenCompose(_ -> write.get())).whenComplete((_, _) -> {
                     line.identifiersUnderWay -= waiter.identifiers;
                     dropIfIdle(id, line);
                 }));
@@ -125,11 +130,7 @@ public final class IdentifierQuotas {
 
     private boolean mustWait(Waiter waiter, Line line) {
         long quota = quotaOf(waiter.tenant);
-        if (waiter.limit.millisLeft() < 0
-                || !waiter.tenant.isOnRunningShard()
-                || waiter.tenant.ownership().active() == null) {
-            throw ServiceException.tryOtherNode();
-        }
+        requireCurrent(waiter);
         if (quota == Quota.UNLIMITED) {
             return false;
         }
@@ -141,7 +142,38 @@ public final class IdentifierQuotas {
                             + " identifiers, so only batches without links are taken");
         }
         long ahead = line.identifiersUnderWay + waiter.proposedBytes.getAsInt() / IDENTIFIER_BYTES_MIN;
-        return ahead > 0 && count + ahead + waiter.identifiers > quota + quota / 4;
+        return ahead > 0 && count + ahead + waiter.identifiers > ceilingOf(quota);
+    }
+
+    /** A single event always fits below the quota, since its sender cannot split it. */
+    private CompletableFuture<Void> requireFit(
+            Waiter waiter, EventBatch batch, Function<List<Identifier>, CompletableFuture<Resolution>> lookUp) {
+        long quota = quotaOf(waiter.tenant);
+        long room = quota == Quota.UNLIMITED ? Long.MAX_VALUE : ceilingOf(quota) - countOf(waiter.tenant);
+        if (waiter.identifiers <= room || batch.count() == 1) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return new NewIdentifiers(loop, batch, lookUp).fitIn(room).thenAccept(fits -> {
+            if (!fits) {
+                throw new ServiceException(
+                        Failure.OVER_QUOTA,
+                        "this batch would take the tenant far past its quota of " + quota
+                                + " identifiers; send fewer events at a time");
+            }
+            requireCurrent(waiter);
+        });
+    }
+
+    private static void requireCurrent(Waiter waiter) {
+        if (waiter.limit.millisLeft() < 0
+                || !waiter.tenant.isOnRunningShard()
+                || waiter.tenant.ownership().active() == null) {
+            throw ServiceException.tryOtherNode();
+        }
+    }
+
+    private static long ceilingOf(long quota) {
+        return quota + quota / 4;
     }
 
     private void dropIfIdle(int id, Line line) {

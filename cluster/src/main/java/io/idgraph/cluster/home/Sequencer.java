@@ -157,9 +157,11 @@ public final class Sequencer {
 
     private CompletableFuture<Void> admitBlocks(Write write) {
         HomeReplica home = tenant.ownership().require();
-        Function<List<Identifier>, CompletableFuture<Resolution>> lookUp =
-                blocked -> readExclusively(now -> inquire(now, planner -> planner.resolve(blocked, false)));
-        return new BlockScales(context.loop(), home, write, budget, () -> roomForBlocks(home), lookUp).admit();
+        return new BlockScales(context.loop(), home, write, budget, () -> roomForBlocks(home), this::lookUp).admit();
+    }
+
+    CompletableFuture<Resolution> lookUp(List<Identifier> identifiers) {
+        return readExclusively(now -> inquire(now, planner -> planner.resolve(identifiers, false)));
     }
 
     /** Each slice gets only its share of the pairs. */

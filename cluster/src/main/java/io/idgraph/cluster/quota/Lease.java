@@ -67,6 +67,8 @@ final class Lease implements Allowance {
         if (has(amount)) {
             spend(amount);
             verdict.complete(null);
+        } else if (perSecond > 0 && perSecond != Quota.UNLIMITED && amount > TokenBucket.mostAtOnce(perSecond)) {
+            verdict.complete(new Denial(rate.denialOfBatch(perSecond, amount), 1));
         } else if (whilePaused != null || whileDry != null) {
             hasDenied = true;
             verdict.complete(standingDenial());

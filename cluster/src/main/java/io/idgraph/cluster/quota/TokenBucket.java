@@ -12,6 +12,9 @@ final class TokenBucket {
     /** Without some debt, small requests would keep the bucket too low for any larger one. */
     private static final double DEBT_SECONDS = 0.5;
 
+    /** In any such time, at most a quarter more than the rate may pass. */
+    private static final int WINDOW_SECONDS = 10;
+
     private long perSecond;
     private double tokens;
     private long countedAt;
@@ -41,6 +44,10 @@ final class TokenBucket {
         }
     }
 
+    static double mostAtOnce(long perSecond) {
+        return 1.25 * WINDOW_SECONDS * perSecond;
+    }
+
     /** What a higher rate adds to the burst is there at once, so a new bucket is full. */
     void setRate(long rate, long now) {
         if (rate != perSecond) {
@@ -61,7 +68,7 @@ final class TokenBucket {
             }
             // A large batch keeps what has come in while its sender's wait was rounded up to seconds.
             boolean hasJustFilled = unbounded(now) <= required + perSecond;
-            take(need, hasJustFilled ? unbounded(now) : level(now), now);
+            take(costOf(need), hasJustFilled ? unbounded(now) : level(now), now);
             granted += need;
         }
         long spare = Math.clamp((long) level(now), 0, Math.max(0, ask.spare));
@@ -81,7 +88,13 @@ final class TokenBucket {
         return unbounded(now) > burst() + perSecond;
     }
 
-    private void take(long amount, double from, long now) {
+    /** Batches of several seconds' worth are spaced so that no window has one too many. */
+    private double costOf(int need) {
+        double perWindow = Math.max(1, Math.floor(mostAtOnce(perSecond) / need));
+        return Math.max(need, WINDOW_SECONDS * (double) perSecond / perWindow);
+    }
+
+    private void take(double amount, double from, long now) {
         tokens = from - amount;
         countedAt = now;
     }
