@@ -1,5 +1,6 @@
 package io.idgraph.connectors.sink;
 
+import org.apache.kafka.common.errors.TimeoutException;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -17,7 +18,14 @@ final class Transactions implements AutoCloseable {
 
     /** Ends any earlier sink's transaction. The brokers take nothing more from that sink, not even what is on its way. */
     void takeOver() {
-        producer.initTransactions();
+        try {
+            producer.initTransactions();
+        } catch (TimeoutException e) {
+            throw new TimeoutException(
+                    "the brokers do not begin a transaction. Fewer than three need"
+                            + " transaction.state.log.replication.factor and transaction.state.log.min.isr set to 1",
+                    e);
+        }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A failure fails the commit.
