@@ -193,6 +193,7 @@ class CallFuzzTest {
         }
         var different = new Comparison(tenant.home(), Comparison.State.DIFFERENT, List.of("n0"));
         add(Method.NOTE_DIFFERENCE, different.writeTo(new ByteWriter().i64(1)));
+        add(Method.ASK_COLD_COPIED, new ByteWriter().varint(tenant.home()));
         add(Method.LIST_COLD_FILES, new ByteWriter().varint(tenant.home()).constant(HistoryRequest.Feed.CHANGES));
         add(
                 Method.READ_COLD_FILE,

@@ -1,5 +1,6 @@
 package io.idgraph.cluster;
 
+import io.idgraph.rpc.Method;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -98,6 +99,28 @@ class ColdHistoryTest {
     }
 
     @Test
+    void movesWaitForACopyThatIsSlowerThanTheyAre() {
+        growWithCopiesStalled();
+        wishFor(120, GrownClusterFixture.NEWCOMERS);
+        cluster.world.network().setFilter(_ -> true);
+        wishFor(120, GrownClusterFixture.NEWCOMERS);
+
+        assertThat(Stream.of("n0", "n1", "n2").map(this::coldFiles)).allMatch(List::isEmpty);
+        assertKeptWholeAfter(shop, 0);
+    }
+
+    @Test
+    void theReplacementOfADeadVoterWaitsForNoCopy() {
+        growWithCopiesStalled();
+        cluster.world.machine("n2").kill();
+        wishFor(60, List.of("n0", "n1", "n3"));
+        cluster.world.machine("n1").kill();
+        cluster.world.runFor(5_000);
+
+        assertThat(cluster.write("n0", shop, link(1, ADA)).count()).isOne();
+    }
+
+    @Test
     void aDamagedRunIsFetchedAgain() {
         write(shop, 40);
         String leader = cluster.lastingLeaderOfHome(shop);
@@ -190,6 +213,23 @@ class ColdHistoryTest {
 
         assertThat(ada.onNodes()).isEmpty();
         assertKeptWholeAfter(neighbour, 0);
+    }
+
+    private void growWithCopiesStalled() {
+        write(shop, 40);
+        cluster.world.network().setFilter(sent -> !new SentCall(sent).isRequestFor(Method.READ_COLD_FILE));
+        for (String node : GrownClusterFixture.NEWCOMERS) {
+            cluster.world.addMachine(node);
+            cluster.start(node);
+        }
+        cluster.world.runFor(10_000);
+    }
+
+    private void wishFor(int seconds, List<String> nodes) {
+        for (int i = 0; i < seconds; i++) {
+            cluster.wish(new ReplicasWanted(shop.home(), nodes));
+            cluster.world.runFor(1_000);
+        }
     }
 
     /** Each makes about 100 KB of changes. */

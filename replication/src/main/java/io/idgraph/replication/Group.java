@@ -1,5 +1,6 @@
 package io.idgraph.replication;
 
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,9 @@ public interface Group {
      * leadership, so the caller repeats it. A forgetful disk catches up in place without being asked.
      */
     void moveTo(List<String> nodes);
+
+    /** While all three voters are sound, this replica as leader promotes only a learner that passes this too. */
+    void awaitLearners(Predicate<String> isReady);
 
     /** Soon replaces this replica's state machine with one loaded from its checkpoint and log. A leader steps down. */
     void reloadState();

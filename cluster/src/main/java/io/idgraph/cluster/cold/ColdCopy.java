@@ -23,6 +23,7 @@ final class ColdCopy {
     static final int CHUNK_BYTES = 512 << 10;
     private static final long CALL_MILLIS = 3_000;
     private static final long PAUSE_MILLIS_MAX = 30_000;
+    private static final long MOVE_WAIT_MILLIS_MAX = 30 * 60_000;
 
     private final Loop loop;
     private final Calls calls;
@@ -30,6 +31,7 @@ final class ColdCopy {
     private final ColdHistory history;
     private final int damagesAtStart;
     private final boolean mayLack;
+    private final long begunAt;
     private final Set<String> copied = new HashSet<>();
     private final Map<String, Long> failedUntil = new HashMap<>();
     private final Deque<Listed> unread = new ArrayDeque<>();
@@ -52,6 +54,7 @@ final class ColdCopy {
         this.calls = calls;
         this.shard = shard;
         this.history = history;
+        begunAt = loop.millis();
         damagesAtStart = history.damages;
         mayLack = !shard.histories().of(history.feed).droppedThrough().isEmpty();
     }
@@ -63,6 +66,11 @@ final class ColdCopy {
     /** Whether what the replica still lacks can be called gone. A member that is down is not waited for, if another has answered. */
     boolean isSettled() {
         return awaited().allMatch(node -> !copied.isEmpty() && failedUntil.containsKey(node));
+    }
+
+    /** Not for ever, since a copy that keeps failing must not stop a decommissioning. */
+    boolean holdsUpMove() {
+        return !isSettled() && loop.millis() - begunAt < MOVE_WAIT_MILLIS_MAX;
     }
 
     /** Lists a member's files or copies one. Null if there is nothing to do now. */

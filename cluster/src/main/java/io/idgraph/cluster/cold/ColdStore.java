@@ -54,6 +54,7 @@ public final class ColdStore {
     private final Siblings siblings;
     private final ShardSettings settings;
     private final LongSupplier clock;
+    private final ColdLearners learners;
     private final Map<Key, ColdHistory> histories = new LinkedHashMap<>();
     private final Map<Key, ColdCopy> copies = new HashMap<>();
     private CompletableFuture<?> lastWork = CompletableFuture.completedFuture(null);
@@ -78,6 +79,7 @@ public final class ColdStore {
         this.siblings = siblings;
         this.settings = settings;
         this.clock = clock;
+        learners = new ColdLearners(loop, calls);
     }
 
     public void start() throws IOException {
@@ -89,6 +91,9 @@ public final class ColdStore {
         calls.serve(
                 Method.READ_COLD_FILE,
                 (_, in) -> readForPeer(asked(in), in.varint(), in.smallVarint(), in.smallVarint()));
+        calls.serve(
+                Method.ASK_COLD_COPIED,
+                (_, in) -> CompletableFuture.completedFuture(new ByteWriter().bool(hasCopied(in.smallVarint()))));
         List<String> names = disk.list().stream()
                 .filter(name -> name.startsWith(ColdFile.Name.PREFIX))
                 .toList();
@@ -158,6 +163,10 @@ public final class ColdStore {
 
     private @Nullable CompletableFuture<?> nextStep() {
         copies.keySet().removeIf(key -> running(key.shard) == null);
+        for (Shard shard : shards.all()) {
+            int id = shard.id();
+            shard.group().awaitLearners(node -> !hasFiles(id) || learners.hasCopied(id, node));
+        }
         return Stream.<Supplier<@Nullable CompletableFuture<?>>>of(
                         this::deleteOne,
                         () -> ColdRoom.BYTES.shrink(histories.values(), bytesMax),
@@ -246,6 +255,16 @@ public final class ColdStore {
         }
         return orUnavailable(
                 disk.offLoop(() -> new ByteWriter(length).raw(ColdFile.read(disk, file.name, offset, length))));
+    }
+
+    private boolean hasFiles(int shard) {
+        return histories.values().stream().anyMatch(history -> history.shardId == shard && !history.files().isEmpty());
+    }
+
+    private boolean hasCopied(int id) {
+        Shard shard = running(id);
+        return settings.coldHours() == 0
+                || (isLoaded && shard != null && Feed.keptCold().stream().noneMatch(feed -> copyFor(shard, feed).holdsUpMove()));
     }
 
     private ColdHistory historyOf(int shard, Feed feed) {

@@ -1,5 +1,6 @@
 package io.idgraph.replication.replica;
 
+import java.util.function.Predicate;
 import io.idgraph.replication.NotLeaderException;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
@@ -42,6 +43,7 @@ final class Leadership {
     private final long[] recentCommits = new long[CAUGHT_UP_HEARTBEATS];
 
     private List<String> wanted = List.of();
+    private Predicate<String> isLearnerReady = _ -> true;
 
     /** The voter being handed the group. Proposals wait meanwhile, so that it can catch up fully. */
     private @Nullable String successor;
@@ -109,7 +111,8 @@ final class Leadership {
         }
     }
 
-    void moveTo(List<String> nodes) {
+    void moveTo(List<String> nodes, Predicate<String> isLearnerReady) {
+        this.isLearnerReady = isLearnerReady;
         wanted = List.copyOf(nodes);
     }
 
@@ -343,7 +346,7 @@ final class Leadership {
                 || !context.store().canWrite()) {
             return;
         }
-        switch (Reconciler.next(store.members(), context.self(), wanted, this::isWellRightNow, this::hasFailed)) {
+        switch (Reconciler.next(store.members(), context.self(), wanted, this::isFitForMove, this::hasFailed)) {
             case Reconciler.Change(Membership members) -> {
                 LOG.info("Group {} changes to {}", store.id(), members);
                 raft.append(List.of(Entry.of(term, members)));
@@ -351,6 +354,16 @@ final class Leadership {
             case Reconciler.HandOver(String voter) -> beginHandover(voter);
             case null -> {}
         }
+    }
+
+    /** A group that is short of a sound voter waits for nothing but the log. */
+    private boolean isFitForMove(String node) {
+        List<String> voters = store.members().voters();
+        return isWellRightNow(node)
+                && (voters.contains(node)
+                        || voters.size() < Membership.VOTERS
+                        || voters.stream().filter(this::isOtherVoter).anyMatch(this::hasFailed)
+                        || isLearnerReady.test(node));
     }
 
     private boolean isChanging() {

@@ -1,5 +1,6 @@
 package io.idgraph.replication.replica;
 
+import java.util.function.Predicate;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.NotLeaderException;
 import io.idgraph.replication.log.GroupStore;
@@ -16,6 +17,7 @@ final class ReplicaGroup implements Group {
     private final Replica replica;
     private final GroupStore store;
     private final Freshness freshness;
+    private Predicate<String> isLearnerReady = _ -> true;
 
     ReplicaGroup(Replica replica, GroupStore store, Freshness freshness) {
         this.replica = replica;
@@ -135,8 +137,13 @@ final class ReplicaGroup implements Group {
         }
         Leadership leadership = replica.openLeadership();
         if (leadership != null) {
-            leadership.moveTo(nodes);
+            leadership.moveTo(nodes, learner -> isLearnerReady.test(learner));
         }
+    }
+
+    @Override
+    public void awaitLearners(Predicate<String> isReady) {
+        isLearnerReady = isReady;
     }
 
     @Override
