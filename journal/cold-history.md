@@ -41,4 +41,4 @@ No builds were compared, since runs on this machine differ by far more than that
 
 The simulator's seeds never fill a block, so they make no cold files. `ColdHistoryTest` covers kills, damage, rebuilds, purges and floods on simulated time.
 
-Its reader first took the node's "over your share" for a failure. It now asks again, as the HTTP server does, and checks the same positions. No test makes a shard lose changes that were already filed.
+Its reader first took the node's "over your share" for a failure. It now asks again, as the HTTP server does, and checks the same positions. `LostColdFilesTest` makes a shard lose changes that were already filed.

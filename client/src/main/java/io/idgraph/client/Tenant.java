@@ -111,8 +111,8 @@ public final class Tenant {
     }
 
     private List<Result> send(Request request, List<Event> events) {
-        List<Result> results = sender(request)
-                .send(events.stream().map(Json::write).toList());
+        List<Result> results =
+                sender(request).send(events.stream().map(Json::write).toList());
         results.forEach(result -> observe(result.position()));
         return results;
     }
@@ -126,7 +126,8 @@ public final class Tenant {
     public EventWriter writer(EventFormat format, int bufferBytes) {
         // The writer waits out a quota itself, since only a smaller batch may ever pass.
         var sender = new BatchSender(
-                body -> caller.call(routed(format.request().withBody(body), Http.WHOLE), IdgraphException::isOverQuota), true);
+                body -> caller.call(routed(format.request().withBody(body), Http.WHOLE), IdgraphException::isOverQuota),
+                true);
         return new EventWriter(name, session, sender, caller.policy(), bufferBytes);
     }
 

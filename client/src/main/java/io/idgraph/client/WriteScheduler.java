@@ -172,7 +172,8 @@ final class WriteScheduler {
                 backlog.progressed(done);
                 firstEventsMax = Math.max(firstEventsMax, 2 * done);
             }
-            if (done < results.size() && IdgraphException.OVER_QUOTA.equals(results.get(done).reason())) {
+            if (done < results.size()
+                    && IdgraphException.OVER_QUOTA.equals(results.get(done).reason())) {
                 backlog.metQuota(results.size());
             }
             boolean hasMore = buffer.release(backlog, done);

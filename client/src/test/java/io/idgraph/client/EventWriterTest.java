@@ -70,7 +70,10 @@ class EventWriterTest {
             allAdded.countDown();
         }
 
-        assertThat(saved).isEqualTo(links(8).stream().map(event -> new String(Json.write(event), UTF_8)).toList());
+        assertThat(saved)
+                .isEqualTo(links(8).stream()
+                        .map(event -> new String(Json.write(event), UTF_8))
+                        .toList());
     }
 
     @Test

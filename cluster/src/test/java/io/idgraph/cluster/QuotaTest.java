@@ -1,6 +1,5 @@
 package io.idgraph.cluster;
 
-import java.util.function.IntFunction;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static io.idgraph.control.api.Quota.UNLIMITED;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -92,7 +92,8 @@ class QuotaTest {
         TenantEntry shop = limited(1, new Quota(RATE, UNLIMITED, UNLIMITED));
 
         assertThat(offer(shop, Spread.EVEN::node, 13 * RATE, 10 * RATE)).containsOnly(0);
-        assertThat(Arrays.stream(offer(shop, Spread.EVEN::node, 100, RATE / 2)).sum()).isEqualTo(10 * RATE);
+        assertThat(Arrays.stream(offer(shop, Spread.EVEN::node, 100, RATE / 2)).sum())
+                .isEqualTo(10 * RATE);
     }
 
     @ParameterizedTest

@@ -1,8 +1,8 @@
 package io.idgraph.replication;
 
-import java.util.function.Predicate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one Raft group. Futures always complete, and fail only with {@link NotLeaderException}. */

@@ -1,16 +1,14 @@
 package io.idgraph.cluster.admission;
 
-import java.util.function.Function;
-import java.util.List;
-import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.answer.Resolution;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.shard.WriteLimits;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -18,9 +16,11 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -97,8 +97,9 @@ public final class IdentifierQuotas {
         }
         var waiter = new Waiter(
                 tenant, proposedBytes, batch.byteSize(), identifiersIn(batch), limit, new CompletableFuture<>());
-        CompletableFuture<T> result =
-                waiter.turn.thenCompose(_ -> Futures.attempt(() -> requireFit(waiter, batch, lookUp).thenCompose(_ -> write.get())).whenComplete((_, _) -> {
+        CompletableFuture<T> result = waiter.turn.thenCompose(_ -> Futures.attempt(
+                        () -> requireFit(waiter, batch, lookUp).thenCompose(_ -> write.get()))
+                .whenComplete((_, _) -> {
                     line.identifiersUnderWay -= waiter.identifiers;
                     dropIfIdle(id, line);
                 }));

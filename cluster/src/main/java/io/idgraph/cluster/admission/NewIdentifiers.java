@@ -1,12 +1,12 @@
 package io.idgraph.cluster.admission;
 
-import io.idgraph.rpc.Futures;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -54,6 +54,7 @@ final class NewIdentifiers {
         return Futures.attempt(() -> lookUp.apply(named))
                 // Nothing is saved yet, so the writer can just ask again.
                 .exceptionallyCompose(_ -> CompletableFuture.failedFuture(ServiceException.tryOtherNode()))
-                .thenAccept(found -> count += found.profiles().stream().filter(Objects::isNull).count());
+                .thenAccept(found -> count +=
+                        found.profiles().stream().filter(Objects::isNull).count());
     }
 }

@@ -29,7 +29,7 @@ final class ColdCopy {
     private final Calls calls;
     private final Shard shard;
     private final ColdHistory history;
-    private final int damagesAtStart;
+    private final int gapsAtStart;
     private final boolean mayLack;
     private final long begunAt;
     private final Set<String> copied = new HashSet<>();
@@ -55,12 +55,12 @@ final class ColdCopy {
         this.shard = shard;
         this.history = history;
         begunAt = loop.millis();
-        damagesAtStart = history.damages;
+        gapsAtStart = gaps();
         mayLack = !shard.histories().of(history.feed).droppedThrough().isEmpty();
     }
 
     boolean isFor(Shard replica) {
-        return shard.equals(replica) && damagesAtStart == history.damages;
+        return shard.equals(replica) && gapsAtStart == gaps();
     }
 
     /** Whether what the replica still lacks can be called gone. A member that is down is not waited for, if another has answered. */
@@ -95,6 +95,11 @@ final class ColdCopy {
             }
             return true;
         });
+    }
+
+    /** It changes whenever the replica may lack something new. */
+    private int gaps() {
+        return history.damages + shard.histories().of(history.feed).unfiledDrops();
     }
 
     private Stream<String> awaited() {

@@ -1,11 +1,11 @@
 package io.idgraph.cluster.cold;
 
-import io.idgraph.wire.ByteWriter;
-import io.idgraph.wire.ByteReader;
-import io.idgraph.rpc.Method;
-import io.idgraph.rpc.Futures;
-import io.idgraph.rpc.Calls;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -258,13 +258,18 @@ public final class ColdStore {
     }
 
     private boolean hasFiles(int shard) {
-        return histories.values().stream().anyMatch(history -> history.shardId == shard && !history.files().isEmpty());
+        return histories.values().stream()
+                .anyMatch(
+                        history -> history.shardId == shard && !history.files().isEmpty());
     }
 
     private boolean hasCopied(int id) {
         Shard shard = running(id);
         return settings.coldHours() == 0
-                || (isLoaded && shard != null && Feed.keptCold().stream().noneMatch(feed -> copyFor(shard, feed).holdsUpMove()));
+                || (isLoaded
+                        && shard != null
+                        && Feed.keptCold().stream()
+                                .noneMatch(feed -> copyFor(shard, feed).holdsUpMove()));
     }
 
     private ColdHistory historyOf(int shard, Feed feed) {

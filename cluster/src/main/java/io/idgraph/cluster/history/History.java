@@ -48,6 +48,7 @@ public final class History {
     /** Whether spared records may have left their block before that was filed. */
     private boolean hasSparedUnfiled;
 
+    private int unfiledDrops;
     private long weightSinceSifting;
     private int sparedBlocksToSift;
     private boolean awaitsBlockToSift;
@@ -113,6 +114,11 @@ public final class History {
     /** From now on a block stays until it is {@linkplain #fileOldest filed}, up to twice the limit. */
     public void holdUntilFiled() {
         holdsUntilFiled = true;
+    }
+
+    /** Rises whenever records may have gone before they were filed, as when a replica catches up faster than it files. */
+    public int unfiledDrops() {
+        return unfiledDrops;
     }
 
     /** Blocks are filed long before they are dropped, so that no checkpoint has to wait for a cold file. */
@@ -356,6 +362,7 @@ public final class History {
         boolean wasSpared = row.equals(spared);
         Block block = row.first();
         hasSparedUnfiled |= !wasSpared && !block.isFiled;
+        unfiledDrops += hasSparedUnfiled ? 1 : 0;
         TenantTotals own = block.totals();
         long[] sharesLeft = new long[own.size()];
         long[] dropped = new long[own.size()];

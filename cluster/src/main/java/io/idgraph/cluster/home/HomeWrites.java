@@ -86,7 +86,8 @@ public final class HomeWrites {
                             tenant,
                             batch,
                             sequencers.of(shard, tenant)::bytesInFlight,
-                            limit, named -> sequencers.of(shard, tenant).lookUp(named),
+                            limit,
+                            named -> sequencers.of(shard, tenant).lookUp(named),
                             () -> sequencers.of(shard, tenant).write(batch, request, spelling, limit));
         }
         Outcomes earlier = receipts.outcomes(id);

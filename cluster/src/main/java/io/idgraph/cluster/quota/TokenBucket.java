@@ -73,7 +73,7 @@ final class TokenBucket {
         }
         long spare = Math.clamp((long) level(now), 0, Math.max(0, ask.spare));
         if (spare > 0) {
-            take(spare, level(now), now);
+            take((double) spare, level(now), now);
         }
         return new Grant(
                 granted + spare, spare < ask.spare ? 1 + (long) (Math.max(0, -level(now)) * 1000 / perSecond) : 0);

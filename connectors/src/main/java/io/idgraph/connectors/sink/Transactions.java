@@ -1,10 +1,10 @@
 package io.idgraph.connectors.sink;
 
-import org.apache.kafka.common.errors.TimeoutException;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** A producer whose records count from the next commit on. After a failure it is of no more use. Any thread. */

@@ -1,12 +1,12 @@
 package io.idgraph.replication.replica;
 
-import java.util.function.Predicate;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.NotLeaderException;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.Membership;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
