@@ -11,4 +11,6 @@ A batch is saved whole, so the only way to hold the limits is to refuse it.
 The writer for one tenant used to repeat a refused batch unchanged, which would now never end. It also held back an erasure that was first in a batch of links.
 It now hands the refusal to the scheduler, which halves the batch as it does for many tenants.
 
+A new leader, or a loop that goes on alone, still forgets a debt. With batches of 7 seconds' worth and two kills, one window had 2.1 times the rate.
+
 `QuotaTest` and `EventWriterTest` have the cases.

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quotas and usage, on simulated time. */
 class QuotaTest {
@@ -111,6 +113,21 @@ class QuotaTest {
         assertThat(usage("shop").identifiers()).isEqualTo(900);
         cluster.call("n2", service -> service.write(shop, spelling, ofPeople.apply(625)));
         assertThat(usage("shop").identifiers()).isEqualTo(1_250);
+    }
+
+    @Test
+    @ExpectedToFail("a bucket's debt is in its leader's memory only")
+    void aLargeBatchIsStillOwedForAfterAnElection() {
+        TenantEntry shop = limited(1, new Quota(RATE, UNLIMITED, UNLIMITED));
+        String leader = cluster.lastingLeaderOfHome(shop);
+        String other = leader.equals("n0") ? "n1" : "n0";
+        BooleanSupplier passes = () -> cluster.call(
+                other, _ -> metering(other).events(shop).take(10 * RATE).thenApply(denial -> denial == null));
+        boolean first = passes.getAsBoolean();
+        cluster.world.machine(leader).kill();
+        cluster.world.runFor(5_000);
+
+        assertThat(first && passes.getAsBoolean()).isFalse();
     }
 
     @Test
