@@ -4,8 +4,8 @@ import io.idgraph.client.EventFormat;
 import io.idgraph.client.EventJson;
 import io.idgraph.client.Result;
 import io.idgraph.connectors.file.Importer;
+import io.idgraph.connectors.file.PartRows;
 import io.idgraph.connectors.file.Row;
-import io.idgraph.connectors.file.Rows;
 import io.idgraph.server.intake.EventParser;
 import io.idgraph.server.intake.MalformedJsonException;
 import io.idgraph.server.intake.Recipient;
@@ -14,25 +14,28 @@ import io.idgraph.server.intake.Remark;
 import io.idgraph.server.intake.RequestTooLargeException;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 
 /** Judges a file's rows with a node's own parser, and sends nothing. It cannot know what would be held. */
-record DryRun(Recipient recipient, EventFormat format) {
-    void run(Rows rows, Importer.Listener listener) throws IOException {
+record DryRun(Function<String, Recipient> recipients, EventFormat format) {
+    void run(PartRows rows, Importer.Listener listener) throws IOException {
+        rows.rewind();
         for (Row row = rows.next(); row != null; row = rows.next()) {
-            listener.finished(row.line(), judge(row));
+            listener.finished(rows.partName(), row.line(), judge(row));
         }
     }
 
     private Result judge(Row row) {
         return switch (row) {
-            case Row.Link link -> judge(EventJson.of(link.event()));
-            case Row.Json json -> EventJson.isOneObject(json.event()) ? judge(json.event()) : EventJson.MALFORMED;
+            case Row.Link link -> judge(EventJson.of(link.event()), row.tenant());
+            case Row.Json json ->
+                EventJson.isOneObject(json.event()) ? judge(json.event(), row.tenant()) : EventJson.MALFORMED;
             case Row.Unusable unusable -> unusable.result();
         };
     }
 
-    private Result judge(byte[] event) {
-        var parser = new EventParser(event, event.length, recipient, System.currentTimeMillis());
+    private Result judge(byte[] event, String tenant) {
+        var parser = new EventParser(event, event.length, recipients.apply(tenant), System.currentTimeMillis());
         try {
             List<Remark> remarks =
                     (format == EventFormat.SEGMENT ? parser.segmentEvents() : parser.nativeEvents(false)).remarks();

@@ -7,6 +7,7 @@ import io.idgraph.cli.remote.TenantScoped;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Export;
 import io.idgraph.client.Remains;
+import io.idgraph.connectors.file.ProfileTable;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -22,10 +23,21 @@ import picocli.CommandLine.Option;
 @Command(
         name = "export",
         description = {
-            "Write every profile at one position, as JSON Lines.",
-            "The first line has that position, and the cursor from which 'changes --after' carries on."
+            "Write every profile at one position, as JSON Lines or CSV.",
+            "The first JSON line has that position, and the cursor from which 'changes --after' carries on."
         })
 public final class ExportCommand extends TenantScoped {
+    enum Format {
+        JSONL,
+        CSV
+    }
+
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "jsonl (default), or csv for a table of identifier, profile_id and version.")
+    private Format format = Format.JSONL;
+
     @Option(
             names = {"-o", "--output"},
             paramLabel = "FILE",
@@ -45,11 +57,15 @@ public final class ExportCommand extends TenantScoped {
             return saveRemains(remainsDirectory.toAbsolutePath());
         }
         try (Export export = tenant().export()) {
+            Content content = format == Format.CSV ? out -> ProfileTable.write(export, out) : export::transferTo;
             if (output == null) {
-                export.transferTo(new FileOutputStream(FileDescriptor.out));
+                content.writeTo(new FileOutputStream(FileDescriptor.out));
             } else {
-                save(output.toAbsolutePath(), export::transferTo);
+                save(output.toAbsolutePath(), content);
                 terminal.remark("Wrote " + output + " as of position " + export.asOf() + ".");
+            }
+            if (format == Format.CSV) {
+                terminal.remark("To keep the table up to date, follow changes --after " + export.cursor());
             }
         }
         return Exit.OK;
@@ -58,6 +74,9 @@ public final class ExportCommand extends TenantScoped {
     private int saveRemains(Path directory) throws IOException {
         if (output != null) {
             throw new IllegalArgumentException("give only one of --output and --remains");
+        }
+        if (format == Format.CSV) {
+            throw new IllegalArgumentException("--remains writes events, which have no CSV form");
         }
         Remains remains = tenant().remains();
         Files.createDirectories(directory);

@@ -2,13 +2,13 @@ package io.idgraph.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.idgraph.cli.remote.TenantScoped;
+import io.idgraph.cli.remote.Connection;
 import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.EventFormat;
 import io.idgraph.client.EventWriter;
+import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.IdgraphException;
-import io.idgraph.client.Request;
 import io.idgraph.client.Tenant;
 import io.idgraph.connectors.file.Brands;
 import io.idgraph.connectors.file.ColumnChoice;
@@ -16,21 +16,21 @@ import io.idgraph.connectors.file.CsvHeader;
 import io.idgraph.connectors.file.CsvOptions;
 import io.idgraph.connectors.file.CsvRows;
 import io.idgraph.connectors.file.FileCheck;
-import io.idgraph.connectors.file.ImportSource;
 import io.idgraph.connectors.file.Importer;
 import io.idgraph.connectors.file.JsonLines;
 import io.idgraph.connectors.file.LoginSample;
+import io.idgraph.connectors.file.Part;
+import io.idgraph.connectors.file.PartRows;
+import io.idgraph.connectors.file.Routing;
 import io.idgraph.connectors.file.Rows;
 import io.idgraph.connectors.file.SharedValues;
 import io.idgraph.connectors.file.StaffLogins;
-import io.idgraph.connectors.file.Target;
+import io.idgraph.connectors.file.TenantChecks;
 import io.idgraph.connectors.file.TextFile;
 import io.idgraph.connectors.file.Times;
 import io.idgraph.connectors.file.ZeroedIds;
-import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.server.intake.Recipient;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.time.Duration;
@@ -41,24 +41,50 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "import",
         description = {
-            "Load a CSV or JSON Lines file.",
+            "Load a CSV or JSON Lines file, or a folder of them.",
             "Each CSV row links its values in the columns that are well known, such as Email or user_id, or named"
                     + " here. A row's time comes from a ts column, and is 0 without one. Importing a file again changes"
                     + " nothing."
         })
-public final class ImportCommand extends TenantScoped {
+public final class ImportCommand implements Callable<Integer> {
     private static final Duration RETRY_FOR = Duration.ofMinutes(2);
 
-    @Parameters(paramLabel = "FILE", description = "May end in .gz. Give - for standard input.")
+    /** What the checks may keep of a row, with room to spare. */
+    private static final int CHECK_BYTES_PER_ROW = 1_500;
+
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    @Mixin
+    private Connection connection = new Connection();
+
+    @Option(
+            names = {"-t", "--tenant"},
+            order = 0,
+            paramLabel = "NAME",
+            description = "Default: IDGRAPH_TENANT.")
+    private @Nullable String tenant;
+
+    @Option(
+            names = "--tenant-from",
+            order = 1,
+            paramLabel = "PLACE",
+            description = "Instead, where each row names its tenant: column:NAME in CSV, or field[:PATH] in JSON.")
+    private @Nullable String tenantFrom;
+
+    @Parameters(paramLabel = "PATH", description = "A file, which may end in .gz, a folder, or - for standard input.")
     private String file = "";
 
     @Option(names = "--column", paramLabel = "NAME=TYPE", description = "Read a column as this identifier type, or ts.")
@@ -114,120 +140,133 @@ public final class ImportCommand extends TenantScoped {
     @Option(names = "--format", paramLabel = "FORMAT", description = "JSON events are native (default) or segment.")
     private EventFormat format = EventFormat.NATIVE;
 
-    private @Nullable Spelling spelling;
-
     @Override
     public Integer call() throws IOException {
-        ColumnChoice columns = new ColumnChoice(renames, only, ignored, accepted);
-        try (ImportSource source = new ImportSource(file);
-                InputStream bytes = source.open()) {
-            TextFile text = new TextFile(bytes, encoding);
-            boolean isJson = text.looksLikeJson();
-            CsvOptions options = new CsvOptions(delimiter, columns, new Times(timeFormat, timeZone));
-            Target target = new Target(tenantName, this::spelling);
-            if (isJson) {
-                check(json(text, target), List.of(), ZeroedIds.inJson());
-            } else {
-                checkCsv(new CsvRows(text, options, target));
-            }
-            TextFile whole = new TextFile(source.open(), encoding);
-            return isJson
-                    ? take(json(whole, target), format)
-                    : take(new CsvRows(whole, options, target), EventFormat.NATIVE);
+        String place = tenantPlace();
+        // A dry run goes on without the cluster, so it waits only as long as it takes to try other nodes.
+        var tenants = new ImportTenants(
+                () -> dryRun ? connection.client() : connection.patientClient(RETRY_FOR, terminal), terminal, dryRun);
+        try (var rows = new PartRows(encoding, (text, part) -> rowsOf(text, part, place, tenants))) {
+            rows.include(file);
+            check(rows, place, tenants);
+            EventFormat eventFormat = rows.header() == null ? format : EventFormat.NATIVE;
+            return dryRun ? rehearse(rows, eventFormat, tenants) : load(rows, eventFormat, tenants.client());
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
     }
 
-    private void checkCsv(CsvRows rows) throws IOException {
+    /** The name of the column or field, or null for one tenant. */
+    private @Nullable String tenantPlace() {
+        if (tenant == null && tenantFrom == null) {
+            tenant = System.getenv("IDGRAPH_TENANT");
+        }
+        if ((tenant == null) == (tenantFrom == null)) {
+            throw new IllegalArgumentException("give either --tenant or --tenant-from");
+        }
+        if (tenant != null && !Tenant.isName(tenant)) {
+            throw new IllegalArgumentException("a tenant's name has only lower-case letters, digits, - and _");
+        }
+        if (tenantFrom == null) {
+            return null;
+        }
+        if (!tenantFrom.matches("field|(column|field):.*\\S.*")) {
+            throw new IllegalArgumentException("--tenant-from takes column:NAME or field[:PATH]");
+        }
+        return tenantFrom.equals("field")
+                ? "tenant"
+                : tenantFrom.substring(tenantFrom.indexOf(':') + 1).strip();
+    }
+
+    private String tenantOf(String namedByRow) {
+        return Objects.requireNonNullElse(tenant, namedByRow);
+    }
+
+    private Rows rowsOf(TextFile text, Part part, @Nullable String place, ImportTenants tenants) throws IOException {
+        var routing = new Routing(place, name -> tenants.target(tenantOf(name)), part.partition(), ignored);
+        if (text.looksLikeJson()) {
+            return json(text, routing);
+        }
+        Set<String> unread = new LinkedHashSet<>(ignored);
+        if (place != null) {
+            unread.add(place);
+        }
+        var columns = new ColumnChoice(
+                renames, only, unread, accepted, part.partition().keySet());
+        return new CsvRows(text, new CsvOptions(delimiter, columns, new Times(timeFormat, timeZone)), routing);
+    }
+
+    private void check(PartRows rows, @Nullable String place, ImportTenants tenants) throws IOException {
         CsvHeader header = rows.header();
-        header.describe().forEach(terminal::remark);
-        List<FileCheck> checks = new ArrayList<>(List.of(new SharedValues(header), new StaffLogins(header)));
-        LoginSample logins = new LoginSample(header, toRead());
-        if (!newEmails && logins.hasColumnsToCheck() && hasLoginsToCompare()) {
-            checks.add(logins);
+        if (header != null) {
+            header.describe(place).forEach(terminal::remark);
         }
-        check(rows, checks, ZeroedIds.inCsv(header));
-    }
-
-    private boolean hasLoginsToCompare() throws IOException {
-        try {
-            return toRead().info().identifiers() > 0;
-        } catch (IdgraphException e) {
-            goOnWithout(e, "The file's logins are not compared with the tenant's");
-            return false;
+        List<String> objections;
+        if (tenant != null) {
+            objections = FileCheck.run(checksFor(tenant, header, tenants), rows);
+        } else {
+            tenants.list();
+            long rowsKeptMax = Runtime.getRuntime().maxMemory() / CHECK_BYTES_PER_ROW;
+            objections = TenantChecks.run(name -> checksFor(name, header, tenants), rows, rowsKeptMax);
         }
-    }
-
-    /** An outage must not change what is sent, so only a dry run goes on after one. */
-    private void goOnWithout(IdgraphException failure, String consequence) {
-        if (!dryRun && failure.status() != 403 && failure.status() != 404) {
-            throw failure;
-        }
-        terminal.remark(consequence + ": " + failure.getMessage());
-    }
-
-    /** A dry run goes on without the cluster, so it waits only as long as it takes to try other nodes. */
-    private Tenant toRead() throws IOException {
-        return dryRun ? tenant() : patientTenant(RETRY_FOR);
-    }
-
-    private void check(Rows rows, List<FileCheck> others, ZeroedIds zeroed) throws IOException {
-        List<FileCheck> checks = new ArrayList<>(others);
-        checks.add(new Brands(tenantName));
-        if (!roundIds) {
-            checks.add(zeroed);
-        }
-        List<String> objections = FileCheck.run(checks, rows);
         if (!objections.isEmpty()) {
             objections.forEach(terminal::remark);
             throw new IOException("nothing was imported, because the file would merge different people");
         }
     }
 
-    private int take(Rows rows, EventFormat eventFormat) throws IOException {
-        return dryRun ? rehearse(rows, eventFormat) : load(rows, eventFormat);
+    private List<FileCheck> checksFor(String name, @Nullable CsvHeader header, ImportTenants tenants) {
+        List<FileCheck> checks = new ArrayList<>();
+        if (header != null) {
+            checks.addAll(List.of(new SharedValues(header), new StaffLogins(header)));
+            LoginSample logins = new LoginSample(header, tenants.client().tenant(name));
+            if (!newEmails && logins.hasColumnsToCheck() && tenants.hasLoginsToCompare(name)) {
+                checks.add(logins);
+            }
+        }
+        checks.add(new Brands(name));
+        if (!roundIds) {
+            checks.add(header == null ? ZeroedIds.inJson() : ZeroedIds.inCsv(header));
+        }
+        return checks;
     }
 
-    private int rehearse(Rows rows, EventFormat eventFormat) throws IOException {
+    private int rehearse(PartRows rows, EventFormat eventFormat, ImportTenants tenants) throws IOException {
         ImportReport report = new ImportReport(terminal);
-        new DryRun(new Recipient(tenantName, spelling()), eventFormat).run(rows, report);
+        new DryRun(name -> new Recipient(tenantOf(name), tenants.spelling(tenantOf(name))), eventFormat)
+                .run(rows, report);
         return report.rehearsed() ? Exit.OK : Exit.REFUSED;
     }
 
-    private Spelling spelling() {
-        if (spelling == null) {
-            try {
-                JsonNode policy = toRead().call(Request.get());
-                spelling = new Spelling(
-                        policy.path("phone_region").textValue(),
-                        policy.path("hashed_emails").asBoolean());
-            } catch (IdgraphException e) {
-                goOnWithout(e, "Phones are checked and repaired without the tenant's region, which cannot be read");
-                spelling = new Spelling(null, false);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-        return spelling;
-    }
-
-    private int load(Rows rows, EventFormat eventFormat) throws IOException {
+    private int load(PartRows rows, EventFormat eventFormat, IdgraphClient client) throws IOException {
         ImportReport report = new ImportReport(terminal);
-        try (EventWriter writer = patientTenant(RETRY_FOR).writer(eventFormat, EventWriter.DEFAULT_BUFFER_BYTES)) {
-            new Importer(writer, report).run(rows);
+        try {
+            if (tenant != null) {
+                try (var writer = client.tenant(tenant).writer(eventFormat, EventWriter.DEFAULT_BUFFER_BYTES)) {
+                    Importer.of(writer, report).run(rows);
+                }
+            } else {
+                try (var writer = client.writer(eventFormat, sharedBufferBytes())) {
+                    Importer.of(writer, report).run(rows);
+                }
+            }
         } catch (IOException | IdgraphException e) {
-            report.stopped();
-            if (e instanceof IdgraphException rejected && rejected.status() == 404) {
+            report.stopped(tenant != null);
+            if (tenant != null && e instanceof IdgraphException rejected && rejected.status() == 404) {
                 throw new IOException(
-                        "there is no tenant " + tenantName + ". Make it with: idgraph tenant create " + tenantName, e);
+                        "there is no tenant " + tenant + ". Make it with: idgraph tenant create " + tenant, e);
             }
             throw e;
         }
         return report.done() ? Exit.OK : Exit.REFUSED;
     }
 
-    private Rows json(TextFile text, Target target) throws IOException {
+    /** Each tenant that waits for its quota holds a few megabytes of it. */
+    private static int sharedBufferBytes() {
+        return (int) Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
+    }
+
+    private Rows json(TextFile text, Routing routing) throws IOException {
         if (!renames.isEmpty() || !only.isEmpty() || !accepted.isEmpty()) {
             throw new IOException("the file is JSON, which has no columns to choose");
         }
@@ -235,6 +274,6 @@ public final class ImportCommand extends TenantScoped {
             throw new IOException(
                     "--time-zone and --time-format are only for CSV. Give each time in the JSON its offset");
         }
-        return new JsonLines(text, format, target, ignored);
+        return new JsonLines(text, format, routing, ignored);
     }
 }

@@ -1,6 +1,7 @@
 package io.idgraph.cli.data;
 
 import io.idgraph.cli.terminal.Terminal;
+import io.idgraph.client.IdgraphException;
 import io.idgraph.client.Result;
 import io.idgraph.connectors.Tally;
 import io.idgraph.connectors.file.Importer;
@@ -18,6 +19,7 @@ final class ImportReport implements Importer.Listener {
     private final Tally tally = new Tally();
     private final long began = System.nanoTime();
     private long progressAt = began;
+    private String lastPart = "";
     private long lastLine;
     private long ignoredSeen;
     private long expired;
@@ -27,16 +29,17 @@ final class ImportReport implements Importer.Listener {
     }
 
     @Override
-    public void finished(long line, Result result) {
+    public void finished(String part, long line, Result result) {
         tally.add(result);
         lastLine = line;
+        lastPart = part;
         if (!result.isSaved()) {
-            terminal.remark("line " + line + ": refused (" + result.reason() + "): " + result.message());
+            terminal.remark(placeOf(part, line) + ": refused (" + result.reason() + "): " + result.message());
         }
         for (Result.Ignored value : result.ignored()) {
             expired += value.reason().equals("expired") ? 1 : 0;
             if (++ignoredSeen <= IGNORED_SHOWN) {
-                terminal.remark("line " + line + ": ignored " + value.identifier() + ": " + value.reason());
+                terminal.remark(placeOf(part, line) + ": ignored " + value.identifier() + ": " + value.reason());
             } else if (ignoredSeen == IGNORED_SHOWN + 1) {
                 terminal.remark("Further ignored values are only counted.");
             }
@@ -46,6 +49,20 @@ final class ImportReport implements Importer.Listener {
             terminal.remark(String.format(
                     Locale.ROOT, "%,d rows so far, %,.0f a second", tally.total(), tally.total() / seconds()));
         }
+    }
+
+    @Override
+    public void gaveUp(String tenant, long rows, IdgraphException cause) {
+        terminal.remark(String.format(
+                Locale.ROOT,
+                "%s: its last %,d rows were not saved (%s). Give it room, and import again.",
+                tenant,
+                rows,
+                cause.code()));
+    }
+
+    private static String placeOf(String part, long line) {
+        return (part.isEmpty() ? "" : part + ", ") + "line " + line;
     }
 
     /** Prints the summary. Returns whether every row was saved. */
@@ -72,10 +89,12 @@ final class ImportReport implements Importer.Listener {
         return refused == 0;
     }
 
-    void stopped() {
+    /** Many tenants do not stop at one line. */
+    void stopped(boolean isOneTenant) {
         if (tally.total() > 0) {
             terminal.say(tally.toString());
-            terminal.remark("Stopped after line " + lastLine + ". It is safe to import the whole file again.");
+            String where = isOneTenant ? " after " + placeOf(lastPart, lastLine) : "";
+            terminal.remark("Stopped" + where + ". It is safe to import the whole file again.");
         }
     }
 

@@ -9,4 +9,13 @@ public final class BadFileException extends IOException {
     BadFileException(long line, String problem) {
         super("line " + line + ": " + problem);
     }
+
+    private BadFileException(String message) {
+        super(message);
+    }
+
+    /** Names the part too, if it is one of a folder's. */
+    BadFileException in(String part) {
+        return part.isEmpty() ? this : new BadFileException(part + ", " + getMessage());
+    }
 }

@@ -19,9 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param only unless empty, these are read in place of the well-known columns
  * @param ignored left out
  * @param verbatim read, with their values as they stand
+ * @param inFolders need not be in the header, since the names of folders hold them
  */
-public record ColumnChoice(Map<String, String> types, Set<String> only, Set<String> ignored, Set<String> verbatim) {
+public record ColumnChoice(
+        Map<String, String> types, Set<String> only, Set<String> ignored, Set<String> verbatim, Set<String> inFolders) {
     public static final ColumnChoice KNOWN = new ColumnChoice(Map.of(), Set.of(), Set.of(), Set.of());
+
+    public ColumnChoice(Map<String, String> types, Set<String> only, Set<String> ignored, Set<String> verbatim) {
+        this(types, only, ignored, verbatim, Set.of());
+    }
 
     /** A column that is given as the login takes the place of the well-known ones. */
     List<Column> apply(List<String> names) {
@@ -82,7 +88,9 @@ public record ColumnChoice(Map<String, String> types, Set<String> only, Set<Stri
     }
 
     List<String> missingFrom(List<String> names) {
-        return named().filter(name -> !has(names, name)).distinct().toList();
+        return named().filter(name -> !has(names, name) && !has(inFolders, name))
+                .distinct()
+                .toList();
     }
 
     private boolean isNamed(String name) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The row that names a CSV file's columns, and what is made of each. */
 public final class CsvHeader {
@@ -23,7 +24,7 @@ public final class CsvHeader {
     }
 
     /** What is read and what is skipped, for the user to check. */
-    public List<String> describe() {
+    public List<String> describe(@Nullable String tenantColumn) {
         List<String> lines = new ArrayList<>();
         lines.add("Reading, by the header on line " + row.line() + ": "
                 + columns.stream()
@@ -35,6 +36,7 @@ public final class CsvHeader {
         List<String> skipped = columns.stream()
                 .filter(column -> column.type() == null && !column.name().isEmpty() && !column.namesTenant())
                 .map(Column::name)
+                .filter(name -> !name.equalsIgnoreCase(tenantColumn))
                 .toList();
         if (!skipped.isEmpty()) {
             lines.add("Skipping " + quoted(skipped) + ". To read one, add --column 'NAME=TYPE'.");

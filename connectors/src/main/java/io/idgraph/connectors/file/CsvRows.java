@@ -4,7 +4,6 @@ import io.idgraph.client.Event;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +22,22 @@ public final class CsvRows implements Rows {
     private final Iterator<CSVRecord> records;
     private final int linesAbove;
     private final RowShape shape;
-    private final String tenant;
-    private final Repairs repairs;
+    private final Routing routing;
+    private final List<Integer> tenantColumns = new ArrayList<>();
 
-    public CsvRows(TextFile file, CsvOptions options, Target target) throws IOException {
+    CsvRows(TextFile file, CsvOptions options, Target target) throws IOException {
+        this(file, options, Routing.allTo(target));
+    }
+
+    public CsvRows(TextFile file, CsvOptions options, Routing routing) throws IOException {
         this.file = file;
-        this.tenant = target.tenant();
-        this.repairs = new Repairs(target.spelling());
+        this.routing = routing;
         this.header = new CsvHeader(HeadRow.findHeader(file.head(), options), options.columns());
+        for (int i = 0; i < header.columns().size(); i++) {
+            if (header.columns().get(i).name().equalsIgnoreCase(routing.place())) {
+                tenantColumns.add(i);
+            }
+        }
         this.shape = new RowShape(header, file.head());
         this.times = options.times();
         this.linesAbove = header.row().line() - 1;
@@ -80,8 +87,13 @@ public final class CsvRows implements Rows {
     }
 
     private Row toRow(long line, List<String> cells) {
+        List<String> tenants = tenantColumns.stream().map(cells::get).toList();
+        return routing.route(line, tenants, (route, brands) -> toRow(line, cells, route, brands));
+    }
+
+    private Row toRow(long line, List<String> cells, Routing.Route route, Map<String, String> brands) {
+        String tenant = route.tenant();
         List<String> identifiers = new ArrayList<>();
-        Map<String, String> brands = new HashMap<>();
         long ts = 0;
         for (int i = 0; i < shape.namedWidth(); i++) {
             Column column = header.columns().get(i);
@@ -111,7 +123,8 @@ public final class CsvRows implements Rows {
                 }
                 ts = millis.getAsLong();
             } else {
-                List<String> values = column.isVerbatim() ? List.of(cell) : repairs.apply(type, cell);
+                List<String> values =
+                        column.isVerbatim() ? List.of(cell) : route.repairs().apply(type, cell);
                 values.forEach(value -> identifiers.add(type + ":" + value));
             }
         }
@@ -120,7 +133,7 @@ public final class CsvRows implements Rows {
         }
         return identifiers.isEmpty()
                 ? new Row.Unusable(line, "the row has no identifier")
-                : new Row.Link(line, new Event("link", null, ts, identifiers).asConfirmed(), brands);
+                : new Row.Link(line, route.named(), new Event("link", null, ts, identifiers).asConfirmed(), brands);
     }
 
     /** A person named Total has something besides counts. */

@@ -13,15 +13,19 @@ public interface FileCheck {
     /** A sentence for each fault, which names the remedy. */
     List<String> objections();
 
+    static void show(List<FileCheck> checks, Row row) {
+        for (FileCheck check : checks) {
+            if (check.wantsRows()) {
+                check.look(row);
+            }
+        }
+    }
+
     /** Runs all the checks in one pass, which ends once none wants more. */
     static List<String> run(List<FileCheck> checks, Rows rows) throws IOException {
         try {
             for (Row row; checks.stream().anyMatch(FileCheck::wantsRows) && (row = rows.next()) != null; ) {
-                for (FileCheck check : checks) {
-                    if (check.wantsRows()) {
-                        check.look(row);
-                    }
-                }
+                show(checks, row);
             }
         } catch (BadFileException reportedLater) {
             // The import will stop there too, and say why.

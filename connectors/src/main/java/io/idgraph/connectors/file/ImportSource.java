@@ -1,5 +1,6 @@
 package io.idgraph.connectors.file;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -7,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,9 +19,10 @@ import org.apache.commons.io.input.CloseShieldInputStream;
 
 /** The bytes to import. A name that ends in {@code .gz} is unpacked, and {@code -} is standard input. */
 public final class ImportSource implements Closeable {
+    private static final ByteBuffer PARQUET_MAGIC = UTF_8.encode("PAR1").asReadOnlyBuffer();
+
     private final String name;
     private final FileChannel whole;
-    private boolean isChecked;
 
     /** A pipe is first copied to a temporary file, since nothing is sent before all of it has been checked. */
     public ImportSource(String name) throws IOException {
@@ -31,14 +34,25 @@ public final class ImportSource implements Closeable {
 
     /** From the start. */
     public InputStream open() throws IOException {
-        if (!isPacked()) {
-            return raw();
+        return isPacked() ? unpacked() : raw();
+    }
+
+    /** Throws for Parquet, and for damaged gzip. */
+    void check() throws IOException {
+        if (hasParquetMagicAt(0) && hasParquetMagicAt(whole.size() - PARQUET_MAGIC.remaining())) {
+            throw new IOException(("%1$s is a Parquet file. Convert it to CSV first, as with:"
+                            + " duckdb -c \"COPY (FROM read_parquet('%1$s')) TO 'rows.csv'\"")
+                    .formatted(name));
         }
-        if (!isChecked) {
+        if (isPacked()) {
             checkPacking();
-            isChecked = true;
         }
-        return unpacked();
+    }
+
+    private boolean hasParquetMagicAt(long position) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(PARQUET_MAGIC.remaining());
+        whole.read(bytes, position);
+        return bytes.flip().equals(PARQUET_MAGIC);
     }
 
     @Override

@@ -54,28 +54,41 @@ final class JsonEvents {
     private record Value(String place, String text, int start, int end) {}
 
     private final EventFormat format;
-    private final Repairs repairs;
-    private final String tenant;
+    private final Routing routing;
+    private final @Nullable String tenantPlace;
     private final Set<String> ignored;
 
     /** The name of the field at each place that may name a brand, or else empty. Lines repeat their places. */
     private final Map<String, String> brandFields = new HashMap<>();
 
-    JsonEvents(EventFormat format, Target target, Set<String> ignored) {
+    JsonEvents(EventFormat format, Routing routing, Set<String> ignored) {
         this.format = format;
-        this.repairs = new Repairs(target.spelling());
-        this.tenant = target.tenant();
+        this.routing = routing;
+        String field = routing.place();
+        this.tenantPlace = field == null ? null : '/' + field.replace('.', '/');
         this.ignored = ignored;
     }
 
     Row toRow(long line, String text) {
         List<Value> values = valuesOf(text);
+        if (tenantPlace != null && values.isEmpty()) {
+            return new Row.Unusable(line, "the line is not a JSON object that names a tenant");
+        }
+        List<String> tenants = values.stream()
+                .filter(value -> value.place().equals(tenantPlace))
+                .map(Value::text)
+                .toList();
+        return routing.route(line, tenants, (route, brands) -> toRow(line, text, values, route, brands));
+    }
+
+    private Row toRow(long line, String text, List<Value> values, Routing.Route route, Map<String, String> brands) {
+        String tenant = route.tenant();
+        Repairs repairs = route.repairs();
         if (values.stream()
                 .anyMatch(value -> TextFile.isGarbled(value.text())
                         && MAY_BE_READ.matcher(value.place()).matches())) {
             return new Row.Unusable(line, "an identifier was garbled before this file was written");
         }
-        Map<String, String> brands = new HashMap<>();
         for (Value value : values) {
             String field = value.text().isEmpty() ? "" : brandFieldAt(value.place());
             if (field.isEmpty()) {
@@ -97,7 +110,7 @@ final class JsonEvents {
             if (prefix == null) {
                 continue;
             }
-            String repair = repairOf(value);
+            String repair = repairOf(value, repairs);
             identifiers.add(prefix + Objects.requireNonNullElse(repair, value.text()));
             // Written anew, a value that a node refuses for its escape would pass as another.
             if (repair != null && !hasBrokenEscape(text.substring(value.start(), value.end()))) {
@@ -109,7 +122,7 @@ final class JsonEvents {
                 }
             }
         }
-        return new Row.Json(line, repaired.toString().getBytes(UTF_8), identifiers, brands);
+        return new Row.Json(line, route.named(), repaired.toString().getBytes(UTF_8), identifiers, brands);
     }
 
     /** Whether {@code --ignore} can mean this field, as in {@code context.brand}. */
@@ -125,6 +138,7 @@ final class JsonEvents {
             String field = place.replaceFirst("^/", "").replace('/', '.');
             // A node judges the event's own "tenant", and no option passes it.
             boolean isLeft = field.equalsIgnoreCase("tenant")
+                    || place.equals(tenantPlace)
                     || field.contains("..")
                     || ignored.stream().anyMatch(field::equalsIgnoreCase);
             return !isLeft && mayNameBrand(field) ? field : "";
@@ -150,10 +164,10 @@ final class JsonEvents {
         return type == null ? null : type + ':';
     }
 
-    private @Nullable String repairOf(Value value) {
+    private @Nullable String repairOf(Value value, Repairs repairs) {
         if (format == EventFormat.SEGMENT) {
             String type = segmentTypeOf(value);
-            return type == null ? null : repairOf(type, value.text());
+            return type == null ? null : repairOf(type, value.text(), repairs);
         }
         int colon = value.text().indexOf(':');
         if (colon < 0) {
@@ -161,7 +175,7 @@ final class JsonEvents {
         }
         String type = value.text().substring(0, colon);
         String repair =
-                repairOf(type.strip().toLowerCase(Locale.ROOT), value.text().substring(colon + 1));
+                repairOf(type.strip().toLowerCase(Locale.ROOT), value.text().substring(colon + 1), repairs);
         return repair == null ? null : type + ':' + repair;
     }
 
@@ -169,7 +183,7 @@ final class JsonEvents {
      * A list of addresses stays as it is: in an event it is more often an invitation's than one person's. So does a
      * value with half a character, which UTF-8 would turn into a question mark.
      */
-    private @Nullable String repairOf(String type, String value) {
+    private static @Nullable String repairOf(String type, String value, Repairs repairs) {
         List<String> repaired = repairs.apply(type, value);
         boolean isRepaired = repaired.size() == 1 && !repaired.getFirst().equals(value);
         return isRepaired && UTF_8.newEncoder().canEncode(value) ? repaired.getFirst() : null;

@@ -11,16 +11,16 @@ public final class JsonLines implements Rows {
     private final JsonEvents events;
     private long line;
 
-    public JsonLines(TextFile file, EventFormat format, Target target) throws IOException {
-        this(file, format, target, Set.of());
+    JsonLines(TextFile file, EventFormat format, Target target) throws IOException {
+        this(file, format, Routing.allTo(target), Set.of());
     }
 
     /** @param ignored fields that seem to name a tenant or a brand, but do not */
-    public JsonLines(TextFile file, EventFormat format, Target target, Set<String> ignored) throws IOException {
+    public JsonLines(TextFile file, EventFormat format, Routing routing, Set<String> ignored) throws IOException {
         if (!ignored.stream().allMatch(JsonEvents::mayNameBrand)) {
             throw new IOException("the file is JSON, which has no columns to choose");
         }
-        this.events = new JsonEvents(format, target, ignored);
+        this.events = new JsonEvents(format, routing, ignored);
         this.file = file;
         if (file.head().stripLeading().startsWith("[")) {
             throw new BadFileException(1, "this is a JSON array; write one event on each line, as jq -c '.[]' does");

@@ -9,22 +9,35 @@ import java.util.Map;
 public sealed interface Row {
     long line();
 
+    /** The tenant that the row chose. Empty if the whole import is for one, or the row is unusable. */
+    String tenant();
+
     /** As {@code type:value}, for the checks before an import. */
     List<String> identifiers();
 
     /** The values that may say whose customer this is, by the name of their column or field. */
     Map<String, String> brands();
 
-    record Link(long line, Event event, Map<String, String> brands) implements Row {
+    record Link(long line, String tenant, Event event, Map<String, String> brands) implements Row {
         @Override
         public List<String> identifiers() {
             return event.identifiers();
         }
     }
 
-    record Json(long line, byte[] event, List<String> identifiers, Map<String, String> brands) implements Row {}
+    record Json(long line, String tenant, byte[] event, List<String> identifiers, Map<String, String> brands)
+            implements Row {}
 
-    record Unusable(long line, String reason) implements Row {
+    record Unusable(long line, String code, String reason) implements Row {
+        Unusable(long line, String reason) {
+            this(line, "bad_row", reason);
+        }
+
+        @Override
+        public String tenant() {
+            return "";
+        }
+
         static Unusable ofOtherTenant(long line, String column, String named, String tenant) {
             return new Unusable(
                     line,
@@ -43,7 +56,7 @@ public sealed interface Row {
         }
 
         public Result result() {
-            return Result.refused("bad_row", reason);
+            return Result.refused(code, reason);
         }
     }
 }

@@ -59,6 +59,11 @@ public final class TextFile {
                         .anyMatch(line -> OBJECT.matcher(line).lookingAt());
     }
 
+    boolean isBlank() throws IOException {
+        String head = head();
+        return head.length() < HEAD_CHARS && head.isBlank();
+    }
+
     static boolean isComment(String line) {
         return line.startsWith("#") || line.startsWith("//");
     }

@@ -257,7 +257,7 @@ class MisleadingFilesTest {
     }
 
     private static Rows segment(String lines, String... ignored) throws IOException {
-        return new JsonLines(text(lines), EventFormat.SEGMENT, Targets.SHOP, Set.of(ignored));
+        return new JsonLines(text(lines), EventFormat.SEGMENT, Routing.allTo(Targets.SHOP), Set.of(ignored));
     }
 
     private String id(int digits) {

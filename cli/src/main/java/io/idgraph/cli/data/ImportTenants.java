@@ -1,0 +1,108 @@
+package io.idgraph.cli.data;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.cli.terminal.Terminal;
+import io.idgraph.client.IdgraphClient;
+import io.idgraph.client.IdgraphException;
+import io.idgraph.client.Request;
+import io.idgraph.client.Tenant;
+import io.idgraph.connectors.file.Target;
+import io.idgraph.graph.identifier.Spelling;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What an import asks the cluster about its tenants, as far as its key may read. */
+final class ImportTenants {
+    /** Bounds the memory that a wrong column takes, where the key cannot list the tenants. */
+    private static final int TENANTS_MAX = 200_000;
+
+    /** A dry run of some files needs no cluster, so the client is made at its first use. */
+    interface Connector {
+        IdgraphClient connect() throws IOException;
+    }
+
+    private final Connector connector;
+    private final Terminal terminal;
+    private final boolean isDryRun;
+    private final Map<String, Spelling> spellings = new HashMap<>();
+    private final Set<String> named = new HashSet<>();
+    private final Set<String> remarked = new HashSet<>();
+    private @Nullable IdgraphClient client;
+    private @Nullable Set<String> existing;
+
+    ImportTenants(Connector connector, Terminal terminal, boolean isDryRun) {
+        this.connector = connector;
+        this.terminal = terminal;
+        this.isDryRun = isDryRun;
+    }
+
+    IdgraphClient client() {
+        try {
+            if (client == null) {
+                client = connector.connect();
+            }
+            return client;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void list() {
+        try {
+            existing = Set.copyOf(client().tenantNames());
+        } catch (IdgraphException e) {
+            goOnWithout(e, "Unknown tenants are found only once their rows are sent");
+        }
+    }
+
+    /** Null if there is known to be no such tenant. */
+    @Nullable
+    Target target(String name) {
+        if (!Tenant.isName(name) || (existing != null && !existing.contains(name))) {
+            return null;
+        }
+        if (existing == null && named.add(name) && named.size() > TENANTS_MAX) {
+            throw new IllegalArgumentException(
+                    "the rows name over " + TENANTS_MAX + " tenants; is --tenant-from right?");
+        }
+        return new Target(name, () -> spelling(name));
+    }
+
+    boolean hasLoginsToCompare(String name) {
+        try {
+            return client().tenant(name).info().identifiers() > 0;
+        } catch (IdgraphException e) {
+            goOnWithout(e, "The file's logins are not compared with the tenant's");
+            return false;
+        }
+    }
+
+    Spelling spelling(String name) {
+        return spellings.computeIfAbsent(name, _ -> {
+            try {
+                JsonNode policy = client().tenant(name).call(Request.get());
+                return new Spelling(
+                        policy.path("phone_region").textValue(),
+                        policy.path("hashed_emails").asBoolean());
+            } catch (IdgraphException e) {
+                goOnWithout(e, "Phones are checked and repaired without the tenant's region, which cannot be read");
+                return new Spelling(null, false);
+            }
+        });
+    }
+
+    /** An outage must not change what is sent, so only a dry run goes on after one. */
+    private void goOnWithout(IdgraphException failure, String consequence) {
+        if (!isDryRun && failure.status() != 403 && failure.status() != 404) {
+            throw failure;
+        }
+        if (remarked.add(consequence)) {
+            terminal.remark(consequence + ": " + failure.getMessage());
+        }
+    }
+}
