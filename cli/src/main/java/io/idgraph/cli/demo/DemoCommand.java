@@ -26,7 +26,7 @@ public final class DemoCommand implements Callable<Integer> {
     private static final int PEOPLE = 3_000;
     private static final int BATCH_SIZE = 200;
     private static final int EVENTS_PER_TENANT = 25_000;
-    private static final Exercise.Crowd CROWD = new Exercise.Crowd(2, Duration.ZERO);
+    private static final Exercise.Crowd CROWD = new Exercise.Crowd(2, 0, Duration.ZERO);
 
     @Option(names = "--seed", paramLabel = "N", description = "Of the generated traffic. Default: a new one.")
     private long seed = ThreadLocalRandom.current().nextInt(1_000_000);

@@ -31,8 +31,17 @@ public final class Exercise {
     private static final int EVENTS_MIN = 500;
     private static final int READS_MIN = 50;
 
-    /** How many writers there are, and how long each rests after a round of one write and two reads. */
-    public record Crowd(int writers, Duration rest) {}
+    /**
+     * Who writes to each tenant.
+     *
+     * @param collectors further writers, whose requests are for many tenants
+     * @param rest after a round of one write and two reads
+     */
+    public record Crowd(int writers, int collectors, Duration rest) {
+        public Crowd(int writersOfEachKind, Duration rest) {
+            this(writersOfEachKind, writersOfEachKind, rest);
+        }
+    }
 
     private final Api api;
     private final Subject subject;
@@ -109,9 +118,10 @@ public final class Exercise {
 
     private void startClients(Crowd crowd) {
         int number = 0;
-        while (number < crowd.writers()) {
+        while (number < crowd.writers() + crowd.collectors()) {
+            boolean isCollector = number >= crowd.writers();
             RandomClient client = client(number++);
-            writers.start(() -> roam(client, crowd.rest()));
+            writers.start(() -> roam(client, isCollector, crowd.rest()));
         }
         for (URI node : watchedNodes()) {
             RandomClient client = client(number++);
@@ -133,9 +143,9 @@ public final class Exercise {
         return !stopped && !hasFailed();
     }
 
-    private void roam(RandomClient client, Duration rest) throws IOException {
+    private void roam(RandomClient client, boolean isCollector, Duration rest) throws IOException {
         while (isRunning() && acknowledged.get() < subject.events()) {
-            int events = acknowledged.get() - history.logEnd() < LOG_LAG_MAX ? client.write(api.anyNode()) : 0;
+            int events = acknowledged.get() - history.logEnd() < LOG_LAG_MAX ? client.write(api.anyNode(), isCollector) : 0;
             if (events == 0) {
                 backOff();
             } else {

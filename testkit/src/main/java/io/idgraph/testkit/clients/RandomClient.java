@@ -34,7 +34,7 @@ final class RandomClient {
     }
 
     /** Sends one request, and returns how many events were acknowledged. */
-    int write(URI node) throws IOException {
+    int write(URI node, boolean asCollector) throws IOException {
         List<Policy> policies = subject.script().policies();
         if (policies.size() > 1 && random.nextInt(WRITES_PER_POLICY_CHANGE) == 0) {
             client.changePolicy(node, policies.get(random.nextInt(policies.size())), subject.partitions());
@@ -42,7 +42,7 @@ final class RandomClient {
         // Some requests are given up, so that a 429 which saved something cannot hide behind the retry.
         boolean retry = !unanswered.isEmpty() && random.nextInt(4) > 0;
         List<Event> events = retry ? unanswered : part.events(client.newestPosition());
-        boolean answered = client.write(node, events).isPresent();
+        boolean answered = (asCollector ? client.collect(node, events) : client.write(node, events)).isPresent();
         unanswered = answered ? List.of() : events;
         return answered ? events.size() : 0;
     }

@@ -1,5 +1,7 @@
 package io.idgraph.testkit.clients;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import io.idgraph.testkit.history.History;
 import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.history.Result;
@@ -48,16 +50,47 @@ public final class RecordingClient {
 
     public Optional<List<Result>> write(URI node, List<Event> events) throws IOException {
         Attempt attempt = attempt(node, Request.events(tenant, Json.events(events)));
-        Response response = attempt.response();
-        if (!response.isOk()) {
-            boolean overloaded = response.status() == Response.OVERLOADED;
-            history.add(overloaded ? Write.overloaded(attempt.span(), events) : Write.unknown(attempt.span(), events));
-            return Optional.empty();
+        return attempt.response().isOk()
+                ? Optional.of(noteSaved(attempt, events, Answers.results(attempt.response())))
+                : noteFailed(attempt, events);
+    }
+
+    /** Sends the events in a collector's request. The answer is empty unless all were saved. */
+    Optional<List<Result>> collect(URI node, List<Event> events) throws IOException {
+        // A bystander's shard may be down, and the answer must come all the same.
+        Attempt attempt = attempt(node, Bystanders.after(Json.events(tenant, events)).within(timeout.dividedBy(2)));
+        if (!attempt.response().isOk()) {
+            return noteFailed(attempt, events);
         }
-        List<Result> results = Answers.results(response);
+        JsonNode results = attempt.response().json().required("results");
+        if (results.size() != events.size() + Bystanders.COUNT) {
+            throw new IOException("results and events differ in number: " + attempt.response());
+        }
+        List<Result> saved = new ArrayList<>();
+        for (int i = 0; i < events.size(); i++) {
+            JsonNode result = results.get(i);
+            if (result.path("status").asText().equals("retry")) {
+                history.add(Write.toRetry(attempt.span(), events.get(i), result.path("reason").asText()));
+            } else if (saved.size() == i) {
+                saved.add(Answers.result(result));
+            } else {
+                throw new IOException("an event was saved after one to retry: " + attempt.response());
+            }
+        }
+        noteSaved(attempt, events.subList(0, saved.size()), saved);
+        return saved.size() == events.size() ? Optional.of(saved) : Optional.empty();
+    }
+
+    private List<Result> noteSaved(Attempt attempt, List<Event> events, List<Result> results) {
         history.add(Write.answered(attempt.span(), events, results));
         results.forEach(result -> newestPosition = Math.max(newestPosition, result.position()));
-        return Optional.of(results);
+        return results;
+    }
+
+    private Optional<List<Result>> noteFailed(Attempt attempt, List<Event> events) {
+        boolean overloaded = attempt.response().status() == Response.OVERLOADED;
+        history.add(overloaded ? Write.overloaded(attempt.span(), events) : Write.unknown(attempt.span(), events));
+        return Optional.empty();
     }
 
     /** The log will show whether and where the change took effect. */

@@ -20,6 +20,9 @@ public final class Trial implements AutoCloseable {
     private Trial() {}
 
     public static Trial start(Api api, List<Subject> subjects, Exercise.Crowd crowd) throws IOException {
+        if (crowd.collectors() > 0) {
+            Bystanders.ensure(api);
+        }
         var trial = new Trial();
         try {
             for (Subject subject : subjects) {

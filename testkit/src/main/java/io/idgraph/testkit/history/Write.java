@@ -23,6 +23,11 @@ public record Write(Span span, List<Event> events, Reply reply, List<Result> res
         return new Write(span, events, Reply.OVERLOADED, List.of());
     }
 
+    /** One event of a request for many tenants, whose result was {@code retry}. */
+    public static Write toRetry(Span span, Event event, String reason) {
+        return reason.equals("overloaded") ? overloaded(span, List.of(event)) : unknown(span, List.of(event));
+    }
+
     public static Write unknown(Span span, List<Event> events) {
         return new Write(span, events, Reply.UNKNOWN, List.of());
     }

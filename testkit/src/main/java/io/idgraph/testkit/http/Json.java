@@ -1,5 +1,6 @@
 package io.idgraph.testkit.http;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -79,10 +80,18 @@ public final class Json {
 
     /** JSON Lines. */
     public static byte[] events(List<Event> events) {
+        return events(null, events);
+    }
+
+    /** Each line names the tenant, if one is given. */
+    public static byte[] events(@Nullable String tenant, List<Event> events) {
         var out = new ByteArrayOutputStream();
         for (Event event : events) {
             ObjectNode line =
                     MAPPER.createObjectNode().put("op", event.op().name().toLowerCase(Locale.ROOT));
+            if (tenant != null) {
+                line.put("tenant", tenant);
+            }
             if (event.id() != null) {
                 line.put("id", event.id());
             }

@@ -91,9 +91,7 @@ final class Writes {
                 isMixed(call) && result.path("status").asText().equals("retry") && Exchange.isPassingTrouble(reason),
                 call,
                 event);
-        List<Event> alone = List.of(Answers.event(event));
-        recording.history.add(
-                reason.equals("overloaded") ? Write.overloaded(call.span(), alone) : Write.unknown(call.span(), alone));
+        recording.history.add(Write.toRetry(call.span(), Answers.event(event), reason));
     }
 
     private Result told(Exchange call, JsonNode json) {
