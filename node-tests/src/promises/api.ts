@@ -76,6 +76,8 @@ export interface TenantInfo extends Policy {
   identifiers: number;
   profiles: number;
   held: number;
+  purged_to: number;
+  archive_purged_to: number;
   home: number;
   shards: number[];
 }

@@ -34,6 +34,31 @@ test("three nodes through reboots and snapshots", async (context) => {
   await trial.step("two restarted processes serve without the third", () =>
     upWithout(nodes, 2, () => nodes.kill(0, 1), awaitWrites),
   );
+  await trial.step("a planned reboot serves beside an absent node, and a snapshot of that stop does not", async () => {
+    const node = await nodes.leaderOf("spread");
+    const [witness, absent] = [(node + 1) % 3, (node + 2) % 3];
+    let started: Promise<void> | undefined;
+    await nodes.whilePaused(absent, async () => {
+      await sleep(7000);
+      await nodes.reboot("SIGTERM", [node]);
+      const restore = await snapshot(nodes, node, "old, rolled back", false);
+      const interrupted = nodes.up().catch(() => {});
+      await awaitWrites();
+      await awaitWrites();
+      assert.ok((await nodes.metric(node, "idgraph_parting_words_used_total")) > 0);
+      await nodes.crashMachines(node);
+      await interrupted;
+      await restore();
+      started = nodes.up().catch(() => {});
+      await sleep(10_000);
+      await assertRefusal(nodes, [node, witness]);
+      await nodes.kill(witness);
+    });
+    await assertRefusal(nodes, [node, absent]);
+    await nodes.kill(node);
+    await started;
+    await nodes.up();
+  });
   await trial.step("a snapshot comes back across a reboot, and waits for its witness through a restart", async () => {
     const { node, witness, laggard, restore } = await leaveOneWitness();
     const harm = async () => {

@@ -1,7 +1,6 @@
 import assert from "node:assert/strict";
-import { existsSync } from "node:fs";
 import { cp, readdir, readFile, rm, writeFile } from "node:fs/promises";
-import { join } from "node:path";
+import { basename, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { TenantInfo } from "../api.js";
 import { eventually, send } from "../http.js";
@@ -53,15 +52,15 @@ export async function overwriteDiskBesideLaggard(nodes: Nodes, node: number, isR
   await sleep(2 * SHORT_OUTAGE_MS);
   const backup = new Map<string, Buffer>();
   await nodes.whilePaused(node, async () => {
-    for (const file of await readdir(nodes.data(node))) {
-      backup.set(file, await readFile(join(nodes.data(node), file)));
+    for (const file of await filesOf(nodes, node)) {
+      backup.set(file, await readFile(file));
     }
   });
   await sleep(400);
   await upWithout(nodes, witness, async () => {
     await (isReboot ? nodes.crashMachines(node) : nodes.kill(node));
-    for (const [file, content] of [...backup].filter(([name]) => name !== "identity")) {
-      await writeFile(join(nodes.data(node), file), content);
+    for (const [file, content] of [...backup].filter(([name]) => basename(name) !== "identity")) {
+      await writeFile(file, content);
     }
   });
 }
@@ -94,7 +93,8 @@ export async function forceCheckpoints(nodes: Nodes, tenant: string): Promise<vo
   await eventually("checkpoints", async () => {
     await nodes.ask(`/v1/tenants/${tenant}/events`, { body });
     const { home } = await nodes.tenant(tenant);
-    return nodes.all().filter((node) => existsSync(join(nodes.data(node), `checkpoint-${home}`))).length >= 3;
+    const files = await Promise.all(nodes.all().map((node) => filesOf(nodes, node)));
+    return files.filter((ofNode) => ofNode.some((file) => basename(file) === `checkpoint-${home}`)).length >= 3;
   });
 }
 
@@ -148,21 +148,32 @@ export async function snapshot(
   nodes: Nodes,
   node: number,
   disk: Disk = "old, rolled back",
+  isRunning = true,
 ): Promise<() => Promise<void>> {
   const [data, backup] = [nodes.data(node), `${nodes.data(node)}.backup`];
   await rm(backup, { recursive: true, force: true });
-  await nodes.whilePaused(node, () => cp(data, backup, { recursive: true }));
+  const copy = () => cp(data, backup, { recursive: true });
+  await (isRunning ? nodes.whilePaused(node, copy) : copy());
   return async () => {
-    // Keeping this one file makes the old disk look like a volume snapshot, not like a copy.
-    const isLost = (file: string) => disk !== "old, rolled back" || file !== "identity";
-    for (const file of (await readdir(data)).filter(isLost)) {
-      await rm(join(data, file), { recursive: true });
+    // Keeping this file of each loop makes the old disk look like a volume snapshot, not like a copy.
+    const isLost = (file: string) => disk !== "old, rolled back" || basename(file) !== "identity";
+    for (const file of (await filesOf(nodes, node)).filter(isLost)) {
+      await rm(file);
+    }
+    if (disk !== "old, rolled back") {
+      await Promise.all((await readdir(data)).map((folder) => rm(join(data, folder), { recursive: true })));
     }
     if (disk !== "empty") {
       await cp(backup, data, { recursive: true, force: false });
     }
     await rm(backup, { recursive: true });
   };
+}
+
+/** Those of all its loops. */
+export async function filesOf(nodes: Nodes, node: number): Promise<string[]> {
+  const entries = await readdir(nodes.data(node), { recursive: true, withFileTypes: true });
+  return entries.filter((entry) => entry.isFile()).map((entry) => join(entry.parentPath, entry.name));
 }
 
 /** Takes a backup, lets the node run on, and returns what kills it and takes its disk back. */

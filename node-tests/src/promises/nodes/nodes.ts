@@ -11,6 +11,7 @@ import { Ports } from "./ports.js";
 
 const LAUNCHER = fileURLToPath(new URL("../../../../idgraph", import.meta.url));
 const COMMAND_TIMEOUT_MS = 240_000;
+export const LOOPS = Number(process.env.IDGRAPH_TEST_LOOPS ?? 1);
 
 export interface Exit {
   code: number;
@@ -60,7 +61,8 @@ export class Nodes {
   /** Starts the nodes that are not running, and returns once they serve. */
   async up(size = this.size, options: string[] = []): Promise<void> {
     const layout = ["--dir", this.directory, "--port", String(this.ports.base), "--nodes", String(size)];
-    const { code, stderr } = await idgraph(["up", ...layout, "--keep-keys", "--", ...this.options, ...options]);
+    const forNodes = [`--loops=${LOOPS}`, ...this.options, ...options];
+    const { code, stderr } = await idgraph(["up", ...layout, "--keep-keys", "--", ...forNodes]);
     if (code !== 0) {
       throw new Error(`idgraph up failed: ${stderr}`);
     }
@@ -117,10 +119,14 @@ export class Nodes {
   }
 
   /** Kills the nodes and deletes their notes in shared memory, as a reboot would. The page cache survives. */
-  async crashMachines(...nodes: number[]): Promise<void> {
-    const notes = await Promise.all(nodes.map((node) => this.note(node)));
-    await this.kill(...nodes);
-    await Promise.all(notes.map((note) => rm(note)));
+  crashMachines(...nodes: number[]): Promise<void> {
+    return this.reboot("SIGKILL", nodes);
+  }
+
+  async reboot(signal: "SIGKILL" | "SIGTERM", nodes: number[]): Promise<void> {
+    const notes = await Promise.all(nodes.map((node) => this.notes(node)));
+    await this.end(signal, nodes);
+    await Promise.all(notes.flat().map((note) => rm(note, { force: true })));
     this.setbacks.push(performance.now());
   }
 
@@ -191,13 +197,13 @@ export class Nodes {
     });
   }
 
-  private async note(node: number): Promise<string> {
+  private async notes(node: number): Promise<string[]> {
     const descriptors = `/proc/${this.pid(node)}/fd`;
     const files = (await readdir(descriptors)).map((name) => readlink(join(descriptors, name)).catch(() => ""));
-    const note = (await Promise.all(files)).find((file) => file.startsWith("/dev/shm/idgraph-"));
-    if (!note) {
-      throw new Error(`node ${node} has no note open`);
+    const notes = new Set((await Promise.all(files)).filter((file) => file.startsWith("/dev/shm/idgraph-")));
+    if (notes.size !== LOOPS) {
+      throw new Error(`node ${node} has ${notes.size} notes open`);
     }
-    return note;
+    return [...notes];
   }
 }

@@ -51,7 +51,11 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(names = "--seconds", paramLabel = "S", description = "Run this long instead, at a gentler pace.")
     private @Nullable Integer seconds;
 
-    @Option(names = "--clients", paramLabel = "N", description = "Writers for each tenant, beside as many that send collectors' requests. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--clients",
+            paramLabel = "N",
+            description =
+                    "Writers for each tenant, beside as many that send collectors' requests. Default: ${DEFAULT-VALUE}.")
     private int clients = 6;
 
     @Option(names = "--seed", paramLabel = "N", description = "Default: a new one.")

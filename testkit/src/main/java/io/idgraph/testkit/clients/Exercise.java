@@ -145,7 +145,8 @@ public final class Exercise {
 
     private void roam(RandomClient client, boolean isCollector, Duration rest) throws IOException {
         while (isRunning() && acknowledged.get() < subject.events()) {
-            int events = acknowledged.get() - history.logEnd() < LOG_LAG_MAX ? client.write(api.anyNode(), isCollector) : 0;
+            int events =
+                    acknowledged.get() - history.logEnd() < LOG_LAG_MAX ? client.write(api.anyNode(), isCollector) : 0;
             if (events == 0) {
                 backOff();
             } else {

@@ -1,7 +1,6 @@
 package io.idgraph.testkit.clients;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
 import io.idgraph.testkit.history.History;
 import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.history.Result;
@@ -17,6 +16,7 @@ import io.idgraph.testkit.model.Policy;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -58,7 +58,8 @@ public final class RecordingClient {
     /** Sends the events in a collector's request. The answer is empty unless all were saved. */
     Optional<List<Result>> collect(URI node, List<Event> events) throws IOException {
         // A bystander's shard may be down, and the answer must come all the same.
-        Attempt attempt = attempt(node, Bystanders.after(Json.events(tenant, events)).within(timeout.dividedBy(2)));
+        Attempt attempt =
+                attempt(node, Bystanders.after(Json.events(tenant, events)).within(timeout.dividedBy(2)));
         if (!attempt.response().isOk()) {
             return noteFailed(attempt, events);
         }
@@ -70,7 +71,8 @@ public final class RecordingClient {
         for (int i = 0; i < events.size(); i++) {
             JsonNode result = results.get(i);
             if (result.path("status").asText().equals("retry")) {
-                history.add(Write.toRetry(attempt.span(), events.get(i), result.path("reason").asText()));
+                history.add(Write.toRetry(
+                        attempt.span(), events.get(i), result.path("reason").asText()));
             } else if (saved.size() == i) {
                 saved.add(Answers.result(result));
             } else {
