@@ -34,6 +34,24 @@ Epochs now grow with the backlog, to 9,000 a slice. By estimate a round of such 
 **This has not been shown to be enough.** The one run at 700,000 with both changes, and two loops a node, saved 473,000 a second, with an ack p99 of 11.5 s. Its busiest node used 1.86 of its two cores,
 the compiler was still at work, and the drivers were 479 ms late on a crowded machine. At 400,000 the same nodes had an ack p50 of 97 ms and a p99 of 213.
 
+## What limits six nodes of two cores
+
+A later run offered new nodes 600,000 a second on a quiet machine, and timed 35 seconds after 40 of warm-up. It saved only 293,000. It had [the window's extra room](write-window.md#one-slow-shard-shut-every-door), and no run without that was made.
+In its first turn the routes dealt each slice's lookups to all three replicas. These are shares of one core then, in percent.
+
+| | Idle | Each loop runs | Each loop waits for a core | Lookup thread |
+|---|---|---|---|---|
+| The two busiest nodes | 6, 8 | 24 to 44 | 50 to 71 | 68, 78 |
+| The three calmest | 49 to 66 | 26 to 34 | 23 to 32 | 40 to 42 |
+
+- **Whole nodes run out of cores, and the balancer cannot see it.** `Efforts` calls a loop hot from half a core of its own CPU time. These loops never got that much.
+  Counting the wait for a core was not tried.
+- The compilers still took 1.7 of the twelve cores after 45 seconds, and 0.9 after 70.
+- The largest tenant's epochs waited 56 to 982 ms for their delivery, in the turns' medians. At 400,000 without lookups it was 17 ms, with 5 to draft and 17 to commit and run.
+  Overlapping deliveries would free no CPU, and was not built.
+- Three variants had turns of 7 seconds: lookups dealt to all replicas, each loop pinned to a core, and the compilers six steps of `nice` behind the loops. None ended the overload.
+  Whether one would have prevented it is not known.
+
 ## The stages
 
 One thread ran 24 tenants of two slices, after a backfill of 180,000 people. The variants were loaded into one JVM and took turns at each epoch of the same recorded events.

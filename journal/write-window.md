@@ -67,6 +67,16 @@ Stalled and refused parts now get room on top of the window. It is at most what 
 A flood that slows every shard earns none, and nor does a cluster that refuses everything. All eight cases pass, with no 429 and under 100 ms at the door.
 Giving refused parts their room back at once was not tried, since nothing would then bound the parsing of what is refused.
 
+**Real nodes have not confirmed the gain, and a flood may cost more.** Six nodes of two cores were offered 1.1 million events and 30,000 lookups a second, in alternating turns of 7 seconds of one run.
+
+| | Saved, thousands a second | Lookup p99, ms |
+|---|---|---|
+| Without the extra room | 347, 448 | 266, 119 |
+| With it | 378, 309 | 504, 395 |
+
+A run with one starved node showed nothing, since its host withheld between none and three of the twelve cores from turn to turn.
+If floods do cost more, the next step is to give no extra room while the gateway's own cores are full.
+
 ## Tests
 
 `WriteWindowsTest` went with its class. `WriteWindowTest` runs floods, cold starts, and dead, slow and full shards against a queueing model, and `TurnsTest` covers the line.

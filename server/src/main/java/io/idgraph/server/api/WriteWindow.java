@@ -100,6 +100,10 @@ final class WriteWindow implements Turns.Bound {
         return bytes;
     }
 
+    long extraBytes() {
+        return extraBytes;
+    }
+
     /** An account that has less than its equal share may overdraw the window, so it never waits for another's flood. */
     @Override
     public boolean allows(String account, long ownBytes, long bytesOfAll, int accounts) {
