@@ -27,3 +27,4 @@ An unlink or erasure in a topic still waits behind its tenant's refused links. L
 | The kill test of `KafkaSourceTest` | Only its pacing changed |
 | `ColdHistoryTest`'s reader | As strict: it asks again only when overloaded, ten times at most, and checks the same positions |
 | `ErasureCommandsTest` | As strict: it follows the command's new words, and also checks the API's refusal |
+| `ColdHistoryTest.aFloodLosesOnlyItsOwnOldest` | As strict: two histories share twice the disk, and the flood must still lose its oldest within the same bounds |
