@@ -96,7 +96,7 @@ record Policies(Recording recording) {
         Map<String, Object> fields = new HashMap<>();
         policy.forEachEntry((name, value) -> fields.put(
                 name, value.isArray() ? Set.copyOf(value.valueStream().toList()) : value));
-        fields.keySet().removeAll(Set.of("position", "op", "ts"));
+        fields.keySet().removeAll(Set.of("position", "op", "ts", "received_at", "key_id"));
         return fields;
     }
 }
