@@ -35,10 +35,6 @@ final class WriteShedder {
         metrics.gauge(
                 "idgraph.writes.window.bytes", "How much of request bodies this node lets in at once", window::bytes);
         metrics.gauge(
-                "idgraph.writes.extra.bytes",
-                "Room on top of that window for stalled and refused writes",
-                window::extraBytes);
-        metrics.gauge(
                 "idgraph.writes.waiting.bytes",
                 "Request bodies that wait for room in that window",
                 turns::waitingWeight);

@@ -82,8 +82,6 @@ final class WriteTicket implements WriteProgress {
             window.noteRefused(bytes, turns.nowMillis());
         } else if (failure == null && hasSent) {
             window.noteSaved(bytes, turn.beganAt(), turns.nowMillis());
-        } else if (hasSent) {
-            window.noteFailed(bytes, turn.beganAt(), turns.nowMillis());
         }
         return bytes;
     }

@@ -10,9 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>A slow or dead shard must not pass for an overloaded cluster. So each part of a request is timed by itself, and a
  * stalled one leaves the window. But only other parts that are quick show that it is not the whole cluster which has
  * stalled, so an account may have many stalled writes only while there are such.
- *
- * <p>Until they leave, stalled and refused parts hold room, and retries multiply them. While the other parts are prompt, that
- * room comes on top of the window.
  */
 final class WriteWindow implements Turns.Bound {
     /** A write that takes longer stops counting, and is timed as no slower. */
@@ -55,25 +52,16 @@ final class WriteWindow implements Turns.Bound {
 
     private static final long CAUTIOUS_MILLIS = 2_000;
 
-    /** Parts that are saved sooner than this, on average, show that the cluster has time to spare. */
-    private static final long PROMPT_MILLIS = 250;
-
-    /** So at half of that time, four parts in five may be stalled or refused at no cost to the fifth. */
-    private static final long HELD_PER_SPARE_MILLI = 16;
-
     private static final long PERIOD_MILLIS = 200;
     private static final double RATES_LAST_MILLIS = 600;
 
     private final Map<String, Long> unfinishedByAccount = new ConcurrentHashMap<>();
     private volatile long bytes = UNPROVEN_BYTES;
     private volatile long stalledBytesMax = UNPROVEN_BYTES;
-    private volatile long extraBytes;
     private long cautiousUntil = Long.MIN_VALUE;
     private long largestRequestBytes;
     private double savedBytesPerMilli;
     private double quickBytesPerMilli;
-    private double heldBytesPerMilli;
-    private double spareBytes;
     private Period period;
 
     private static final class Period {
@@ -82,9 +70,7 @@ final class WriteWindow implements Turns.Bound {
         long savedBytes;
         long quickBytes;
         long backedUpBytes;
-        long heldBytes;
         long byteMillis;
-        long spareByteMillis;
         boolean hasNodeBehind;
 
         Period(long beganAt) {
@@ -100,14 +86,10 @@ final class WriteWindow implements Turns.Bound {
         return bytes;
     }
 
-    long extraBytes() {
-        return extraBytes;
-    }
-
     /** An account that has less than its equal share may overdraw the window, so it never waits for another's flood. */
     @Override
     public boolean allows(String account, long ownBytes, long bytesOfAll, int accounts) {
-        return (bytesOfAll < bytes + extraBytes || (ownBytes * accounts < bytes && bytesOfAll < 2 * BYTES_MAX))
+        return (bytesOfAll < bytes || (ownBytes * accounts < bytes && bytesOfAll < 2 * BYTES_MAX))
                 && unfinishedByAccount.getOrDefault(account, 0L) < bytes + stalledBytesMax;
     }
 
@@ -129,23 +111,12 @@ final class WriteWindow implements Turns.Bound {
         noteAnswer(partBytes, Math.min(STALLED_MILLIS, now - beganAt), now);
         period.savedBytes += partBytes;
         period.backedUpBytes += now - beganAt > BACKED_UP_MILLIS ? partBytes : 0;
-        if (now - beganAt < STALLED_MILLIS) {
-            period.quickBytes += partBytes;
-            period.spareByteMillis += partBytes * (PROMPT_MILLIS - (now - beganAt));
-        } else {
-            period.heldBytes += partBytes;
-        }
+        period.quickBytes += now - beganAt < STALLED_MILLIS ? partBytes : 0;
     }
 
     synchronized void noteRefused(long partBytes, long now) {
         noteAnswer(partBytes, STALLED_MILLIS, now);
         period.backedUpBytes += partBytes;
-        period.heldBytes += partBytes;
-    }
-
-    synchronized void noteFailed(long partBytes, long beganAt, long now) {
-        resizeIfDue(now);
-        period.heldBytes += now - beganAt < STALLED_MILLIS ? 0 : partBytes;
     }
 
     synchronized void noteNodeBehind() {
@@ -166,7 +137,6 @@ final class WriteWindow implements Turns.Bound {
         double weight = 1 - Math.exp(-millis / RATES_LAST_MILLIS);
         savedBytesPerMilli += weight * ((double) period.savedBytes / millis - savedBytesPerMilli);
         quickBytesPerMilli += weight * ((double) period.quickBytes / millis - quickBytesPerMilli);
-        makeRoomForHeld(millis, weight);
         double wanted = Math.min(bytesByWaits(), Math.max(UNPROVEN_BYTES, savedBytesPerMilli * PROVEN_MILLIS));
         if (period.backedUpBytes > period.answeredBytes / BACKED_UP_ONE_IN) {
             wanted = Math.min(wanted, Math.max(BACKED_UP_BYTES_MIN, savedBytesPerMilli * BACKED_UP_TARGET_MILLIS));
@@ -182,17 +152,6 @@ final class WriteWindow implements Turns.Bound {
         stalledBytesMax = UNPROVEN_BYTES + (long) (quickBytesPerMilli * STALLED_PER_QUICK_MILLIS);
         largestRequestBytes /= 2;
         period = new Period(now);
-    }
-
-    /** The parts that get such room are left out of the period's waits. */
-    private void makeRoomForHeld(long millis, double weight) {
-        heldBytesPerMilli += weight * ((double) period.heldBytes / millis - heldBytesPerMilli);
-        spareBytes += weight * ((double) period.spareByteMillis / millis - spareBytes);
-        double room = Math.min(heldBytesPerMilli * STALLED_MILLIS, spareBytes * HELD_PER_SPARE_MILLI);
-        extraBytes = Math.clamp((long) room, 0, BYTES_MAX);
-        long excused = Math.min(period.heldBytes, extraBytes * millis / STALLED_MILLIS);
-        period.answeredBytes -= excused;
-        period.byteMillis -= excused * STALLED_MILLIS;
     }
 
     private double bytesByWaits() {
