@@ -3,3 +3,25 @@
 **The question.** Do twelve machines of 8 cores take 1.5 million events and 200,000 lookups a second, with TLS, on 500 million identifiers, and go on when one is destroyed?
 One machine cannot say. Three copies of that data need over 130 GB, and the nodes alone have three times its cores. Three nodes of 8 cores saved 985,000 events a second there,
 but each held every shard, so no request was split twelve ways, and nothing could be rebuilt.
+
+**The answer is no, on these machines.** [The manual](../docs/scaling.md#twelve-machines) has the ten-minute run. Each row is one run, with 2,400 whole tenants. The backfill took 5 to 6 minutes.
+
+| Loops a node | Drivers | Offered, thousands a second | Saved | What else was seen |
+|---|---|---|---|---|
+| 6 | 12 | 1,500, for 25 s | About 1,380 | The drivers were out of CPU |
+| 6 | 30 | 1,500, for 20 s | About 870 | A node used 3.5 cores, and sent 12,000 messages a second to peers. A bare echo had a p99 of 120 ms, against 12 when idle |
+| 2 | 20 | 1,500, for 20 s | 1,260 | The echo's p99 was 50 ms. One lookup thread was 96% busy |
+| 2 | 20 | 1,000, for 300 s, with a machine destroyed after 40 | 920 | It kept up until then, and afterwards 23 million events were given up. The rebuild ended 305 s after the fault |
+| 6, with trunks | 20 | 1,500, for 20 s | 890 | One host withheld two thirds of its machine's CPU. The echo's p99 was 500 to 770 ms |
+| 6, with trunks | 20 | 750, for 600 s, with a machine destroyed after 130 | 727 | That machine stayed as slow. Leaders changed 826 times |
+
+**What we got wrong.** We expected CPU to be the limit, and the first limit was packets. Each request became 72 calls of 35 events, on 72 connections, and these machines' tunnels pay for each packet.
+That led to [trunks](large-machines.md). The hosts changed too much between runs to show what trunks gain here. We should have replaced the starved machine before the long run.
+
+**What the runs show of the design.**
+
+1. *One slow machine slows every tenant.* After the fault in the fourth row, the largest tenant's shard had only a slow follower left. Its refused parts and their retries filled every node's write window,
+   so other tenants' events were given up too. [One remedy](write-window.md) has been tried, and taken out again.
+2. *Nothing moves replicas off a machine that is starved,* since the balancer counts a loop's CPU time and not its wait for a core. Leadership kept returning there.
+3. *A whole tenant's lookups all go to its leader's machine,* although any replica could answer those that carry `at_least`.
+4. *Retries keep an overload going.* Offering more than the cluster takes leaves it saving less.

@@ -81,3 +81,5 @@ If floods do cost more, the next step is to give no extra room while the gateway
 
 `WriteWindowsTest` went with its class. `WriteWindowTest` runs floods, cold starts, and dead, slow and full shards against a queueing model, and `TurnsTest` covers the line.
 The first rules are in the history of `WriteWindow`.
+
+The extra room has been taken out again, and is kept as a patch in `experiments/window-room`. [The comparison with Valkey](duel.md) has its last figures.
