@@ -71,6 +71,11 @@ class SimulationTest {
                 .contains("drill: a restart during a restore", "drill: a barred majority");
     }
 
+    @Test
+    void aPurgeWaitsForOldLogObjectsBehindOneThatIsDatedAhead() {
+        assertThat(Simulation.run(5_004_002, null).failure()).isNull();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void aSeedReplaysExactlyWithOrWithoutATrace(long seed) {

@@ -11,7 +11,9 @@ import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.rpc.Futures;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** Deletes what belongs to no single living tenant: the shards' old logs, and the snapshots of tenants that are gone. */
@@ -63,12 +65,14 @@ final class LogPruner {
     private void prune(long neededFrom, int deletions, Retention retention) {
         nextAt = Long.MAX_VALUE;
         long before = neededFrom - retention.marginMillis();
+        var oldestLeft = new LongSummaryStatistics();
+        oldestLeft.accept(before);
         CompletableFuture<Void> pass = LogObjectName.shards(archive, cluster)
-                .thenCompose(shards ->
-                        Sweep.over(shards, SHARDS_AT_ONCE, shard -> pruneLog(shard, before, retention.nowMillis())))
+                .thenCompose(shards -> Sweep.over(
+                        shards, SHARDS_AT_ONCE, shard -> pruneLog(shard, before, retention.nowMillis(), oldestLeft)))
                 .thenCompose(_ -> pruneGone(retention))
-                .thenCompose(
-                        _ -> new PruningNews(context, archive, cluster).send(Math.min(before, oldestUnfinished())));
+                .thenCompose(_ -> new PruningNews(context, archive, cluster)
+                        .send(Math.min(oldestLeft.getMin(), oldestUnfinished())));
         Futures.whenDone(pass, (_, failure) -> {
             nextAt = context.loop().millis() + (failure == null ? REST_MILLIS : RETRY_MILLIS);
             if (failure == null) {
@@ -86,13 +90,19 @@ final class LogPruner {
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 
-    /** Strictly from the start, since a hole that an interrupted pass left would pass for damage. */
-    private CompletableFuture<Void> pruneLog(int shard, long beforeMillis, long nowMillis) {
+    /**
+     * Strictly from the start, since a hole that an interrupted pass left would pass for damage. So old objects can stay
+     * behind one that is dated ahead, and {@code datesLeft} hears of all that stay.
+     */
+    private CompletableFuture<Void> pruneLog(int shard, long beforeMillis, long nowMillis, LongConsumer datesLeft) {
         return LogObjectName.list(archive, cluster, shard).thenCompose(names -> {
-            List<LogObjectName> old = names.stream()
+            List<LogObjectName> inOrder = names.stream()
                     .sorted(Comparator.comparingLong(LogObjectName::sequence))
+                    .toList();
+            List<LogObjectName> old = inOrder.stream()
                     .takeWhile(name -> name.millis() < beforeMillis)
                     .toList();
+            inOrder.stream().skip(old.size()).mapToLong(LogObjectName::millis).forEach(datesLeft);
             boolean takesLast = !old.isEmpty() && old.size() == names.size();
             return (takesLast ? old.getLast().keepNumber(archive, nowMillis) : CompletableFuture.completedFuture(null))
                     .thenCompose(_ -> Sweep.over(old, 1, name -> archive.delete(name.text())));
