@@ -25,3 +25,15 @@ Three nodes had not shown the cause, so measure in the target's layout early.
 At 700,000 a second the cluster still collapses. Offered 1.4 million with only 30,000 lookups a second, it saved 511,000. So we suspect the lookups: each that finds its replica behind asks the home by itself,
 and messages between nodes rose three to six times in the collapses that were counted. They should share one question.
 They now do, and [that was not the main cause](shared-questions.md#the-flood).
+
+## With two loops
+
+Sharing the questions [did little for the collapse](shared-questions.md). These runs are of `91e101ef`, which has two loops a node, and the write window's [extra room](write-window.md) that was then taken out.
+
+| Run | CPU-seconds that the host withheld | At 400,000: saved, µs an event, ack p99 and lookup p99 in ms | At 700,000: saved | Valkey before it at 400,000: µs, ack p99, lookup p99 |
+|---|---|---|---|---|
+| 1 | 1,677 | 193,000, 44.6, 14,428, 2,233 | 170,000 | 24.4, 9,578, 184 |
+| 2 | 240 | 399,500, 15.9, 169, 4.2 | 314,000 | 23.4, 336, 24 |
+| 3 | 119 | 308,000, 31.0, 10,008, 147 | 580,000 | 23.9, 5,810, 151 |
+
+The third run fell behind at 400,000, and then saved 580,000. So the nodes have the CPU, and what is missing is a way back once they are behind. Valkey saved everything in each run, however late.
