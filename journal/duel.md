@@ -37,3 +37,12 @@ Sharing the questions [did little for the collapse](shared-questions.md). These 
 | 3 | 119 | 308,000, 31.0, 10,008, 147 | 580,000 | 23.9, 5,810, 151 |
 
 The third run fell behind at 400,000, and then saved 580,000. So the nodes have the CPU, and what is missing is a way back once they are behind. Valkey saved everything in each run, however late.
+
+The extra room was not the cause. These runs at 400,000 alternated:
+
+| | Withheld | Saved, thousands | µs an event | Ack p99, ms | Lookup p99, ms |
+|---|---|---|---|---|---|
+| With it | 95, 84, 1 | 403, 376, 399 | 18.7, 22.4, 16.0 | 353, 1,398, 157 | 10, 96, 4.4 |
+| Without it, `9738a351` | 638, 5, 1 | 353, 399, 401 | 24.1, 16.8, 19.5 | 10,251, 192, 1,436 | 10,008, 4.5, 6.9 |
+
+Even on a quiet host the cost is above the 14 to 15 µs of [the first runs with loops](large-machines.md). Quotas, long history, senders and faster epochs came between, and have not been compared one by one.
