@@ -10,7 +10,7 @@
   <modules>
     <module>wire</module>
     <module>platform</module>
-    <module>simulated-platform</module>
+    <module>testing/simulated-platform</module>
     <module>replication</module>
     <module>rpc</module>
     <module>control</module>
@@ -18,11 +18,11 @@
     <module>cluster</module>
     <module>server</module>
     <module>client</module>
-    <module>testkit</module>
-    <module>simulator</module>
+    <module>testing/testkit</module>
+    <module>testing/simulator</module>
     <module>connectors</module>
     <module>cli</module>
-    <module>system-tests</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>

@@ -37,7 +37,7 @@ Two departures from the plan:
 
 - **Revocations count across the whole archive, not only for descendants.** Restore one cold backup, revoke a key there, lose that cluster, and restore the same backup again. The two
   are siblings, so by lineage the leaked key would work. A key is one secret wherever it lies, and one that is revoked in error is easily replaced.
-  That proved wrong for drills, which [no longer count](bug-drill-harms-production.md).
+  That proved wrong for drills, which [no longer count](bugs/drill-harms-production.md).
 - **A cluster that leaves an archive marks it.** Copies of its directories still name that archive, and would have trusted it to know of all revocations. They now suspend the keys.
   If the archive is down at that moment no mark can be made, and the manual says so.
 

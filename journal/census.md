@@ -4,8 +4,8 @@
 
 After a loss, the shards of one tenant may be at different moments, and the directory at yet another. 0.4.0 let each shard resume at once and
 repaired what it met later. Name contests, rivals, predecessors, former tenants, agreement checks, leftovers and a recall of lost directory changes
-each handled one order of events, and none saw all shards. The gaps between them were open bugs: a `PUT` [hid a lost tenant](bug-put-shadows-lost-tenant.md),
-a [half-made recovery served](bug-restore-across-old-recovery.md), and a [revoked key came back](bug-k6-revoked-key-returns.md).
+each handled one order of events, and none saw all shards. The gaps between them were open bugs: a `PUT` [hid a lost tenant](bugs/put-shadows-lost-tenant.md),
+a [half-made recovery served](bugs/restore-across-old-recovery.md), and a [revoked key came back](bugs/k6-revoked-key-returns.md).
 `accept-loss` also took its generation from the clock, so a slow clock could rank a lost history above the accepted one.
 
 ## The decision

@@ -21,7 +21,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `RejoinTest`, split in four | No case was lost, but its rejoin no longer checked the position of a page of held pairs | It does |
 | `LostHistoryTest`, the node of the abandoned history | It had to admit a node of the later one at once, and was then given 5 seconds | At once again |
 | `SalvageTest`, the holds that a profile remembers | It would have passed if the loss had left no such link | It demands some |
-| `SegmentFormatTest.theFutureIsJudgedByTheVendorsTimeOfReceipt` | It rightly demands that a time 30 days ahead is [ignored, not refused](bug-refused-event-comes-again.md). But nothing then showed that a refusal goes by the vendor's receipt too | The next case does, a millisecond past the new limit of a century |
+| `SegmentFormatTest.theFutureIsJudgedByTheVendorsTimeOfReceipt` | It rightly demands that a time 30 days ahead is [ignored, not refused](bugs/refused-event-comes-again.md). But nothing then showed that a refusal goes by the vendor's receipt too | The next case does, a millisecond past the new limit of a century |
 | `ReinstatedSalvageTest`, the heir that was salvaged | It demanded three quarters of the links, and nothing showed that the rest are lost | A second case demands all. It is expected to fail, and is in the README |
 | `OldRecoveryRestoredTest.andIsNeverUnknownMeanwhile` | It passed only by the luck of its seed | Another case tries ten timings. It failed until the cause was fixed |
 
@@ -34,10 +34,10 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `FailingDiskTest` (before 0.3.0) | A proposal that no follower can store waits, where it had to fail | It is in the leader's log and may yet commit, so a refusal would be untrue. The test demands that it completes once there is room, and that the group reports none until then |
 | `ArchitectureTest` | `cli` may use `graph` | A dry run of `import` spells identifiers with the node's own code. It makes no cycle |
 | The promise check's `rebalancing` | It went back to seven nodes, and then to 0.3.0's eight again | A rebuild waits for room, and its data needs seven live nodes. Its ballast is no longer slowed down, but the nodes are added a step earlier |
-| `LostHistoryTest`, the power loss | It no longer shows that three founders go on by themselves while a fourth node is away | They no longer do. The old test was not wrong: this is the price of [never running a shard twice](bug-leftover-replicas.md), and the changelog has it. `LateMemberTest` demands that the wait is explained, and ends with the node or a `vouch` |
-| The promise check's `repair` | It excuses a retry at any end whose cut pair could link again | It had demanded the retry that [gives a phone away](bug-repair-after-plain-unblock.md). The excuse has since grown to pairs that only a wait or a doubt holds. It forbids that retry at every end. It demands none at an end with over 100 partners, if its own block or over 256 others were lifted. Repair gives up only from about 450 held pairs, so `RepairAfterUnblockTest` demands the retry at 400 |
+| `LostHistoryTest`, the power loss | It no longer shows that three founders go on by themselves while a fourth node is away | They no longer do. The old test was not wrong: this is the price of [never running a shard twice](bugs/leftover-replicas.md), and the changelog has it. `LateMemberTest` demands that the wait is explained, and ends with the node or a `vouch` |
+| The promise check's `repair` | It excuses a retry at any end whose cut pair could link again | It had demanded the retry that [gives a phone away](bugs/repair-after-plain-unblock.md). The excuse has since grown to pairs that only a wait or a doubt holds. It forbids that retry at every end. It demands none at an end with over 100 partners, if its own block or over 256 others were lifted. Repair gives up only from about 450 held pairs, so `RepairAfterUnblockTest` demands the retry at 400 |
 | The promise check's `load` | A new step without faults brings the 429 that the floods had to bring | The floods stay under every limit, so theirs came by luck. Any that they get is still judged, but none need come during a fault |
-| `GrownClusterLossTest`, the late nodes after a fast clock | Both cases were deleted. No test of whole nodes shows that stall now | Its [fix](bug-fast-clock-stalls-restore.md) lost acknowledged events and was undone. The stall is in the README, and in the next row |
+| `GrownClusterLossTest`, the late nodes after a fast clock | Both cases were deleted. No test of whole nodes shows that stall now | Its [fix](bugs/fast-clock-stalls-restore.md) lost acknowledged events and was undone. The stall is in the README, and in the next row |
 | `DiskEvidenceTest`, the fast clock | It is expected to fail. It demands no stall on 20 seeds, but no longer a write and agreement, which a fix should put back | The same undoing. A new case demands that disks which go back with their notes are taken for old |
 | `ControlLossTest`, restores while nodes are down | It names those nodes as gone, so it no longer shows that the control group reopens by itself | A restore now waits for the nodes that it lists, as `GrownClusterLossTest` demands. The 30 seconds and the checks of keys are unchanged |
 | `LateSuccessorTest.oneWhoseShardIsListedIsWaitedForAndSaysSo` | The same | The same. It first demands that wait, with 503 and a problem that names the nodes, and then makes all its old assertions in the same times |
@@ -53,7 +53,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | The `kiosk` and `placeholder` storms | They excuse an email that is held as `unconfirmed`, after asking the node for that reason. They now run under the default policy |
 | `FeedsTest`, `HistoryTest` | Each tenant now keeps a share of its shard's history, so the quiet one must exceed its share before anything expires |
 | `DiskRuleTest`, `TimeLimitTest` | The scene is held still, by dropping rival candidates' requests or waiting for a leader that stays. The assertions are the same |
-| `SalvageTest.whatNoLostEntryTouchedIsKept` | A gift's pairs [now stay held](bug-salvage-remakes-block.md), and were retracted. It demands as many holds as before the loss, and that the gift stays apart when it is sent again |
+| `SalvageTest.whatNoLostEntryTouchedIsKept` | A gift's pairs [now stay held](bugs/salvage-remakes-block.md), and were retracted. It demands as many holds as before the loss, and that the gift stays apart when it is sent again |
 | `FailingEntryTest` | A tenant whose log has expired can now be recovered, so `SalvageTest` demands the old refusal, where shards disagree |
 | `CopiedClusterTest` | A copy must keep its cluster's ID, so the test no longer asks for another. It asks that the source is kept out, and is still expected to fail |
 | `ShatteredStarTest` | It estimated a write set's size, and was expected to fail. It now demands that the writes leave the heap |
@@ -95,13 +95,13 @@ Seven scripts that first showed a bug could no longer give a verdict. Each was c
 
 | Bug | Why it gave none | Change | On 0.3.0 |
 |---|---|---|---|
-| [A forgotten gap](bug-gap-forgotten-after-move.md) | A large profile now weighs twice, so the planner moved the neighbour and not the tenant | The neighbour has 125,000 cookies, not 72,000. Both are loaded on three nodes, where no tenant moves, and then three more join | Shows in 3 runs of 3, and not without the trigger |
-| [A large reply](bug-repair-reply-too-large.md) | Its set-up gets some 503s, as on 0.3.0, and a node now closes the connection after one | The client connects again when it is told `Connection: close` | Shows in 3 runs of 4; it always depended on timing |
-| [New addresses](bug-new-addresses-hang.md), after a restore | It waited for a decommissioned node to be `up`, and so failed on 0.3.0 too while the cluster served | That node must stay out. The seed in the control group stops one entry early, so that the best copy is on no seed | Shows in 2 runs of 2, and not with the old addresses |
-| [A repeated rejoin](bug-rejoin.md) | The command now rejoins nothing and exits with an error, which the script took for a failed set-up | That call must answer `duplicate`, with any exit code. The profile is compared as before | Shows, in 1 run of 1 |
-| [Pipelined order](bug-pipelined-order.md) | A node now closes the connection after a write that is `unavailable` | It connects again, but only if the node closed after an answer in doubt, and some pairs must be saved | Shows, in 1 run of 1 |
-| [An older unblock](bug-older-unblock.md) | The same closed connection | The same as for the large reply | Shows in 2 runs of 2 |
-| [A stranded tenant](bug-control-loss-strands-tenant-slices.md) | It waited for three restored nodes to reopen alone, and a restore now waits for the others | All nodes start before that wait | Shows in 2 runs of 2. Its set-up sometimes fails there too |
+| [A forgotten gap](bugs/gap-forgotten-after-move.md) | A large profile now weighs twice, so the planner moved the neighbour and not the tenant | The neighbour has 125,000 cookies, not 72,000. Both are loaded on three nodes, where no tenant moves, and then three more join | Shows in 3 runs of 3, and not without the trigger |
+| [A large reply](bugs/repair-reply-too-large.md) | Its set-up gets some 503s, as on 0.3.0, and a node now closes the connection after one | The client connects again when it is told `Connection: close` | Shows in 3 runs of 4; it always depended on timing |
+| [New addresses](bugs/new-addresses-hang.md), after a restore | It waited for a decommissioned node to be `up`, and so failed on 0.3.0 too while the cluster served | That node must stay out. The seed in the control group stops one entry early, so that the best copy is on no seed | Shows in 2 runs of 2, and not with the old addresses |
+| [A repeated rejoin](bugs/rejoin.md) | The command now rejoins nothing and exits with an error, which the script took for a failed set-up | That call must answer `duplicate`, with any exit code. The profile is compared as before | Shows, in 1 run of 1 |
+| [Pipelined order](bugs/pipelined-order.md) | A node now closes the connection after a write that is `unavailable` | It connects again, but only if the node closed after an answer in doubt, and some pairs must be saved | Shows, in 1 run of 1 |
+| [An older unblock](bugs/older-unblock.md) | The same closed connection | The same as for the large reply | Shows in 2 runs of 2 |
+| [A stranded tenant](bugs/control-loss-strands-tenant-slices.md) | It waited for three restored nodes to reopen alone, and a restore now waits for the others | All nodes start before that wait | Shows in 2 runs of 2. Its set-up sometimes fails there too |
 
 A model that had not changed them read the first three, and found each as strict. It did not run them. The first change to the fifth took any closed
 connection and used a new one for each pair, so it would have passed a node that dropped every pipelined request. The model that checked it made it as above, and ran it.
@@ -123,5 +123,5 @@ The limits and the number of tries are the same, and both tests still fail witho
 operator after a destroyed machine only if another has lost power since. The promise check allows a 410 only within a leap.
 `greed` judges the content of answers, and allows a 503 only once the call's time is up.
 
-`SavedRecoveryTest` demanded the old `log` and `changes` of a recovered tenant of 0.4.0. That tenant now comes back from its records, since [a replay could swap IDs](bug-pieces-swap-ids.md).
+`SavedRecoveryTest` demanded the old `log` and `changes` of a recovered tenant of 0.4.0. That tenant now comes back from its records, since [a replay could swap IDs](bugs/pieces-swap-ids.md).
 The test demands 410 from both feeds, and every other answer as before.

@@ -69,7 +69,7 @@ It asks the archive only if the shards lack something, so a failing entry can be
 | `SalvageTest`, `RandomSalvageTest`, `HalfRestoredSalvageTest`, `ReinstatedSalvageTest`, and the six `Salvaged…Test` | They went with salvage, as did their cases among the known issues | `ArchiveRecoveryTest`: the tenant equals what it was, or is refused. `SavedRecoveryTest` opens a salvaged one |
 | `SalvageCommandTest`, `RecoverCallTest` | The option is gone | `RecoverCommandTest` |
 | `GrownClusterLossTest.aTenantWhoseHomeHasNoCopyIsSalvagedFromItsSlices` | It now discards, and still checks that no position comes again | `ArchiveRecoveryTest`, for the records |
-| `OverwrittenWriteTest.norAPosition` | A bare position [cannot be mended](bug-lost-tail-reuses-ids.md) | The same case, with digests |
+| `OverwrittenWriteTest.norAPosition` | A bare position [cannot be mended](bugs/lost-tail-reuses-ids.md) | The same case, with digests |
 | `AcceptedLossTest.aSpreadTenantWhoseShardsDisagree…` | A home that went back now needs `--yes` | Itself, and it also checks that the old records stay |
 | `MemorySharesTest.aTenantThatFitsItsNodesCanBeRecovered` | It has an archive and frees first | Itself, and it also checks the counts and the memory |
 | `AccessTest` | A key that is let in may get 409, as from `remains` for a tenant that serves | Itself: 401 and 403 are demanded as before |

@@ -6,7 +6,7 @@ with its manual (`docs/forgetting.md`) and its decisions (`journal/expiry.md`, `
 
 | Open before it lands | |
 |---|---|
-| Since then, a split reserves its pieces' IDs in a fixed order ([why](bug-pieces-swap-ids.md)) | A removal's split must do the same |
+| Since then, a split reserves its pieces' IDs in a fixed order ([why](bugs/pieces-swap-ids.md)) | A removal's split must do the same |
 | `mark-restored`, `accept-loss` and `recover --discard` apply no archived horizons | Expired identifiers can come back |
 | `simulate --expiry` fails seed 11, with a retry that was not due in a restored copy | The restore or the checker is wrong |
 | Its cost to tenants that do not use it | Measured only on a busy machine |

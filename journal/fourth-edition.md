@@ -94,7 +94,7 @@ And with `hashed_emails` off, I had let an email's other spelling end every doub
 | Its `aStrangerWithTheFirstClaim…`, `aVisitorWhoGaveAPlaceholderHerPhone…` and `theFewVisitors…` | Deleted. They are twins that the rules decide the other way, and the scenarios pin them |
 | Its three tests of reservations | Deleted with the mechanism. `herSignInDuringTheBlock…` and `andAStrangersDoesNotTakeIt` cover the harm |
 | Its `aBlockOfBothHerLoginAndEmail…` | It still forbids the merge. The bare tablet now goes to the guest |
-| `BlockedBuyersTest`, with a new card | It showed [a bug](bug-gift-returns-with-new-card.md), and passes since that was fixed. A new phone was added |
+| `BlockedBuyersTest`, with a new card | It showed [a bug](bugs/gift-returns-with-new-card.md), and passes since that was fixed. A new phone was added |
 | `BlockedTownTest` | Nobody is merged, as before. Splits are bounded under `weak_joins: any`, since 41% of these visitors stay split by default: only a browser ties their phones and cards. One bound rose from 12 to 26 in 400, probably because a second phone is now in doubt |
 | `SecondEmailTest`, the till | The day's confirmation no longer looks for a crowd. The test checks that repair has blocked the till by then |
 | `OlderEventsTest`, `RepairAfterUnblockTest` | An `unblock` now rejoins. The stranger claims the phone directly, since a browser could not take it anyway |

@@ -16,7 +16,7 @@ Weighed by reasoning; only the last was built.
    their oldest tenth, and the seen time.
 
 The third fails if cookies are unlinked at each logout, since the marks then leave the profile. So the small record that
-such a member has anyway keeps [a histogram](bug-one-clock-hides-hub.md) of them.
+such a member has anyway keeps [a histogram](bugs/one-clock-hides-hub.md) of them.
 
 Ten a day is a judgement, not a measurement: ten times what the person above does, and passed by a placeholder in a shop
 with a dozen new visitors a day. A slower one still stops at the size cap.
@@ -26,4 +26,4 @@ with a dozen new visitors a day. A slower one still stops at the size cap.
 Twenty invented logins get a customer's email blocked, and `unblock` joined nothing. Retrying all its held pairs could give
 the email to an invented login, and the attacker chooses the times. So a pair now remembers that a block cut it, and those go
 first. Releasing them was the first idea, but a piece may have been claimed by another login meanwhile, and a release would
-join the two. They are [retried](bug-rejoin.md), so the limits still apply.
+join the two. They are [retried](bugs/rejoin.md), so the limits still apply.

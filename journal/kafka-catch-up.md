@@ -1,7 +1,7 @@
 # A waiting tenant's records stay in the Kafka topic
 
 **The problem.** The source paused a partition once 32 MiB waited behind one tenant's events. A full tenant never drains, so in a trial 600,000 of its records stopped 520 of a neighbour's 600 for good.
-Quotas would have made that a daily event. The source also waited for results after each poll, which caused [two](bug-kafka-well-tenant-waits.md) [stalls](bug-kafka-small-polls-stall.md).
+Quotas would have made that a daily event. The source also waited for results after each poll, which caused [two](bugs/kafka-well-tenant-waits.md) [stalls](bugs/kafka-small-polls-stall.md).
 
 **Options.** Only the last was built.
 

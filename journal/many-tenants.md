@@ -80,7 +80,7 @@ gives up a zone now, neither of a replica nor of a tenant. Only a rebuild or a d
   landed without the repair tests or any seeds having run. Those tests caught it.
 - The first index had buckets that were copied at each write. With 1,000 copies in one JVM each search missed the cache several times, and took a quarter of the run. It is open addressing now.
 - `LargeDirectoryTest` failed on a message of 419 KB: the changes of a burst still travelled in one reply. They now go 1,024 at a time.
-- The new draws flipped [a test that had passed by luck](bug-restore-of-two-histories.md).
+- The new draws flipped [a test that had passed by luck](bugs/restore-of-two-histories.md).
 - The first full simulation nearly ran out of heap after the power loss, since the simulator kept each stopped node through its last call. That field was cleared in the
   running JVM, and the run went on to pass. The run reads it nowhere. The fix in the code has not had a full run of its own.
 

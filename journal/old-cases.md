@@ -28,7 +28,7 @@ No case failed for want of salvage.
 |---|---|
 | `unborn-shard-stalls-for-ever` | It demands an empty list of problems, and `no_backup` is listed by design. It holds once that one is excepted. `AlarmsTest.aShardThatNeverOpenedIsNoStall` covers it |
 | `resends-flood-slow-link` | Three of eight requests failed, with one election, while 32 cores had a load of over 100. Each request needs 2.3 s on a wire that the script's own threads pace, so starving them slows the wire. At a load of 40 none failed, and 60 MB of events made 83 MB of traffic |
-| `discard-forgets-policy` | It held in six runs of seven. The seventh found that [`accept-loss` could report a false success](bug-accept-loss-reports-success.md) |
+| `discard-forgets-policy` | It held in six runs of seven. The seventh found that [`accept-loss` could report a false success](bugs/accept-loss-reports-success.md) |
 | `pipelined-order`, `older-unblock`, `gap-forgotten-after-move` | They cannot set themselves up, as on 0.4.0. See [their replacements](changed-tests.md) |
 | `rejoin-undoes-other-block`, `rejoin-repeated`, `rejoin-skips-odd-value`, `cleanup-kills-nodes`, `invitations-shatter-sender`, `k17-storms-under-default-policy` | See [the review of the rules](review-rules.md) |
 | `absent-node-overfilled`, `many-tenants-fill-heap` | Still open. No work was done on memory |

@@ -47,7 +47,7 @@ Both gave the backup's exports, and the source lost nothing. A returning old nod
 | Case | Why not |
 |---|---|
 | Several unmarked snapshots across a reboot | Each disk is, byte for byte, what a power loss at that moment would have left. Refusing them refuses every power loss |
-| Memory that goes back with its disk | [It looks like a pause](bug-k2-left-behind-directory.md) |
+| Memory that goes back with its disk | [It looks like a pause](bugs/k2-left-behind-directory.md) |
 | A snapshot that was vouched for, or a false fsync | The node was told that the disk is current, and has no other witness |
 | Nodes that a restore left out | They cannot be reached, and to them the others look dead |
 

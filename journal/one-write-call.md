@@ -87,7 +87,7 @@ On six nodes of two cores, overloaded at 400,000 a second, the leader's admissio
 
 That check ran twice. It passed in full before the last two changes, to the beat and to the leader's wait. After them it kept every promise but timing: one write
 took 8,001 ms, and one lookup with a short timeout 1,141. Both began within half a second of their node's start, with the machine's load at about 60 on 32 cores.
-[Two causes](bug-first-digest-holds-http.md) were found later.
+[Two causes](bugs/first-digest-holds-http.md) were found later.
 
 | Changed test | How |
 |---|---|

@@ -2,7 +2,7 @@
 
 ## Problem
 
-With A dead, a rebooted B [waited for A or for `vouch`](bug-reboot-stops-degraded-shard.md), since its disk might be a snapshot. A new container counted as a reboot too.
+With A dead, a rebooted B [waited for A or for `vouch`](bugs/reboot-stops-degraded-shard.md), since its disk might be a snapshot. A new container counted as a reboot too.
 So one dead machine turned a routine rollout into an outage.
 
 ## Choice

@@ -270,7 +270,7 @@ Every changed or deleted test was read against its earlier form. Most follow a c
 | The check's `judge/repair` and `statements/identifiers` | A login's hub rate, and values that links now leave out, went unchecked | Each has a statement |
 | `MemoryBudgetTest` | 92 bytes an identifier, not 85 | Stays: [seen times](seen-times.md) take the room, though nothing reads them yet |
 | `FailingDiskTest` | A proposal that no follower can store now waits, where it had to fail | Stays: the leader goes on serving reads, and the request has its own time limit |
-| The `kiosk` and `placeholder` storms | They run with `confirm_emails` off, so not under the default policy | They [run under the default policy](bug-k17-storms-under-default-policy.md), and expect the pairs that it holds |
+| The `kiosk` and `placeholder` storms | They run with `confirm_emails` off, so not under the default policy | They [run under the default policy](bugs/k17-storms-under-default-policy.md), and expect the pairs that it holds |
 | `SharedValuesTest`, deleted | `import` no longer looks for a filler that recurs in a column that it reads | Stays: it now reads only known or named columns |
 
 A second reader went through the six changes that were made to the check after it had failed, and accepted five. The sixth let every key for all
@@ -282,7 +282,7 @@ within the leap that follows a reboot or a loss, and `MovesUnderFaultsTest` has 
 At `22fb6a44` all 184 steps and verdicts passed, in one run of 10 minutes beside other load. Its model of the third edition was changed together with the
 rules, so it is no independent evidence of those.
 
-At `1867437f` `repair` failed in five parts, since its judge demanded [a retry that merges](bug-repair-after-plain-unblock.md), and `timing` failed once, at a load of
+At `1867437f` `repair` failed in five parts, since its judge demanded [a retry that merges](bugs/repair-after-plain-unblock.md), and `timing` failed once, at a load of
 about 70 on 32 cores. At `36ddbc7b`, with that judge changed, every verdict passed. One step did not: the floods of `load` brought no 429, so that part did not judge one. It was not run again.
 
 That step had always depended on luck. A flood has twelve requests of 500 events under way, which is under 2 MB, and 8 MiB may wait. So it gets a 429 only if a write waits 400 ms at a leader that is
@@ -304,7 +304,7 @@ The second run judged 635,468 calls and 6.5 million log entries, of which 6.1 mi
 No verdict failed but `timing`. In the first run's records the slowest repair took at least 3.3 seconds.
 
 - **`timing`** failed in one burst in each part, of two seconds or less: as all nodes started in `field`, as 40 MB were sent in `load`, and during a pause in `outages`. Calls with the default timeout took up to 8.9 seconds, and others up to 2.6.
-  That fits [a node without CPU](bug-k11-late-after-start.md), but was not proved. These parts were not run again.
+  That fits [a node without CPU](bugs/k11-late-after-start.md), but was not proved. These parts were not run again.
 - **`rebalancing`** adds data for as long as it runs, and its nodes are nearly full by design. Both times the cluster listed `no_room`. Its ballast takes 845 bytes a link, or 939 when spread, as in 0.4.0.
   The other tenants' memory was not compared. A trial with the ballast capped at 65,000 links passed every step, but it was also quicker, and the failed run had only 66,451. So the cap proves nothing, and was not kept.
 - **The forgery** stretched all times a thousandfold, to make repair late. It made none late, since a gap between writes counts as 2 seconds at most, and few writes lie between a cause and its repair. It was dropped.

@@ -57,7 +57,7 @@ pins them. Version 8.13.30 fails it, converting 11,523 where 9.0.43 converts 11,
 
 0.2.0 read every column as a type, and read the file twice to guess which columns strangers shared. The guess had ten
 thresholds, and passed `AccountId` on three colleagues. Reading only known or named columns needs no guess, no second
-reading and no copy of standard input. It is a break for files with custom columns, which now need `--column`. In 0.4.0 the guess [came back](bug-import-believes-its-columns.md) for those.
+reading and no copy of standard input. It is a break for files with custom columns, which now need `--column`. In 0.4.0 the guess [came back](bugs/import-believes-its-columns.md) for those.
 
 `customer_id` is a login, so that two accounts with one email are held apart. The risk is a second system's numbers in
 another file. The import says what it read as what, and within one file takes one login column only. `timestamp` is not

@@ -1,7 +1,7 @@
 # Comparing replicas
 
 **Problem.** Nothing compared replicas. `bench` reads mostly from leaders, so it could say `correct` while followers applied nothing, and a flipped bit in a table
-[was believed](bug-wrong-entry-is-believed.md) for ever and copied into every checkpoint. The coming work on speed changes how replicas apply entries, and cannot be trusted without a check.
+[was believed](bugs/wrong-entry-is-believed.md) for ever and copied into every checkpoint. The coming work on speed changes how replicas apply entries, and cannot be trusted without a check.
 
 | Option | Verdict |
 |---|---|

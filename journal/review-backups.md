@@ -13,12 +13,12 @@ Writers kept their own record of links, unlinks, blocks, unblocks, releases and 
 | 20 random positions for `--to` | All exact |
 | Each of an archive's 39 objects in turn flipped, cut, emptied or deleted | Exact, or refused with the cause. The deleted newest log object gave a shorter prefix, as the manual says |
 | A directory unmounted for 50 seconds, and S3 frozen for 60 | Listed as problems, and caught up. Writes went on |
-| 4,002 tenants on S3, two with a profile of 200,000. Two nodes were killed, one of which ran the restore | The second run [failed one tenant](bug-slow-home-fails-restore.md) |
+| 4,002 tenants on S3, two with a profile of 200,000. Two nodes were killed, one of which ran the restore | The second run [failed one tenant](bugs/slow-home-fails-restore.md) |
 | Three restores at once, two for one name, with a node paused, one killed and one added | One gave way, and the others were exact |
-| Restores with clocks a day fast, an hour slow and right, and a restore of a restore | No position or ID came twice. Mended clocks [hid the log](bug-clock-hides-archived-log.md) |
+| Restores with clocks a day fast, an hour slow and right, and a restore of a restore | No position or ID came twice. Mended clocks [hid the log](bugs/clock-hides-archived-log.md) |
 | A 0.4.0 cluster upgraded, then restored from its archive and from lone snapshots | Equal, and alike for 8,000 more events |
-| A cold backup restored beside a longer archive, twice. The control leader was killed around three of the four recoveries | All equal to the source. [`--remains` failed](bug-remains-fail-on-held-pair.md), and [the next snapshot came late](bug-recovered-tenant-waits-for-snapshot.md) |
-| A drill on production's URL, and an archive that was left | [Four faults](bug-drill-harms-production.md) |
+| A cold backup restored beside a longer archive, twice. The control leader was killed around three of the four recoveries | All equal to the source. [`--remains` failed](bugs/remains-fail-on-held-pair.md), and [the next snapshot came late](bugs/recovered-tenant-waits-for-snapshot.md) |
+| A drill on production's URL, and an archive that was left | [Four faults](bugs/drill-harms-production.md) |
 | 21 URLs, 8 values of `keep_seconds`, 18 restore requests, and 10 calls with 4 lesser keys | Each was carried out or refused with a reason, and no key got past its scope |
 
 One damaged object cost too much. A damaged snapshot could only be passed by `--to` an earlier position, which lost up to a day that the log still had. A damaged log object

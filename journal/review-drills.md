@@ -15,7 +15,7 @@ revoked key was tried on every node throughout.
 |---|---|---|
 | One disk empty, one a copy, one a snapshot, in turn | Yes | Nothing lost |
 | A shard loses two disks; the survivor is current | Yes | Exact prefixes |
-| The same; the survivor is 7 seconds behind | Both | Exact prefixes, but [one was shorter than the archive](bug-uncertain-tail-outranks-archive.md). Fixed, and run again |
+| The same; the survivor is 7 seconds behind | Both | Exact prefixes, but [one was shorter than the archive](bugs/uncertain-tail-outranks-archive.md). Fixed, and run again |
 | A shard loses all three disks | Both | Back from the archive with `--yes`. Without one, only `--discard` |
 | `--gone` at once after a death | Both | The call lists no stall yet, and changes nothing. A named node that returns later catches up |
 | Two of three nodes lost; empty ones stand in | Both | Exact prefixes. The revoked key got 401 or 503. A tenant made since is not listed, so the manual now says to restore it |
@@ -23,7 +23,7 @@ revoked key was tried on every node throughout.
 | All disks moved, four times over, with kills and reboots of each node before the plan, after it and in the census | Both | Nothing lost |
 | Saved directories of 0.1.0 to 0.4.0, after a salvage and in mid-recovery | No | Unmarked, they wait and name the command. Marked, every export is the saved one |
 | A 0.4.0 cluster killed under load, opened in place and as a cold backup | No | Nothing lost, and keys work |
-| One backup restored with clocks right, an hour slow, a day fast, and set back | Yes | No repeat, but eras [followed the clock](bug-restore-era-not-claimed.md). They now rise |
+| One backup restored with clocks right, an hour slow, a day fast, and set back | Yes | No repeat, but eras [followed the clock](bugs/restore-era-not-claimed.md). They now rise |
 | Old nodes start before, during and after a restore | No | Refused, and they keep their files. Emptied, they join |
 | The same, when they are two of the three founders | No | They go on serving their shards as the old cluster, as the fault model says. The restored one is exact |
 | A copy beside its running source, unmarked and then marked | Yes | The source lost nothing and its archive verifies. The copy met the same bug of `tenant recover` |
@@ -42,7 +42,7 @@ Another tester ran these on five nodes with two or three loops each, by [a like 
 | Three `accept-loss --yes` at once, through different nodes | The same answer from each, and nothing lost |
 | Two `tenant recover` at once, for each of nine tenants | Both succeed, or the later finds nothing to do. Exact prefixes |
 | In a restore, two `accept-loss` at once, each naming the other's node as gone | One cluster with both nodes, and nothing lost |
-| Two `restore --all` at once | Both may fail, and a third run completes it. Exact prefixes. One [could not be followed](bug-restore-on-a-later-loop.md) |
+| Two `restore --all` at once | Both may fail, and a third run completes it. Exact prefixes. One [could not be followed](bugs/restore-on-a-later-loop.md) |
 | Copies of a running cluster, restored with a token | All tenants came back from S3, less the last seconds. A key revoked after the copies stayed refused |
 | S3 hangs, which keeps the census open. The nodes are killed and marked again, and `restore --as` begins during the second census | Both end once S3 answers. Exact prefixes. One tenant needed `--yes` |
 
@@ -52,7 +52,7 @@ Not tried: releases before 0.4.0 in place, since unpacked files are copies; a ma
 
 | Gap | Now |
 |---|---|
-| A restore's era was not claimed | [Closed](bug-restore-era-not-claimed.md) |
+| A restore's era was not claimed | [Closed](bugs/restore-era-not-claimed.md) |
 | The fork screen left open connections alone | The node that sees a fork closes them. `ForkTest.aNodeThatConnectedBeforeTheForkShowedIsKeptOutToo` |
 | A node that only a newer directory lists has 5 seconds | No node can know of it, so no wait is long enough. A restore does wait for a listed seed, and the manual now starts one last. A late node's problem no longer advises only emptying it |
 | Answers lack the cluster's ID | `GET /v1/cluster` has it. No other answer does: it would stop no write to nodes that were left out |

@@ -9,7 +9,7 @@ At `71d7d568` all 18 `faults` passed. In the promise check no verdict failed but
 | Part | At `71d7d568` | Afterwards |
 |---|---|---|
 | `disks`, `load`, `losses`, `outages` | Passed | Not run again |
-| `field` | `timing` failed just after a start | Passed in its one run with [two fixes](bug-first-digest-holds-http.md) |
+| `field` | `timing` failed just after a start | Passed in its one run with [two fixes](bugs/first-digest-holds-http.md) |
 | `rebalancing` | Five nodes were full in the fourth step | Passed in both runs with rations |
 | `statements` | A flood did not overload its tenant, here and in a second run | That statement passed four times of four with a second flood |
 

@@ -14,17 +14,17 @@ In the drills of disks and recovery, a revoked key was tried on new connections 
 | One loop's folder is missing, old or damaged; only the folders are left; an old disk; an empty one with fewer loops; more loops | Each healed |
 | Two loops' folders are swapped | The node exits, and says whose data it found |
 | Growth, `decommission`, the same ID again with one loop, `--dead` | As the manual says |
-| [Recovery](../docs/recovery.md) 1 to 6 | Exact prefixes, but [`restore` failed on most loops](bug-restore-on-a-later-loop.md) |
+| [Recovery](../docs/recovery.md) 1 to 6 | Exact prefixes, but [`restore` failed on most loops](bugs/restore-on-a-later-loop.md) |
 | Marked copies that lack loops' folders | The restore waits for a node that is running, and `--gone` gives up only the missing part. Nothing said so. `mark-restored` and the manual now do |
 | Two histories, keeping each side once | Both sides list the choice. The newer side held no replica of the old shards, so keeping it lost their tenants. The manual now warns of that |
-| 12.5 million identifiers, 6.7 of them on one shard; the target of a copy is killed, and then a source | Rebuilt, and no draft is left. [`compare` failed](bug-comparison-incomplete-after-handover.md) twice in four |
+| 12.5 million identifiers, 6.7 of them on one shard; the target of a copy is killed, and then a source | Rebuilt, and no draft is left. [`compare` failed](bugs/comparison-incomplete-after-handover.md) twice in four |
 | A disk fills while three loops write checkpoints for a purge, and the node restarts on it | The others serve. With room it recovers, and the erased value, which was in all nine loops' logs, is in no file |
 | A node runs a fiftieth of the time for 40 seconds, and another then dies | Nothing lost. That is too short to have it replaced |
 | A key is revoked while a node is 15,000 tenants behind, once paused and once stopped | Every answer after its return was 401 |
 | 30,000 tenants on six to eight shards: 300 expire, 300 erase, ten spread, a seventh block the same device, and a node is drained | Every tenant's lookups were right |
-| The same with an archive | Snapshots took 41 and 103 seconds, and `backup verify` 66 and 89. A token restore [hung](bug-restore-waits-for-large-directory.md), and now takes 26. `restore --all` [missed a tenant](bug-restored-tenants-draw-one-id.md) |
+| The same with an archive | Snapshots took 41 and 103 seconds, and `backup verify` 66 and 89. A token restore [hung](bugs/restore-waits-for-large-directory.md), and now takes 26. `restore --all` [missed a tenant](bugs/restored-tenants-draw-one-id.md) |
 
-With that archive, `SURVEY_LOGS` held a loop for up to 87 ms, waits for a core included. The segments that a benchmark had found missing were [another process's doing](bug-old-process-in-emptied-directory.md).
+With that archive, `SURVEY_LOGS` held a loop for up to 87 ms, waits for a core included. The segments that a benchmark had found missing were [another process's doing](bugs/old-process-in-emptied-directory.md).
 
 `idgraph faults` passed `kill`, `kill-all`, `old-disk`, `empty-disk-meets-laggard` and `grow`. Not tried: its other faults, the console, and the alert rules under Prometheus.
 

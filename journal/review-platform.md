@@ -10,10 +10,10 @@ The trials ran on three to six real nodes of two loops each, with one real broke
 | Two disks lost, and the cluster restored from an older third with cold files | The 300,000 true changes, and 410 for a lost position |
 | `redirects` and `former_ids` against lookups by ID, after 4,800 random links, unlinks and erasures | All 561 IDs agreed |
 | 12 open calls of revoked keys, 10 kinds of key, and 12 odd bodies | No leak |
-| Ten floods through two kills | Batches of up to 3 seconds' worth got 0.9 to 1.2 times the rate. No count fell. [Larger ones passed their quotas](bug-large-batch-passes-quota.md) |
+| Ten floods through two kills | Batches of up to 3 seconds' worth got 0.9 to 1.2 times the rate. No count fell. [Larger ones passed their quotas](bugs/large-batch-passes-quota.md) |
 | The sink beside a lone broker with Kafka's default transaction settings | It reported only a timeout, each minute. It now names the settings |
 
-On simulated time, [moves outran cold files](bug-moves-outrun-cold-files.md), and [a fast catch-up left a gap in them](bug-catch-up-leaves-cold-gap.md).
+On simulated time, [moves outran cold files](bugs/moves-outrun-cold-files.md), and [a fast catch-up left a gap in them](bugs/catch-up-leaves-cold-gap.md).
 
 An unlink or erasure in a topic still waits behind its tenant's refused links. Letting it overtake would break the promised order, and an erasure would miss the members that those links add.
 

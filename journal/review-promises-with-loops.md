@@ -18,7 +18,7 @@ In `erasures`, 14,000 releases raced with an erasure that had `if_one_person`. H
 
 `rebalancing` failed at first, because the checker took the log's new `received_at` and `key_id` for fields of the policy. The same record was judged again without them.
 
-The one bug was [a restore that outran the floors](bug-restore-outruns-floors.md).
+The one bug was [a restore that outran the floors](bugs/restore-outruns-floors.md).
 
 ## The search of files was wrong three times
 

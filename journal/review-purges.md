@@ -5,7 +5,7 @@ Four purges took 31, 48, 57 and 76 seconds. Each time a search found the login i
 
 So load alone did not stop a purge. A node wrote checkpoints for 10 to 20 seconds, and rests for three times its last rewrite, which explains the later ones. The earlier purge that had not ended after 80 seconds was not reproduced.
 
-**On simulated clusters** it found [purges that starved](bug-purge-starves.md) and [deleted names that came back](bug-deleted-name-comes-back.md), both fixed. [The archive's delay](bug-archive-purge-outlasts-keep.md) is open.
+**On simulated clusters** it found [purges that starved](bugs/purge-starves.md) and [deleted names that came back](bugs/deleted-name-comes-back.md), both fixed. [The archive's delay](bugs/archive-purge-outlasts-keep.md) is open.
 The fixes have not been timed on real nodes.
 
 No test was deleted. Tests of the directory now create a tenant and widen it in two calls, with the same assertions.

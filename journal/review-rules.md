@@ -1,6 +1,6 @@
 # A review of the fourth edition
 
-A model that had not written the rules tested them. Its verdicts are model-labelled. It fixed [one wrong merge and its siblings](bug-gift-returns-with-new-card.md), and found no other.
+A model that had not written the rules tested them. Its verdicts are model-labelled. It fixed [one wrong merge and its siblings](bugs/gift-returns-with-new-card.md), and found no other.
 
 ## The manual
 
@@ -37,9 +37,9 @@ Of 34 that concern the rules, 26 hold. None of the others is a regression. The f
 | A rejoin undoes another block | Every `unblock` now rejoins, so the tablet is Ann's again before the step in question | `auto_repair` off | `EverydayCommandsTest.aRejoinLeavesAloneWhatAnotherBlockCut` |
 | A repeated rejoin | The same | The same | `RejoinCommandTest.failsIfAnEarlierRunHasLeftPairsWaiting` |
 | A rejoin skips an odd value | It reads the command's remark as JSON | The same | `EverydayCommandsTest.aRejoinOnlyRetries…` |
-| [A clean-up kills nodes](bug-cleanup-kills-nodes.md) | A kiosk no longer joins 200 cards | No weak types | `BoundedCostTest.aTurnEndsSoonWhenEachUnlinkGivesAGiantANewId` |
-| [Storms under the default policy](bug-k17-storms-under-default-policy.md) | It showed on 0.4.0 too, and is a twin | | `doubts.txt` |
-| [Invitations](bug-invitations-shatter-sender.md) | Likewise: her own email is not confirmed | | `hubs.txt` |
+| [A clean-up kills nodes](bugs/cleanup-kills-nodes.md) | A kiosk no longer joins 200 cards | No weak types | `BoundedCostTest.aTurnEndsSoonWhenEachUnlinkGivesAGiantANewId` |
+| [Storms under the default policy](bugs/k17-storms-under-default-policy.md) | It showed on 0.4.0 too, and is a twin | | `doubts.txt` |
+| [Invitations](bugs/invitations-shatter-sender.md) | Likewise: her own email is not confirmed | | `hubs.txt` |
 | Pipelined order; an older unblock | They could not set themselves up on 0.4.0 either | | See [the earlier changes](changed-tests.md) |
 
 ## Changed tests

@@ -8,7 +8,7 @@ As it stood, it passed 2,000 fresh seeds and 1,000 fresh drills. These gaps were
 
 | Gap | Now |
 |---|---|
-| Ordinary seeds had no archive | About 40% have one, with its own faults, and end with a restored copy that the checker judges. That found [swapped IDs](bug-pieces-swap-ids.md), [a hidden log](bug-misdated-archive.md), [a census that never ended](bug-census-waits-for-first-register.md) and [a restore that gave up](bug-replay-gives-up-while-it-gets-on.md) |
+| Ordinary seeds had no archive | About 40% have one, with its own faults, and end with a restored copy that the checker judges. That found [swapped IDs](bugs/pieces-swap-ids.md), [a hidden log](bugs/misdated-archive.md), [a census that never ended](bugs/census-waits-for-first-register.md) and [a restore that gave up](bugs/replay-gives-up-while-it-gets-on.md) |
 | The checker's verdicts on repair, on held pairs and on the end of the changes were never run | All three are |
 | Tenants had one set of limits and weak types, and never turned `confirm_emails` or `hashed_emails` off | Each switches between four random policies |
 | No identifier got the 20 partners of a hub, and a `part` was rare | Strangers share a kiosk, and lend browsers |

@@ -57,7 +57,7 @@ On five local nodes, copied one second apart under load and restored, the tenant
 `idgraph tenant recover` replayed 288,000 events in 3.4 s, the start of the command included, and the profile that we had looked up kept its ID and version.
 
 **The limit.** A shard keeps a million events, so a large or old tenant can only be emptied. Backups of a tenant at one position are the real
-answer for those. Release 0.4.0 [copies a whole tenant's records](bug-old-tenant-cannot-be-recovered.md) instead.
+answer for those. Release 0.4.0 [copies a whole tenant's records](bugs/old-tenant-cannot-be-recovered.md) instead.
 
 ## Lost exceptions
 

@@ -1,0 +1,209 @@
+import { execFile } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { mkdtemp, readdir, readFile, readlink, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+import type { ClusterInfo, TenantInfo } from "../api.js";
+import { type Call, eventually, mayRetry, send } from "../http.js";
+import { below, times } from "../random.js";
+import { Ports } from "./ports.js";
+
+const LAUNCHER = fileURLToPath(new URL("../../../../../idgraph", import.meta.url));
+const COMMAND_TIMEOUT_MS = 240_000;
+export const LOOPS = Number(process.env.IDGRAPH_TEST_LOOPS ?? 1);
+
+export interface Exit {
+  code: number;
+  stdout: string;
+  stderr: string;
+}
+
+/** Runs the command line, with none of the caller's own cluster settings. */
+export function idgraph(
+  args: string[],
+  variables: Record<string, string> = {},
+  timeout = COMMAND_TIMEOUT_MS,
+): Promise<Exit> {
+  const inherited = Object.entries(process.env).filter(([name]) => !/^IDGRAPH_(URL|KEY|DIR|TENANT|CA)/.test(name));
+  const env = { ...Object.fromEntries(inherited), ...variables };
+  return new Promise((resolve) => {
+    execFile(LAUNCHER, args, { env, timeout }, (error, stdout, stderr) =>
+      resolve({ code: error ? Number(error.code ?? -1) : 0, stdout, stderr }),
+    );
+  });
+}
+
+/** A cluster of `idgraph up`, handled only through its documented files and ports. */
+export class Nodes {
+  size = 0;
+  key = "";
+  readonly pauses: { node: number; began: number; ended: number }[] = [];
+  /** When machines were rebooted, or writes were lost. */
+  readonly setbacks: number[] = [];
+
+  private constructor(
+    readonly directory: string,
+    readonly ports: Ports,
+    private readonly options: string[],
+  ) {}
+
+  static async start(slot: number, size: number, options: string[] = []): Promise<Nodes> {
+    const nodes = new Nodes(await mkdtemp(join(tmpdir(), "idgraph-promises-")), await Ports.reserve(slot), options);
+    await nodes.up(size).catch(async (error) => {
+      await nodes.down();
+      throw error;
+    });
+    nodes.key = (await readFile(join(nodes.directory, "admin.key"), "utf8")).trim();
+    return nodes;
+  }
+
+  /** Starts the nodes that are not running, and returns once they serve. */
+  async up(size = this.size, options: string[] = []): Promise<void> {
+    const layout = ["--dir", this.directory, "--port", String(this.ports.base), "--nodes", String(size)];
+    const forNodes = [`--loops=${LOOPS}`, ...this.options, ...options];
+    const { code, stderr } = await idgraph(["up", ...layout, "--keep-keys", "--", ...forNodes]);
+    if (code !== 0) {
+      throw new Error(`idgraph up failed: ${stderr}`);
+    }
+    this.size = size;
+  }
+
+  /** Marks the directories of stopped nodes for one restore. */
+  async markRestored(...nodes: number[]): Promise<void> {
+    for (const node of nodes) {
+      const mark = ["mark-restored", "--data", this.data(node), "--token", "word", "--keep-keys"];
+      const { code, stderr } = await idgraph(mark);
+      if (code !== 0) {
+        throw new Error(`idgraph mark-restored failed: ${stderr}`);
+      }
+    }
+  }
+
+  async down(): Promise<void> {
+    await idgraph(["down", "--dir", this.directory]);
+  }
+
+  async remove(): Promise<void> {
+    await this.down();
+    await rm(this.directory, { recursive: true });
+  }
+
+  all(): number[] {
+    return times(this.size, Number);
+  }
+
+  url(node: number): string {
+    return `http://127.0.0.1:${this.ports.http(node)}`;
+  }
+
+  data(node: number): string {
+    return join(this.directory, `node-${node}`);
+  }
+
+  pid(node: number): number {
+    return Number(readFileSync(`${this.data(node)}.pid`, "utf8"));
+  }
+
+  kill(...nodes: number[]): Promise<void> {
+    return this.end("SIGKILL", nodes);
+  }
+
+  async end(signal: "SIGKILL" | "SIGTERM", nodes: number[]): Promise<void> {
+    const pids = nodes.map((node) => this.pid(node));
+    for (const pid of pids) {
+      process.kill(pid, signal);
+    }
+    const states = () => Promise.all(pids.map((pid) => readFile(`/proc/${pid}/stat`, "utf8").catch(() => ") Z")));
+    await eventually("nodes to end", async () => (await states()).every((state) => state.includes(") Z")));
+  }
+
+  /** Kills the nodes and deletes their notes in shared memory, as a reboot would. The page cache survives. */
+  crashMachines(...nodes: number[]): Promise<void> {
+    return this.reboot("SIGKILL", nodes);
+  }
+
+  async reboot(signal: "SIGKILL" | "SIGTERM", nodes: number[]): Promise<void> {
+    const notes = await Promise.all(nodes.map((node) => this.notes(node)));
+    await this.end(signal, nodes);
+    await Promise.all(notes.flat().map((note) => rm(note, { force: true })));
+    this.setbacks.push(performance.now());
+  }
+
+  async whilePaused(node: number, action: () => Promise<unknown>): Promise<void> {
+    const [pid, began] = [this.pid(node), performance.now()];
+    process.kill(pid, "SIGSTOP");
+    try {
+      await action();
+    } finally {
+      process.kill(pid, "SIGCONT");
+      this.pauses.push({ node, began, ended: performance.now() });
+    }
+  }
+
+  /** Makes an admin call that must succeed, through any node that will take it. */
+  async ask<Answer>(path: string, call?: Call): Promise<Answer> {
+    const reply = await eventually(`an answer to ${path}`, async () => {
+      const attempt = await send(this.url(below(this.size)) + path, this.key, call);
+      return !mayRetry(attempt) && attempt;
+    });
+    if (reply.status !== 200) {
+      throw new Error(`${path} gave ${reply.status}: ${reply.text}`);
+    }
+    return JSON.parse(reply.text);
+  }
+
+  tenant(name: string): Promise<TenantInfo> {
+    return this.ask(`/v1/tenants/${name}`);
+  }
+
+  async readAll<Item extends { position: number }>(tenant: string, feed: "log" | "changes"): Promise<Item[]> {
+    const items: Item[] = [];
+    for (;;) {
+      const path = `/v1/tenants/${tenant}/${feed}?after=${items.at(-1)?.position ?? 0}&limit=5000`;
+      const page = (await this.ask<Record<string, Item[]>>(path))[feed === "log" ? "events" : feed];
+      if (!page?.length) {
+        return items;
+      }
+      items.push(...page);
+    }
+  }
+
+  /** A counter that has not counted yet is 0. */
+  async metric(node: number, name: string): Promise<number> {
+    const { text } = await eventually(`the metrics of node ${node}`, async () => {
+      const reply = await send(`${this.url(node)}/metrics`, this.key);
+      return reply.status === 200 && reply;
+    });
+    return Number(new RegExp(`^${name} (.*)`, "m").exec(text)?.[1] ?? 0);
+  }
+
+  view(): Promise<ClusterInfo> {
+    return this.ask("/v1/cluster");
+  }
+
+  async leaderOf(tenant: string): Promise<number> {
+    return eventually(`a leader for ${tenant}`, async () => {
+      const { home } = await this.tenant(tenant);
+      const leader = (await this.view()).shards.find((shard) => shard.id === home)?.leader;
+      return leader ? Number(leader.replace("node-", "")) : undefined;
+    });
+  }
+
+  async awaitHealth(): Promise<void> {
+    await eventually("every node to be up", async () => {
+      const { nodes, shards } = await this.view();
+      return nodes.every(({ state }) => state === "up") && shards.every(({ leader }) => leader);
+    });
+  }
+
+  private async notes(node: number): Promise<string[]> {
+    const descriptors = `/proc/${this.pid(node)}/fd`;
+    const files = (await readdir(descriptors)).map((name) => readlink(join(descriptors, name)).catch(() => ""));
+    const notes = new Set((await Promise.all(files)).filter((file) => file.startsWith("/dev/shm/idgraph-")));
+    if (notes.size !== LOOPS) {
+      throw new Error(`node ${node} has ${notes.size} notes open`);
+    }
+    return [...notes];
+  }
+}
