@@ -1,7 +1,7 @@
 # What became of the faults that 0.3.0 admitted
 
 A model listed every fault that the journal, the documents' limits and the developers' notes admitted at 0.3.0, as K1 to K63, and
-every place where two pages disagreed, as Z1 to Z27. *Open* means that the [README](../README.md#known-issues) has it.
+every place where two pages disagreed, as Z1 to Z27. *Open* means that the [list of known issues](../docs/known-issues.md) has it.
 
 | | Fault | Outcome |
 |---|---|---|
@@ -16,7 +16,7 @@ every place where two pages disagreed, as Z1 to Z27. *Open* means that the [READ
 | K9 | Many new tenants hang the control leader | [Did not show](bugs/k9-many-new-tenants.md); open for 1,000 machines |
 | K10 | Versions go back on a connection | [Fixed](bugs/versions-go-back.md) |
 | K11, K56 | Late answers, and files on the loop | Narrowed, and open: [a disk that stands still](bugs/k11-loop-waits-for-disk.md), [a node with no CPU](bugs/k11-late-after-start.md) |
-| K12, K13, K38 | Planted bugs that were missed or deleted | All are [planted again](../docs/simulator.md#planted-bugs) |
+| K12, K13, K38 | Planted bugs that were missed or deleted | All are [planted again](simulation.md#planted-bugs) |
 | K14 | A follower never caught up | [Did not show](bugs/k14-k34-not-reproduced.md) |
 | K15 | Strangers under the default policy | [Open](bugs/strangers-under-default-policy.md) |
 | K16 | The upgrade splits people | [Fixed](bugs/k16-upgrade-splits-people.md) |
@@ -46,7 +46,7 @@ every place where two pages disagreed, as Z1 to Z27. *Open* means that the [READ
 | K47 | An old ID follows its owner | [Open](bugs/redirect-after-split.md) |
 | K48 | Piped gzip | [Fixed](bugs/piped-gzip.md) |
 | K49 | Four voters rest on a phantom fifth | No fault showed. A staged test fails without it, and the library's version is pinned |
-| K50, K53 | Claims that no run supports | [Testing](../docs/testing.md) and [Simulator](../docs/simulator.md) say what each run covers |
+| K50, K53 | Claims that no run supports | [Testing](../docs/contributing.md#checking-the-promises) and [Simulator](../docs/contributing.md#the-simulator) say what each run covers |
 | K54 | A long answer to a half-closed client | Did not show [again](#tried-on-real-processes) |
 | K55 | Repair sweeps all held pairs | [Narrowed](bugs/repair-sweeps-all-held-pairs.md), and open |
 | K57 | Never run for real | The Java SDKs and `ReplicasBehind`'s gauge [now have](#tried-on-real-processes). The systemd unit and vendors' own export files are open |

@@ -37,7 +37,7 @@ write set or home. Every case of `MalformedRequestTest` failed before the fix.
 
 Checking a batch takes 62 ns an event (2.3 identifiers, on a busy machine), on the leader only, and only for a batch that
 another node parsed. The records inside a write set are not checked: that would mean decoding every profile on every
-replica, and a record can be well formed and still wrong. `docs/architecture.md` has the boundary.
+replica, and a record can be well formed and still wrong. The `package-info.java` of `io.idgraph.cluster` has the boundary.
 
 Entries of the shard and control logs had no version but that of the file they lay in. Since an old entry can be
 replicated into a new file, they now have their own.

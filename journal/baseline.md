@@ -13,4 +13,4 @@ checked and correct:
 | Backfill, events per server CPU-second, with the JIT compiler still at work | 34,000 |
 | Resident bytes per copy of an identifier | 74 |
 
-[Performance](../docs/performance.md) has it beside today's code on a quiet machine, and [speed](speed.md) says what changed.
+The manual of that time has it beside the tuned code on a quiet machine, and [speed](speed.md) says what changed.

@@ -87,5 +87,23 @@ they are for. They stay until they have been timed on a home whose network is th
 
 ## How far these figures can be trusted
 
-The waits depend heavily on the hosts. An hour before the runs in `docs/performance.md`, commit `71d5748` had an ack p99 of 249 to 382 ms and a lookup p99 of 10 to 12 ms at
+The waits depend heavily on the hosts. An hour before [the final runs](field-benchmark.md#18-machines), commit `71d5748` had an ack p99 of 249 to 382 ms and a lookup p99 of 10 to 12 ms at
 180,000. Run again beside those runs, it had 700 and 46. The 3 ms and one for each peer is an estimate of a beat's cost, and was not tuned.
+
+## The beat and the tick, as of 0.5.0
+
+A packet, a sync or a wake-up costs as much as dozens of events. So a node that takes many small writes works to a beat:
+it gathers mixed batches, proposes one entry for each shard, syncs once, and then sends each peer its small messages in one frame. An epoch's questions and all reads go at once.
+
+A busy node also has a *tick* of three to six beats, which goes by the wall clock. A shard holds collectors' calls back until a tick, for up to 48 ms,
+so that one entry carries many, and each tenant's parts in it run as one batch. It stops waiting once all its recent senders wait for it. The node's spread tenants draft their epochs
+together, shortly before every second tick, or before every tick if 96 KiB of events wait by then. A tenant does not wait for that with its first write after a lull, or with 800 KiB of events.
+
+| Tenants' batches a second on the node | Beat |
+|---|---|
+| Up to 2,000 | None: everything is done at once |
+| 2,000 to 8,000 | Rises evenly |
+| More | 3 ms and one for each peer that the node writes to, up to 10 ms or what `idgraph node --beat` says |
+
+On a full beat a whole tenant's write takes about three beats, and a spread tenant's up to about twenty. A sender that waits for
+each answer then needs more connections for the same rate. `--beat 0` gives the shortest waits, for more CPU.

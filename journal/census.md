@@ -10,7 +10,7 @@ a [half-made recovery served](bugs/restore-across-old-recovery.md), and a [revok
 
 ## The decision
 
-Stop first, look at everything once, and decide in one place. [The manual](../docs/storage.md#accepting-a-loss) has the rules.
+Stop first, look at everything once, and decide in one place. The `package-info.java` of `cluster.census` has the rules.
 
 | Question | Chosen | Rejected, by argument and not by trial |
 |---|---|---|

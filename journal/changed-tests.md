@@ -46,9 +46,9 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 
 | Test | Change |
 |---|---|
-| `MemoryBudgetTest` | A stalled upload without a key gives way after a second, not 250 ms, as the [API](../docs/http-api.md) says. It must still give way at that very time, and new cases cover what does so earlier |
+| `MemoryBudgetTest` | A stalled upload without a key gives way after a second, not 250 ms, as the [API](../docs/api.md) says. It must still give way at that very time, and new cases cover what does so earlier |
 | `SegmentCallsTest`, `SegmentFormatTest`, `EverydayCommandsTest` | `stale` for `refused`, no `properties.email` beside the sender's own, and exit code 3. Each is in the changelog |
-| `unconfirmed.txt`, `RepairTest`, `RejoinTest`, `EmailRulesTest`, both models | The third edition of the [rules](../docs/rules.md). The models changed with the rules, so their agreement does not show that the new rules are wise |
+| `unconfirmed.txt`, `RepairTest`, `RejoinTest`, `EmailRulesTest`, both models | The third edition of the [rules](../docs/concepts.md). The models changed with the rules, so their agreement does not show that the new rules are wise |
 | `DirectoryTest`, `MembershipTest` | Tenant IDs may now leap, so a new one need only be unused |
 | The `kiosk` and `placeholder` storms | They excuse an email that is held as `unconfirmed`, after asking the node for that reason. They now run under the default policy |
 | `FeedsTest`, `HistoryTest` | Each tenant now keeps a share of its shard's history, so the quiet one must exceed its share before anything expires |

@@ -73,3 +73,28 @@ The aims were 0.35, 0.15 and 0.65.
 | The next turn is no timer | Its work in the timers' heap was 0.09 µs an event. Not timed afterwards |
 
 A follower still copies an entry from its message, which is 190 bytes of garbage an event and 0.02 µs.
+
+## The schedule chosen, as of 0.5.0
+
+Checkpoints are written one at a time per node, in steps of a quarter of a millisecond that take a fifth of a calm protocol
+thread, and a twentieth of one that is half busy. A checkpoint takes more, up to a half, only as far as it must to end before the log is full and within half of its interval. It takes at least 15% while another replica is waiting.
+A checkpoint begins by noting the state of ten tenants a step, while that shard's new entries wait. Other threads read and write the files, and read old entries back. A replica is checkpointed when any of these holds:
+
+- Its own log since the last checkpoint passes that checkpoint's size and 128 MiB on the leader, 1.5 times the size and 256 MiB on
+  one follower, and twice the size and 384 MiB on the other. So a shard's replicas do not write together. Above 2 GiB, the geometric mean of that and 2 GiB counts, which shortens a large shard's restart. Each entry counts
+  1 KiB extra, and events that are slow to replay, as in a backfill, count by their work instead of their size.
+- It passes an eighth of that size and 32 MiB, and the group has been idle for 3 to 5 seconds.
+- The shared log that it keeps from being deleted passes 256 MiB and 16 times the sum of its checkpoint and its own
+  log, or passes two thirds of the log's limit. So quiet groups let go too.
+
+The log's limit is twice the size of the node's checkpoints, as far as that leaves room for one and a half times the largest, and at least 2 GiB.
+It is never over a third of the free space plus the log. A node's loops have a log each, and share the free space by the size of their checkpoints. A stalled shard's uncommitted entries fit in no checkpoint, so at the limit they are written again at
+the end of the log. Operations says what to plan for.
+
+A replica that is behind the leader's log fetches a checkpoint, at up to 128 MiB/s for each loop. A new replica gets a new one, which is sent while it is written.
+It then loads that with what its loop can spare, and at least 15%. The voters keep the entries that follow it, up to the log's limit. If more than that is written during a fetch, the replica fetches again.
+
+A voter that is over 8 seconds behind, and applies entries about as fast as they come, would never catch up. After 10 seconds of that its leader halves the shard's
+rate of writes for up to 30 seconds at a time, by delaying each for at most half a second. It does not wait for a voter with under two thirds of that rate.
+Once that one has gained nothing for a minute, its replica moves to another node, if there is one. If no follower keeps up, the leader
+goes down to half of the best one's rate, with up to 2 seconds for a write, since the shard would otherwise stop with it.

@@ -47,3 +47,21 @@ since otherwise a paused node would still collect a connection for each. Single 
 A tenant is in at most one request at a time, which keeps its order whatever is retried. One request in flight for all would let a
 tenant's election hold up the rest, so another may start after 50 ms, or at once if it is full. The first attempt has a `timeout` of a
 second, and tenants that must be retried share other requests. These times are reasoned, not tuned. The writer for one tenant is now the same code with one tenant in it.
+
+## The cost of sharing
+
+| Lookups a second | Requests | Nodes' CPU for each, µs | Client's CPU for each, µs | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| 10,000 | One each | 84 | 300 | 0.7 | 4 to 26 |
+| 10,000 | Shared | 45 | 160 | 1.2 | 2 to 6 |
+| 30,000 | One each | 47 | 163 | The client falls behind | |
+| 30,000 | Shared | 18 | 80 | 1.4 | 3 to 8 |
+
+These are medians and ranges of six 4-second runs of `at_least` lookups on one AMD EPYC machine. Three nodes had six cores, and the
+client's 64 threads had four. To repeat them on a local cluster:
+
+```sh
+./idgraph mvn -q -pl client -am test-compile
+java -cp 'client/target/test-classes:target/builds/current/lib/*' io.idgraph.client.LookupBenchmark \
+  http://127.0.0.1:7400 .idgraph/admin.key 10000 4 $(pgrep -f 'Main node')
+```

@@ -16,7 +16,7 @@ The guesses also fired when nothing had happened: a container that changes the o
 ## The choice
 
 A replica with no matching note is unproven, and runs no Raft until every member has answered it and it has synced the best
-log. [Storage](../docs/storage.md#restarts-and-reboots) states it in full. The price is that a dead machine and a reboot
+log. [Design](../docs/design.md#disks-that-roll-back) states it in full. The price is that a dead machine and a reboot
 together stop a shard until an operator vouches. We preferred a stop that says why to a loss that nobody sees.
 
 | Instead | Why not |

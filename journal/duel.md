@@ -1,7 +1,7 @@
 # Where the new write and read paths stand against Valkey
 
 **Problem.** Release 0.4.0 cost as much as sharded Valkey on six nodes of two cores, and broke down at 400,000 events a second. The aim is half of Valkey's cost there, and both waits at 700,000.
-The current figures are in [the manual](../docs/performance.md#six-nodes-against-valkey), and each change's gain is in its own entry.
+The current figures are in [the manual](../docs/performance.md#against-valkey), and each change's gain is in its own entry.
 
 | Commit, at 400,000 a second | Saved, thousands | µs an event | Lookup p99, ms | Valkey beside it, µs |
 |---|---|---|---|---|
@@ -46,3 +46,20 @@ The extra room was not the cause. These runs at 400,000 alternated:
 | Without it, `9738a351` | 638, 5, 1 | 353, 399, 401 | 24.1, 16.8, 19.5 | 10,251, 192, 1,436 | 10,008, 4.5, 6.9 |
 
 Even on a quiet host the cost is above the 14 to 15 µs of [the first runs with loops](large-machines.md). Quotas, long history, senders and faster epochs came between, and have not been compared one by one.
+
+## With one loop
+
+Each node has two cores of one machine and `--memory 8g`, with no TLS or AOT cache. Six drivers have its other 20 cores. After a backfill of 400,000 people and 60 seconds
+of traffic, 20 seconds are timed. Sharded Valkey takes the same kind of traffic on the same cores, in turn.
+
+| Events offered a second | | CPU, µs an event | Ack p99, ms | Lookup p99, ms |
+|---|---|---|---|---|
+| 240,000 | idgraph | 28.9, 19.8, 19.9 | 2,982, 158, 160 | 233, 5.6, 5.2 |
+| | Valkey | 30.8, 29.2, 28.8 | 711, 1,433, 71 | 43, 92, 11 |
+| 400,000 | idgraph | 25.4, 16.3, 15.1 | 10,175, 232, 534 | 284, 6.1, 7.3 |
+| | Valkey | 24.3, 23.2, 19.9 | 5,000, 112, 68 | 144, 13, 10 |
+| 700,000 | idgraph, which saved 165,000, 189,000 and 265,000 | 53, 42, 34 | Over 10,000 | Over 10,000 |
+
+Those runs are of commit `2a1f6259`, with one loop a node. With two, [later runs](duel.md#with-two-loops) at 400,000 were worse: 24.1, 16.8 and 19.5 µs, which is 0.82 of Valkey's, and only one kept both waits.
+The host withheld much CPU in the first pair of runs at 400,000, where idgraph saved 316,000 a second, and in most runs at the other rates. In those, idgraph's drivers were late, so its
+waits are partly theirs. [Default lookups](shared-questions.md#default-lookups) cost more, and miss their 10 ms at 400,000.

@@ -42,7 +42,7 @@ their time, and a page's first touch cost 2 seconds a GiB.
 
 ## Where the release ended
 
-[Performance](../docs/performance.md) has the figures: 35 to 40 µs at 270,000 events a second, beside Valkey's 43 to 45, and the waits missed.
+[The last section](#18-machines) has the figures: 35 to 40 µs at 270,000 events a second, beside Valkey's 43 to 45, and the waits missed.
 The best run of all was earlier, on quieter hosts and with the JVM's own inlining: 37.5 µs at 180,000, with an ack p99 of 209 ms and a lookup p99 of 8.1.
 It is the only run that kept both waits, and it was not repeated.
 
@@ -69,3 +69,78 @@ The driver counts every answer that asks for another attempt, by kind. Four caus
   not. They made an overload worse, but it starts when a large tenant's home shares two cores with the compiler and the network.
 - **That 128 connections to a node were plenty.** With one event a request and acknowledgments that wait for a beat, they capped the
   rate, and the queue in the driver showed as an ack p50 of 4 seconds.
+
+## The figures of 0.3.0
+
+These nodes had an AOT cache.
+
+### 18 machines
+
+Each has two cores and 8 GiB, with TLS between nodes and a round trip of about 2 ms. Their network runs on their own cores, and about doubles
+the CPU shown here. Six drivers have four cores each. Valkey is sharded by tenant and replays the same traffic. Runs alternate, and time 15 to 25 seconds
+after a minute or more of traffic. The code is commit `8a4142a9`.
+
+```sh
+./idgraph bench --url URL --seconds 0
+./idgraph bench --url URL --round 1 --rate 270000 --drivers 6 --driver $i --start $UNIX_SECONDS --save $i.json
+./idgraph bench --merge ?.json
+```
+
+| | Events a second | CPU, µs an event | Ack p99, ms | Lookup p99, ms |
+|---|---|---|---|---|
+| idgraph | 270,000 | 35, 37, 40 | 2,600, 10,000, 10,400 | 174, 1,323, 1,179 |
+| Valkey | 270,000 | 43, 43, 45 | 432, 583, 477 | 28, 35, 31 |
+| idgraph | 180,000 | 52, 48, 49 | 1,304, 785, 429 | 102, 40, 20 |
+| Valkey, one run, not alternated | 180,000 | 54 | 194 | 23 |
+| Release 0.2.0, not alternated, with `--shape tenant` | 135,000 | 88, 87, 89 | 5,600, 3,700, 4,500 | 174, 166, 176 |
+
+At 270,000 the cluster is overloaded: events are refused and sent again, and in two of the runs 1% and 3% were given up after 10 seconds. A fourth
+run did not drain within its time limit. No run of ten minutes was made. The first run also had `-XX:+UseTransparentHugePages`.
+
+The waits depend heavily on the hosts: one build's p99 can differ two to four times between runs an hour apart.
+
+| Lookups, at 110,000 events a second, one run each | Option | CPU, µs an event | Lookup p50, ms | Lookup p99 |
+|---|---|---|---|---|
+| Routed, with `at_least` | | 68 | 3.0 | 26 |
+| Through the Java client | `--java-client` | 68 | 3.8 | 18 |
+| Default | `--default-lookups` | 76 | 12 | 75 |
+| Through any node | `--any-node` | 80 | 6.8 | 65 |
+
+### One machine
+
+Three nodes and the driver share 8 cores. Each column is another machine, and each figure is µs of server CPU. The code is commit `e44f9ef8`, or
+`8a4142a9` for the lookups. Valkey has one primary and two replicas, and is driven as fast as it goes, which makes each request cheaper.
+
+| For an event | Options | A | B | C |
+|---|---|---|---|---|
+| Field traffic | None: 50,000 a second | 46 | 30 | 30 |
+| | `--rate 80000` | 36, overloaded | 29 | 27 |
+| Valkey on the same | | 36 | 27 | 22 |
+| A request for each tenant | `--shape tenant --rate 30000` | 82 | 54 | 54 |
+| Release 0.2.0 on the same | | 118 | 87 | 58 |
+| One event a request | `--shape event --rate 12000` | 186 | 144 | 155 |
+| Release 0.2.0 on the same | | 330 | 293 | 194 |
+| A million steady events in batches of 500, on new nodes | `--file FILE --warm LINES` | 26 | 20 | 13 |
+| Valkey on the same | | 19 | 12 | 12 |
+| A backfill of 870,000, likewise | The same | 38 | 26 | 22 |
+| Valkey on the same | | 58 | 36 | 30 |
+
+| For a lookup, with `--rate 0 --lookup-rate 20000` | Options | A | B | C |
+|---|---|---|---|---|
+| One-shard tenants | `--spread 0 --tenants 240` | 52 | 43 | 40 |
+| Spread tenants | `--tenants 24` | 49 | 38 | 38 |
+| Default lookups, one-shard | `--default-lookups` too | 75 | 67 | 60 |
+| Default lookups, spread | The same | 76 | 72 | 57 |
+| A `GET` of one Valkey server, on 64 connections | | 15 | 14 | 10 |
+
+| Waits, in ms | A | B | C |
+|---|---|---|---|
+| Field traffic: ack p99, lookup p99 | 171, 15 | 47, 6.9 | 48, 6.3 |
+| Valkey on the same | 83, 30 | 62, 20 | 50, 19 |
+| One event a request: ack p50, and 0.2.0's | 47, 24 | 18, 15 | 20, 8.0 |
+| A lone write (`--shape event --rate 20`): p50, and 0.2.0's | 5.9, 6.7 | 3.6, 3.9 | 3.6, 3.0 |
+
+### Warm-up
+
+New nodes cost up to twice as much for their first half minute under load, while the JIT compiler works, and may refuse events at a
+rate that they later take. After a minute the compiler takes under a tenth of a core. The AOT cache has a node compile most of its code as it starts, and halves the optimising that is left to do under load.

@@ -36,7 +36,7 @@ looks much the same; see [two disks at once](#two-disks-at-once).
 | A counter that peers store | Snapshots older than what a peer last heard | An old disk that restarts and counts past that |
 | The counter, with a random ID for each start | That too | Snapshots newer than what the answering peer last heard |
 
-All are used but the plain counter. `docs/storage.md` lists what is left.
+All are used but the plain counter. The [fault model](../docs/guarantees.md#fault-model) lists what is left.
 
 ## Wrong guesses
 

@@ -84,3 +84,27 @@ when it searches, as the prototype does when repair is late. The verdict now all
 The same record, of 161,706 log entries with 35,748 automatic retries, 3,914 blocks and 427 parts, then had no finding. Judging it took a minute on 3 cores.
 
 That was too loose, and [has been replaced](review-promises.md#the-repair-verdict).
+
+## The shoppers and their habits
+
+`RightPeopleTest` runs a simulated year of 5,000 shoppers through the rules. A person is *merged* if their profile has
+somebody else's login or email, *split* if their own lie in several profiles, and has a *wrong phone* if it has somebody else's. These are means of ten seeds, in percent, for typical and for harsh habits:
+
+| Policy | Merged | Split | Wrong phone |
+|---|---|---|---|
+| Default | 0.01, 0.09 | 6.7, 13.3 | 0.01, 0.01 |
+| `confirm_emails` off | 2.2, 4.3 | 6.1, 12.1 | 0.22, 0.38 |
+| `hashed_emails` off, though hashes are sent | 0.01, 0.09 | 12.4, 20.8 | 0.01, 0.01 |
+
+The shoppers' habits are assumptions. *Harsh* doubles each.
+
+| Habit | Typical |
+|---|---|
+| People who share a tablet; who use a second address as guests | 10%; 8% |
+| Account holders who open a second account; who change their email | 3%; 5% |
+| Orders with a login that name a gift's recipient; guests' orders with a mistyped email | 3%; 1.5% |
+| Newsletter clicks that are by a friend; that carry a hash | 2%; 50% |
+
+```sh
+./idgraph test -pl graph -am -Dtest=RightPeopleTest -Dsurefire.failIfNoSpecifiedTests=false -Didgraph.firstSeed=101
+```

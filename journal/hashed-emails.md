@@ -38,7 +38,7 @@ would save that, but be out of date when the address comes by another event.
 ## Confirmation, and what it gains
 
 The timed traffic had shown 0.1% of people merged, but nobody in it sends a gift. `ShopYear` has people who do. Its rates,
-which `docs/rules.md` lists, are assumed, and were fixed before the first run. Means of seeds 101 to 110, in percent, under
+which are [listed here](fourth-edition-checks.md#the-shoppers-and-their-habits), are assumed, and were fixed before the first run. Means of seeds 101 to 110, in percent, under
 typical / harsh rates:
 
 | Rules | Merged | Split |

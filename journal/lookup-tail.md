@@ -60,3 +60,16 @@ Without writes it saved about 5% of a batch of 16.
 
 `experiments/lookup-cost/at-rate`, in five rounds without writes, with 50,000 people. At 9,000 a second the process took 25 to 30 µs a lookup and Valkey 23 to 27, which is 1.1 times in the medians.
 In batches of 16 at 100,000 a second, the lookup thread took 2.6 to 4.5 µs, with a median of 3.4, and the process 3.1 to 6.0.
+
+## One lookup against a `GET`
+
+The lookup thread's CPU time for one lookup with `at_least`, beside a Valkey server's for a `GET`. These are medians of three runs of
+`experiments/lookup-cost/at-rate`, over loopback on a busy AMD EPYC virtual machine. About half of a single lookup's time is the kernel's.
+
+| Lookups a second | Valkey | Single | Pipelined by 16 | In batches of 16 |
+|---|---|---|---|---|
+| 9,000 | 22 µs | 25 µs | 10 µs | 11 µs |
+| As many as it takes | 9.3 µs | 15 µs | 2.5 µs | 1.6 µs |
+
+A default lookup costs several times as much, since it needs the loop and other nodes. Many of them lower the rate of writes that a cluster
+takes, so pass `at_least` where you can.

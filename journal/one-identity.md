@@ -6,7 +6,7 @@ Release 0.4.0 let a cluster go back under its own ID. Copied directories reopene
 guessed which was wanted: by clocks, by which directory was copied from which, by who had a control leader first. Ten rows of the known
 issues came from those guesses, and six of them lost data. Each fix had added a mechanism. Only the operator knows which history is wanted.
 
-So whatever goes back now gets a new ID, by a command, and two IDs never talk. [Storage](../docs/storage.md#restoring-a-cluster) has the steps.
+So whatever goes back now gets a new ID, by a command, and two IDs never talk. The `package-info.java` of `control.identity` has the steps.
 
 ## Choices
 

@@ -7,7 +7,7 @@ So one dead machine turned a routine rollout into an outage.
 
 ## Choice
 
-A stop that is planned can prepare its proof. [Storage](../docs/storage.md#the-parting-word) has the rule. It rests on two facts:
+A stop that is planned can prepare its proof. [Design](../docs/design.md#disks-that-roll-back) has the rule. It rests on two facts:
 
 1. B saves the word after its last promise, so any disk with the word has them all.
 2. B promises nothing more until C has erased the word, so a C that still has it shows that no later disk of B exists.

@@ -5,7 +5,7 @@
 The `testkit` model and the real rules were written at the same time and are tested against each other, so they
 could share a misreading. Its checker also leaves normalisation and the judgement of automatic repair to other tests. So
 a second check was written from the published rules alone, in TypeScript, without reading either set of rules.
-[Testing](../docs/testing.md#the-promise-check) says how to run it.
+[Testing](../docs/contributing.md#checking-the-promises) says how to run it.
 
 ## What was listed
 
@@ -178,7 +178,7 @@ load was about 20.
 |---|---|---|---|
 | `npm run promises` | 10 | 6 min 42 s | All 122 tests passed, with `timing`. It judged 128,238 answers and 429,562 log entries; `losses` counts a kept prefix once for each branch |
 | `./idgraph faults`, seed 440375945 | 4 | 6 min 26 s | All 17 faults passed |
-| `./idgraph simulate seeds 20000` | 10 | 4 min 40 s | [All passed](../docs/simulator.md#results) |
+| `./idgraph simulate seeds 20000` | 10 | 4 min 40 s | [All passed](simulation.md#results) |
 
 Afterwards `./idgraph simulate planted` caught 14 of its 14 bugs at the same commit.
 

@@ -1,15 +1,15 @@
 # The promises of 0.3.0, compared with 0.4.0's
 
 A model listed what the documents of 0.3.0 promised, and gave each promise an ID. Another, which wrote none of the fixes, compared that list with the documents
-of 0.4.0. These promises are now narrower. Those that keep their wording and are still broken are the README's [known issues](../README.md#known-issues).
+of 0.4.0. These promises are now narrower. Those that keep their wording and are still broken are the [known issues](../docs/known-issues.md).
 
 ## Nobody has shown that these cannot be kept
 
 | ID | 0.3.0 promised | Now | Why |
 |---|---|---|---|
-| D5 | Writes resume within 2 seconds of a leader's failure | Short of overload | 4.6 seconds were [measured](../docs/failures.md). No fix was tried |
-| X24 | No request waits for an election in a rolling restart | None waits for a failure to be noticed | Handovers [took 0.8 seconds](../docs/failures.md#a-rolling-restart). No fix was tried |
-| H19, Z12 | Under overload from all tenants the cluster saves about its best rate, and storms spare the neighbours | It saves less, and some storms miss that goal | [Measured](../docs/storms.md#known-limits), and left as a matter of speed |
+| D5 | Writes resume within 2 seconds of a leader's failure | Short of overload | 4.6 seconds were [measured](failover-under-load.md#every-run). No fix was tried |
+| X24 | No request waits for an election in a rolling restart | None waits for a failure to be noticed | Handovers [took 0.8 seconds](rolling-restart.md#every-run). No fix was tried |
+| H19, Z12 | Under overload from all tenants the cluster saves about its best rate, and storms spare the neighbours | It saves less, and some storms miss that goal | [Measured](storms.md#known-limits), and left as a matter of speed |
 | X23 | A node stops within 11 seconds | 35, if it serves an export | [Exports broke](bugs/export-fails-in-rolling-restart.md). One that can be resumed was not built |
 | H22 | A tenant has 16 parts of exports on a node | 8 exports, which is fewer on one shard | [A wide tenant could not be exported](bugs/export-wide.md). The number is a choice |
 | X17 | A tenant is set aside within 5 seconds | 25, if its shard is gone | [The shard may yet be listed again](bugs/control-loss-strands-tenant-slices.md). 0.3.0 never noticed |

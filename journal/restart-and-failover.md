@@ -54,3 +54,21 @@ entries and blocks of history are read or written on other threads. A replica th
 when the last has run; before, it filled the node's backlog, and each further entry then ran in one piece.
 
 Creating, renaming and deleting files still happen on the loop, as do reads of the history's scratch file.
+
+## The figures of 0.3.0
+
+Three nodes share 6 cores of an AMD EPYC machine, and hold the 21 million identifiers of
+`bench --traffic backfill --by-person --people 4200000`. After `kill -9` of all three and `./idgraph up`, every tenant answers in
+7.7 seconds (6.2 to 8.6) if they had been idle, and in 16 (14.5 to 17.7) if killed the moment that the backfill ended.
+
+`./idgraph faults --failover` finds the peak rate through all nodes, sends 70% of it through two, and kills or pauses
+the third, which leads the largest tenant. It reports the longest wait of any write, and the latency of `at_least`
+lookups from one second before the fault to five after. One run, with everything on 8 cores of a 32-core AMD EPYC at a load
+of about 17:
+
+| Fault | Shards | Peak events a second | Longest write | `at_least` p99 |
+|---|---|---|---|---|
+| Kill | 1 | 510,000 | 0.2 s | 28 ms |
+| Pause | 1 | 465,000 | 1.2 s | 7 ms |
+| Kill | 4 | 283,000 | 0.3 s | 14 ms |
+| Pause | 4 | 251,000 | 1.3 s | 11 ms |

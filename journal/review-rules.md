@@ -4,7 +4,7 @@ A model that had not written the rules tested them. Its verdicts are model-label
 
 ## The manual
 
-It predicted 20 of the design's stories from `docs/rules.md` alone, and all rightly. It had seen the results of 20 others by then. The page was hard in these places, which are rewritten:
+It predicted 20 of the design's stories from `docs/concepts.md` alone, and all rightly. It had seen the results of 20 others by then. The page was hard in these places, which are rewritten:
 
 - It did not say whether a link's earlier pairs count when its later ones are tried.
 - The limits, on which the first example rests, came 150 lines later.

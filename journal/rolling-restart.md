@@ -3,7 +3,7 @@
 ## Problem
 
 A rolling restart should add at most 100 ms to a write. With `Pacer` ignoring loading voters it no longer slowed any shard, yet the three stops had writes of 963, 2,782 and 3,180 ms.
-[Failures](../docs/failures.md#a-rolling-restart) has the method. Each wait began as a restarted node led its first shard. Handovers between warm nodes took 10 to 85 ms.
+[Failures](rolling-restart.md#every-run) has the method. Each wait began as a restarted node led its first shard. Handovers between warm nodes took 10 to 85 ms.
 
 We traced one such moment, at a lower rate. Within two seconds the node loaded 308 classes, 208 of them for lambdas, and hit 72 traps in compiled code. Its profile was flat.
 
@@ -44,3 +44,19 @@ would take memory from a node that may be full, and mix two clusters in one log.
 | Two restarted nodes carry all the load | 280 to 930 | Loop, lookups and compiler fill both cores |
 
 In the 932 ms run, the node's loop was still 94% busy after `/readyz` said yes. That waits only ten seconds for replicas to catch up, which may be too short. We did not confirm it.
+
+## Every run
+
+Each node got SIGTERM two seconds after the one before was ready, at 140,000 events a second on 40,000 people. The table has the slowest write, in milliseconds, until the next stop,
+or for at least 11 seconds after the last. In a calm second it takes about 100 ms.
+
+| | By default, one run | With `--warm-up 20`, two runs |
+|---|---|---|
+| The first node stops | **963** | 160, and **1,691** in a stall that began before the stop |
+| The second | **2,782** | **491**, **365** |
+| The third | **3,180** | **932**, **278** |
+| Seconds until a node is ready again | 25 to 39 | 44 to 58 |
+
+The aim of adding at most 100 ms to a write is missed. A handover takes under 90 ms between warm nodes. But much of a write's code runs only on a leader, so a node that has restarted
+is slow for its first seconds as one. The warm-up compiles most of that code first. The [waits that remain](rolling-restart.md) come when lookups move to that node, and while it fetches the log that it has missed.
+A node that has just started takes up to 1.7 seconds over the writes sent to it: send them by `/readyz`.

@@ -66,7 +66,7 @@ What the neighbours still feel is the collector. Large bodies and replies outliv
 G1's shorter pauses did not help, and that machine was too noisy to say why. Sampling the loop whenever it had used 12 ms without polling found 2 s in
 all on three nodes, much of it their start. The longest step after that was 76 ms, in an epoch.
 
-On quiet cores the goal of 100 ms is still missed in three parts of four; `docs/storms.md` has the figures. A node there made about ten full collections in a
+On quiet cores the goal of 100 ms is still missed in three parts of four; `journal/storms.md` has the figures. A node there made about ten full collections in a
 run, the longest of 160 to 260 ms. Next would be bodies and replies in pooled memory off the heap.
 
 Collectors that hardly pause were then tried, to see whether the pauses are the whole cause. One shard, eight cores for each run, three runs at a time on a machine at a
@@ -91,3 +91,44 @@ lookup p99 of 900, 356 and 304 ms. The driver itself was 900, 262 and 250 ms lat
 
 A window that shrinks when requests are slow would shorten that. It is not built: in a request of 700 tenants one slow tenant makes every request slow, and the window would then refuse
 the other 699. It needs a sign that tells a slow cluster from a slow tenant, such as the median tenant's wait.
+
+## The bounds chosen, as of 0.5.0
+
+| Limit | Value | Past it |
+|---|---|---|
+| A body's wait for the window | Half of the request's time limit, so 3.5 s by default | 429, unparsed |
+| A tenant's bodies that wait at one node | An eighth of the memory for requests. Once that has overflowed, one window's worth until the flood ends. None while its home is refusing them | 429, unread |
+| A tenant's unfinished bodies at one node | 16 MiB | 429, unread |
+| A tenant's waiting links, at its home | 8 MiB, or over 256 KiB with the oldest waiting 1.5 s | 429 |
+| A tenant's waiting batches without links | The same, counted apart; they go first | 429 |
+| All waiting writes on a node | 32 MiB; 48 MiB for tenants with none waiting | 429 |
+| The weight of a tenant's unfinished writes | 32 MiB or one request, and half of the room that it has left | 429 |
+| Tables on any replica of a shard, with large profiles counted twice | 80% of that node's memory, and all but 512 MiB; 40% at least. A tenant must leave an eighth of its own size free, or up to a quarter to reach 128 MiB, so the largest is refused first | 429 for batches with links |
+| Large profiles on a node, and its tenants' own objects | Half of the heap, shared in the same way | 429 for batches with links, and for new tenants |
+| What one `block` could make of a tenant's giants | The tenant's own links must leave that free too, on its home's nodes, and three times that if it is spread | 429 for batches with links |
+| What a replica that is away or behind has missed | The room that its node last reported. Nodes that have restarted since do not know that | 429 for batches with links |
+| The links that a request's blocks would cut, with those of the blocks under way | The node's free room, and a 32nd of its limit more | 429 |
+| Tables and large profiles, for batches without links | 16 MiB more, or a 32nd of the smaller limit. Each full tenant may grow by that much, whatever its neighbours have taken since | 429 |
+| Free disk on two replicas of a shard | 256 MiB | 429 for batches with links |
+| A body of over 256 KiB waiting to be parsed | 2 s | 429 |
+| Committed work not yet run on a node | 48 MiB | The node slows its Raft groups |
+| History that waits to be written to the scratch file | 8 MiB | Committed work waits |
+| A tenant's time on a thread that serves HTTP | After 1 ms of requests in a row, tenants get equal time | It waits; 429 after 2 s |
+| A tenant's reads under way at one gateway | About 512 lookups, and apart from them 8 other reads. One that takes over 100 ms stops counting | It waits; 429 after 2 s |
+| A tenant's reads of members, paths, links and history, where they are answered | A quarter of the loop, less when others do the same | The gateway asks again; 429 after 2 s. The parts of a spread tenant's read wait, for up to 3 s each |
+| Refusals with 413 or 429 | About 3,000 a second on each thread, fewer for large bodies | The answer is held back, for up to 1 s |
+| Exports of one tenant on a node | 8; one is dropped after 2 minutes idle | 429 |
+| Old profiles that a node keeps for exports | 128 MiB, of which a tenant may use as much as it leaves free | That export fails |
+
+Keys rank from `write` and `enrich`, through `resolve` and `read`, to `admin` and the cluster's admin key. Where a tenant's weaker keys have used up
+its share, a stronger one still gets a quarter of what is free. The write keys of all tenants together leave an eighth of
+the node's room. Requests without a key in the header share one account, and when that is full, one gives way: one that is a second
+behind the least rate, or else the youngest from an address that holds more, or else the youngest that is younger than the one in need, holds over eight times as much, or comes at under a quarter of its speed. It gets 429, or loses its connection if it has not read its answer.
+
+`/healthz`, `/readyz` and `/metrics` are never refused for want of room. A key for every tenant has a share of its own for the calls
+that name no tenant. An answer that lists members, pairs or history comes in chunks when it is long. Every `GET` also takes `HEAD`.
+A client may close its half of a connection and still gets its answers, but TLS's `close_notify` ends both halves.
+
+A key in the header is checked before the body is read. Writes beyond what the cluster saves wait for their turn, and a flood's excess gets 429 without being
+parsed. An urgent `unlink`, `block` or `erase` gets past that in a body of at most 64 KiB, and goes ahead of the
+waiting links if that body holds none.

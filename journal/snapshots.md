@@ -70,7 +70,7 @@ A store that cannot be written refuses the claim, and the restore stops. Going o
 
 ## Measurements
 
-docs/backups.md has the method and the present figures. Other runs, all on three shared cores, one each:
+[The last section](#the-speed-of-snapshots-and-restores) has the method and the present figures. Other runs, all on three shared cores, one each:
 
 | Identifiers | Layout | Snapshot, a second | Restore, a second | Peak of memory |
 |---|---|---|---|---|
@@ -105,3 +105,27 @@ and passed 160 seeds. No test was deleted or weakened.
 | 3 | 90.9 s | 50.1 s | 3,651 and 3,322 MiB |
 
 The third snapshot took twice as long. Its cause was not looked into; a replica's move starts a snapshot again, and the planner was still moving replicas after the fill.
+
+## The speed of snapshots and restores
+
+```sh
+./idgraph test -pl testing/system-tests -am -Dtest=BackupBenchmark -Dsurefire.failIfNoSpecifiedTests=false \
+    -Didentifiers=50000000 -Dtenants=1 -Dpartitions=8 -Dnodes=8 -Dmemory=4096
+```
+
+The benchmark fills a local cluster, and times a snapshot while one sender writes 100 events every 20 ms or so. It then kills the cluster, and times
+`restore --all` into a new one. It fails unless the exports agree and every node's peak stays within `--memory`, which it takes in MiB.
+All nodes and the sender shared an AMD EPYC, and the archive was a directory on the nodes' disk. The first row is three runs on 32 cores, and each other is one run on three.
+
+| Identifiers | Layout | Snapshot, a second | Restore, a second | Archive, bytes each | Writes' p99 before and during the snapshot | Highest peak |
+|---|---|---|---|---|---|---|
+| 50 million | Eight shards, 8 nodes | 551,000, 960,000 and 1,046,000 | 1,006,000 to 1,177,000 | 85 | 11–41 and 62–147 ms | 3,651 of 4,096 MiB |
+| 10 million | One shard, 3 nodes | 1,150,000 | 606,000 | 55 | 7 and 13 ms | 1,410 of 1,500 MiB |
+| 8 million | Four shards, 4 nodes | 1,120,000 | 422,000 | 83 | 17 and 76 ms | 1,409 of 1,500 MiB |
+
+With 3,000 tenants of 333 identifiers, the snapshots took 12 seconds and the restore 14.
+
+Snapshots take at most a quarter of each node's protocol thread. A restore takes all that it can, so other tenants on those nodes wait longer meanwhile.
+It is held to the same limit of memory as links are, so the new cluster needs a little more room than a source that was full.
+
+With three nodes on three shared cores, `tenant recover` replayed 1.5 million links in 6.8 seconds on one shard, and 12.6 on four.

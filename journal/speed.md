@@ -108,7 +108,7 @@ The backfill itself went from 69k to 64k events per CPU-second.
 
 ## Outcome
 
-[Performance](../docs/performance.md) has the final figures. Steady traffic is at about twice Valkey, and which side of that
+The manual of that release has the final figures. Steady traffic is at about twice Valkey, and which side of that
 it falls on depends on the run: over eight runs of the tuned code it was above in four. A backfill is well above its target
 and short of the 5 times hoped for. Four shards stay just under Valkey. In a profile of the fifth pass the kernel had 21%, the
 compiler 15%, the leader's rules 15%, the followers' copying 7% and scanning JSON 8%.

@@ -88,3 +88,20 @@ Both rows had a profiler attached for 10 seconds.
 A tenant that is refused for want of room takes in nothing, so nothing brings its next sweep forward. It can then wait six hours for room that is due. That is by reading, and is not mended.
 
 Settled: a refusal now starts a sweep, a minute after the last at the soonest, so a full tenant with nothing due does not sweep without rest. See `ShortageEndsTest.aFullTenantIsSweptSoonAfterItsCookiesFallDue`.
+
+## Churn and erasures under load
+
+Each figure is from one run of churn or erasures on three nodes, on eight cores of a busy machine.
+
+| Load | Result |
+|---|---|
+| 1,000 erasures a second beside 100,000 field events | A p99 of 111 ms to acknowledge and 8 ms to look up |
+| 100,000 new cookies a second, 11 million in all, on nodes of 256 MiB | Memory levelled off at twice the 300,000 that were not due. That nearly filled the nodes, and the p99s were 14 s and 99 ms |
+| Field traffic alone | 0.3% of the CPU is in code for forgetting |
+
+Both take `--rate` and `--seconds`, and leave the first third of the run untimed.
+
+`--traffic churn` sends a whole and a spread tenant new cookies that fall due after 3 seconds, a fifth of them with a login, and makes 1,000 lookups a second. It gives the peak identifiers and memory in each tenth of the run,
+and the disk's too if it has started the cluster.
+
+`--traffic erasures` makes people of five identifiers in the tenants of field traffic, erases them two seconds later, and checks that all five went. Run it beside that traffic, with the same `--people` and `--tenants`.

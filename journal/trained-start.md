@@ -49,7 +49,7 @@ With the table's last row it took 409, 297 and 413 ms. With the options that we 
 Two waits had nothing to do with the compiler. Large appends were passed through a stopping follower until it exited, and each such group then waited 250 ms. Writes took up to 678.
 And a stopping leader gave all its groups to one peer. Both are fixed and have simulated tests. They were not timed apart.
 
-[The aim is still missed](../docs/failures.md#a-rolling-restart). With the cache, a new leader still optimised for four seconds: code with lambdas, and code whose type profiles differed from the training's.
+[The aim is still missed](rolling-restart.md#every-run). With the cache, a new leader still optimised for four seconds: code with lambdas, and code whose type profiles differed from the training's.
 That cache was trained on a crowded machine, which may matter.
 
 The longest wait began when `Pacer` slowed one shard for the restarted node, 16 seconds after that had started and six before it was ready. The next thing to try is to

@@ -4,7 +4,7 @@
 One machine cannot say. Three copies of that data need over 130 GB, and the nodes alone have three times its cores. Three nodes of 8 cores saved 985,000 events a second there,
 but each held every shard, so no request was split twelve ways, and nothing could be rebuilt.
 
-**The answer is no, on these machines.** [The manual](../docs/scaling.md#twelve-machines) has the ten-minute run. Each row is one run, with 2,400 whole tenants. The backfill took 5 to 6 minutes.
+**The answer is no, on these machines.** [The manual](../docs/performance.md#twelve-machines) has the ten-minute run. Each row is one run, with 2,400 whole tenants. The backfill took 5 to 6 minutes.
 
 | Loops a node | Drivers | Offered, thousands a second | Saved | What else was seen |
 |---|---|---|---|---|
@@ -25,3 +25,19 @@ That led to [trunks](large-machines.md). The hosts changed too much between runs
 2. *Nothing moves replicas off a machine that is starved,* since the balancer counts a loop's CPU time and not its wait for a core. Leadership kept returning there.
 3. *A whole tenant's lookups all go to its leader's machine,* although any replica could answer those that carry `at_least`.
 4. *Retries keep an overload going.* Offering more than the cluster takes leaves it saving less.
+
+## The run of ten minutes
+
+One run of ten minutes offered 750,000 events and 100,000 lookups a second to 2,400 whole tenants with 500 million identifiers. Each node had TLS, six loops, `--memory 29g` and `--events-kept 100000`.
+Twenty drivers ran `bench --people 100000000 --timeout 1000` on machines of their own, after a backfill with `--spread 0`. After 130 seconds, a machine with a replica of the largest tenant was destroyed.
+
+| | Result |
+|---|---|
+| Answers | All that were checked were right |
+| Saved | 727,000 a second. About 3% were given up after 10 seconds of retries, most of them in the last two minutes |
+| To acknowledge, at the median driver | A p50 of 304 ms, and a p99 of 10 s |
+| To look up, likewise | A p99 of 63 ms. A bare TCP echo beside it had 74 to 114 ms |
+| Rebuild | The largest replica 7 minutes after the fault, and the others within about 2 |
+| Resident memory at the end | 13 to 19 GiB a node |
+
+These were virtual machines on shared hosts, whose traffic goes through tunnels on their own cores. One host withheld two thirds of its machine's CPU throughout.

@@ -3,7 +3,7 @@
 ## Problem
 
 Hedging, handovers and the slow-disk rule had been tested only in the simulator and on one machine. We ran them under field traffic on
-nine, as `docs/failures.md` describes. Percentiles of a whole run hid the faults, so the benchmark now lists every wait.
+nine, as the manual of 0.3.0 describes. Percentiles of a whole run hid the faults, so the benchmark now lists every wait.
 
 At 70,000 events a second, a paused leader gave lookups a p99 of 26 ms over the next 10 seconds, and 651 ms in the first two. The
 slowest took 2.3 s, though the election took 1.2. Every lookup over 100 ms was of a spread tenant. We read three causes from the code:

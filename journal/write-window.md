@@ -83,3 +83,17 @@ If floods do cost more, the next step is to give no extra room while the gateway
 The first rules are in the history of `WriteWindow`.
 
 The extra room has been taken out again, and is kept as a patch in `experiments/window-room`. [The comparison with Valkey](duel.md) has its last figures.
+
+## A flood on six nodes
+
+Each node lets in about what the cluster saves. This is one run on six nodes of two cores and two loops, which were processes of one machine, with
+the serial collector and no TLS. A driver in C sent field traffic with its lookups, for seven or eight seconds a figure, and checked only their positions.
+
+| Events offered a second | Saved | Lookups' p99, ms |
+|---|---|---|
+| 700,000 | 624,000 | 9.7 |
+| 1,400,000, twice | 534,000 and 695,000 | 336 and 58 |
+| 400,000, from two seconds after that | 400,000 | 2.3 to 3.7, by the second |
+
+Retries come on top of what is offered, and were dropped at the flood's end. The lookups' aim of 25 ms is missed, since 187,000 a second nearly fill the lookup threads.
+Nodes on busy hosts [saved about half as much](shared-questions.md#the-flood). Storms covers overload from one tenant.

@@ -49,4 +49,4 @@
   The bare tablet may have gained her own email, and the waiting piece a stranger's. A reservation may hold her own link to the tablet, which the next stranger then takes. The last three remove more merges than they add, so they are the ones to try if that trade is accepted.
 - **No fix** for blocks from before 0.4.0: nothing stored says what a piece had when it was cut, and counting all their cuts is the second fix again. `unblock --rejoin` and a new `block` mend one.
 - **Tests:** `BlockedTownTest`, `HouseholdsTest` and `WaitingPiecesTest`. The cost, the earlier block, and each open case but the giant have tests that are expected to fail.
-- **Settled** by [the fourth edition](../fourth-edition-checks.md), whose scenarios replace the tests above. No browser hands over anything personal now, so nothing has to wait (`blocks.txt`). What a stranger claims directly during the block stays his, as it must for the visitor of a placeholder. [The manual](../../docs/accuracy.md#what-the-rules-cannot-know) states it as a rule.
+- **Settled** by [the fourth edition](../fourth-edition-checks.md), whose scenarios replace the tests above. No browser hands over anything personal now, so nothing has to wait (`blocks.txt`). What a stranger claims directly during the block stays his, as it must for the visitor of a placeholder. [The manual](../../docs/concepts.md#what-the-rules-cannot-know) states it as a rule.

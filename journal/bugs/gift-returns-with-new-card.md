@@ -20,7 +20,7 @@ The commonest needed no gift: `E1 K1; E2 K1; block E1; unblock E1` joined two pe
 
 ## The rule
 
-A pair remembers that it was held as `blocked`, until it links. Unless it returns as it was, it is then held if both profiles have an email, or both a phone. [The manual](../../docs/rules.md#blocks) has the reasons.
+A pair remembers that it was held as `blocked`, until it links. Unless it returns as it was, it is then held if both profiles have an email, or both a phone. [The manual](../../docs/concepts.md#second-emails-and-phones) has the reasons.
 This is the one departure from the design's prototype. With it added there, all 114 stories and 18 properties still pass. The rule only ever holds, and only with `confirm_emails`.
 
 | Rejected | Why |
@@ -33,7 +33,7 @@ It costs a `release` where a person has two emails that only a card ties, if a p
 
 ## What remains
 
-The rest are twins, which [the manual lists](../../docs/accuracy.md#what-the-rules-cannot-know). In `L1 E1 K1; block E1; E2 K1` the block itself lets E2 in, as it must if E1 is a placeholder, and an unblock splits nothing.
+The rest are twins, which [the manual lists](../../docs/concepts.md#what-the-rules-cannot-know). In `L1 E1 K1; block E1; E2 K1` the block itself lets E2 in, as it must if E1 is a placeholder, and an unblock splits nothing.
 In others a sender confirms a stranger's value during the block, or a cut or confirmed email returns with a phone that it took meanwhile.
 
 **Tests:** `BlockedBuyersTest`, and the last six stories of `blocks.txt`.

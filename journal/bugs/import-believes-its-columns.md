@@ -12,4 +12,4 @@
 - **No fix** is possible for what remains. A few rows from a second system are byte for byte what the first exports after changes of address, and rows without emails give nothing to compare. A login with a phone, and an email with that phone, are what one person's two rows look like, and joining them is the purpose of an import. The importer and the rules see nothing but those bytes, so whatever keeps the strangers apart splits that person. Sending a conflicting email unconfirmed does not help: it would hold every true change of address. Nor does counting emails: several with one phone are also one guest's addresses.
 - **Open, though possible:** the logins are not compared under a write key, which cannot read, past the first 64 KiB of a pipe, or in JSON Lines.
 - **Test.** `SharedValuesTest`, `SharedPhonesTest`, `CsvRowsTest` and `ImportTest`. Two tests of the last are expected to fail.
-- **Settled in 0.5.0.** The two stories that remain are twins, and [the manual](../../docs/import.md#checks-before-anything-is-sent) states them as rules: `17,ines@` then `17,omar@` is also a change of address, and `,ines@,P` then `omar,,P` is also one customer. The search for shared phones and the handling of office numbers [are gone](../misleading-inputs.md).
+- **Settled in 0.5.0.** The two stories that remain are twins, and [the manual](../../docs/integrations.md#file-import) states them as rules: `17,ines@` then `17,omar@` is also a change of address, and `,ines@,P` then `omar,,P` is also one customer. The search for shared phones and the handling of office numbers [are gone](../misleading-inputs.md).

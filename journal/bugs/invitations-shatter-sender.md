@@ -15,4 +15,4 @@
   So each rule splits her or merges strangers, and a wrong merge is worse. Waiting for more emails, or for a rate, only moves the point at which the two stories are the same. Only the sender knows, by leaving recipients out of links or by an `unblock` in advance.
 - **Lessened:** the block [hands nothing that was known of her to somebody else](block-hands-person-to-stranger.md), so `unblock --rejoin` can undo it.
 - **Test:** `SecondEmailTest.invitationsBlockNobody`, `norDoGiftsFromANewBrowserEveryFewWeeks` and `anAddressBookThatIsInvitedAtOnceBlocksNobody`, expected to fail.
-- **Settled** by [the fourth edition](../fourth-edition-checks.md), whose scenarios replace the tests above. She is spared while her own email is the only confirmed one (`hubs.txt`). With none confirmed she is still a till's twin. [The manual](../../docs/accuracy.md#what-the-rules-cannot-know) states it as a rule.
+- **Settled** by [the fourth edition](../fourth-edition-checks.md), whose scenarios replace the tests above. She is spared while her own email is the only confirmed one (`hubs.txt`). With none confirmed she is still a till's twin. [The manual](../../docs/concepts.md#what-the-rules-cannot-know) states it as a rule.

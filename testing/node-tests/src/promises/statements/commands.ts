@@ -26,7 +26,7 @@ async function file(user: User, name: string, content: string | Buffer): Promise
 }
 
 export const commands: Statements = {
-  async "the README's commands"(user) {
+  async "the basic commands"(user) {
     await output(run(user, "link", "login:ada", "email:ada@example.com", "cookie:c1"));
     assert.equal(JSON.parse(await output(run(user, "resolve", "cookie:c1", "--members"))).identifiers.length, 3);
     assert.match(await output(run(user, "unlink", "login:ada", "cookie:c1")), /"still_connected" ?: ?true/);

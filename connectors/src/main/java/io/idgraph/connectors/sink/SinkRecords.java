@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The records of the sink's three topics, as docs/kafka-sink.md describes them. Any thread. */
+/** The records of the sink's three topics, as docs/integrations.md describes them. Any thread. */
 record SinkRecords(SinkSettings settings, String idOfMap) {
     /** In place of a cursor, for a tenant that must be exported. */
     static final String LOST = "";

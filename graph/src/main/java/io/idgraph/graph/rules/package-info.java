@@ -1,2 +1,25 @@
-/** What events do: which pairs are linked, held or retracted, and which ID a profile gets. */
+/**
+ * What events do: which pairs are linked, held or retracted, and which ID a profile gets.
+ *
+ * <p>The manual's "Concepts" page has the rules in outline, and the scenarios under {@code src/test} play them. These
+ * are the finer points:
+ *
+ * <ul>
+ *   <li>A pair is <i>in doubt</i> if, when a plain link first named it, the link's first identifier was a login or an
+ *       email that already had an email (or a phone) among itself and its partners, and the pair brings another. It is
+ *       also in doubt if either is introduced to somebody else. A confirmed link or a release ends the doubt. A link on
+ *       a later day links the pair but leaves the doubt.
+ *   <li>The pair that introduces a login to an email is <i>provisional</i>, as is each weak pair that is then linked
+ *       inside their profile. A released pair never is.
+ *   <li>A weak identifier becomes <i>contested</i>, for good, when a new pair that is not in doubt gives it a second
+ *       login, email or phone. Held and retracted pairs count. Repair then holds its provisional pairs, and retries
+ *       nothing.
+ *   <li>A pair inside one profile is held only as blocked, for the limit on edges, or because a contested identifier
+ *       would tie an introduced profile together.
+ *   <li>A link that a block took apart is <i>cut</i>. It returns as it was if its two profiles have since gained only
+ *       browsers that no block cut, and other returning pairs. Otherwise it is judged anew, but needs no confirmation.
+ *   <li>When a pair that was blocked is judged and both profiles have an email, or both a phone, it is held: as
+ *       unconfirmed if it brings that type and was neither confirmed nor cut, and as shared if it brings another type.
+ * </ul>
+ */
 package io.idgraph.graph.rules;

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Writes this release's data directories for {@link SavedDirectoryTest}. It runs only when named; see docs/storage.md. */
+/** Writes this release's data directories for {@link SavedDirectoryTest}. It runs only when named. */
 class SaveDirectory {
     static final Path ARCHIVES = Path.of("src/test/saved-directories");
     static final String FACTS = "facts.json";

@@ -41,7 +41,7 @@ import org.junit.jupiter.api.io.TempDirFactory;
 
 /**
  * Fills a cluster, times a snapshot under writes, kills the cluster, and times the restore of its archive into a new one.
- * The copy must export the same profiles, IDs and versions, and no node may pass its memory. docs/backups.md has the
+ * The copy must export the same profiles, IDs and versions, and no node may pass its memory. journal/snapshots.md has the
  * command.
  */
 class BackupBenchmark {

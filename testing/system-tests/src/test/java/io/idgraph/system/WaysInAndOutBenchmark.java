@@ -33,7 +33,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Times each way in and out on the same sightings. Not one of the tests: docs/ways-in-and-out.md has its command. */
+/** Times each way in and out on the same sightings. Not one of the tests: journal/ways-in.md has its command. */
 class WaysInAndOutBenchmark {
     private static final int ROUNDS = 3;
     private static final int SMALL = 1_000;
