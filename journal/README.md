@@ -1,0 +1,176 @@
+# Journal
+
+Each file records one design decision: the problem, the options tried with their numbers, and the choice. A file describes
+its own time, so a later one may overrule it. The [manual](../README.md) describes the present, and its
+[glossary](../docs/concepts.md#glossary) has the terms. [bugs/](bugs) has a file for each bug, with its cause and fix.
+
+## Rules and identifiers
+
+- [fourth-edition](fourth-edition.md): introductions, blocks and owners, as the rules now stand.
+- [fourth-edition-checks](fourth-edition-checks.md): one naive model for those rules, and their accuracy.
+- [auto-repair](auto-repair.md): blocking hubs and rejoining people automatically.
+- [hubs-by-rate](hubs-by-rate.md): telling a hub from a person with many cookies.
+- [hashed-emails](hashed-emails.md): why an address and its hash are one identifier.
+- [stored-order](stored-order.md): how the rules change without changing old results.
+- [connectivity](connectivity.md): finding the pieces of a split.
+- [event-format](event-format.md): making room for new ops and flags.
+
+## Erasure and expiry
+
+- [erasure](erasure.md): keeping a person away without keeping their values.
+- [expiry](expiry.md): what removing an identifier does to the engine.
+- [expiry-set-aside](expiry-set-aside.md): why a first version of expiry was not released.
+- [seen-times](seen-times.md): where an identifier's last sighting is stored.
+- [sweeps](sweeps.md): finding what has expired.
+- [purges](purges.md): getting erased values off the disks.
+- [deleted-tenants](deleted-tenants.md): deleting a tenant, and reusing its name.
+
+## Tables and large profiles
+
+- [tables-or-rocksdb](tables-or-rocksdb.md): why the graph is in memory.
+- [packed-tables](packed-tables.md): the off-heap hash tables.
+- [profile-record](profile-record.md): a profile's layout in bytes.
+- [twins](twins.md): cutting a large profile without copying it.
+- [giants-in-steps](giants-in-steps.md): merging and blocking large profiles without holding the loop.
+
+## Spread tenants
+
+- [cross-shard-protocol](cross-shard-protocol.md): putting the read set in the home's log.
+- [epochs-or-two-phase-commit](epochs-or-two-phase-commit.md): epochs measured against locks.
+- [order-or-decide-first](order-or-decide-first.md): one commit for an epoch instead of two.
+- [epoch-rounds](epoch-rounds.md): gathering an epoch's records in two rounds.
+- [overlapping-epochs](overlapping-epochs.md): pipelining the stages of an epoch.
+- [epoch-pace-and-size](epoch-pace-and-size.md): how often epochs start, and how large they are.
+- [spread-cost](spread-cost.md): where a spread write's CPU time goes.
+
+## The cost of writes
+
+- [speed](speed.md): the first round of tuning.
+- [intake](intake.md): parsing JSON without decoding it.
+- [phone-numbers-cost](phone-numbers-cost.md): a fast path for national phone numbers.
+- [messages-and-syncs](messages-and-syncs.md): fewer messages, syncs and wake-ups.
+- [shared-effects](shared-effects.md): sending effects instead of events to followers.
+- [mixed-batches](mixed-batches.md): many tenants in one log entry.
+- [one-write-call](one-write-call.md): one flat call for each shard.
+- [beat](beat.md): group commit across a node.
+- [joined-parts](joined-parts.md): running a tenant's parts as one batch.
+- [tiny-batches](tiny-batches.md): the rules on two or three events at a time.
+- [rows-and-hints](rows-and-hints.md): hiding cache misses across tenants.
+- [cheaper-history](cheaper-history.md): the cost of keeping the log and changes.
+
+## Lookups
+
+- [reads-without-versions](reads-without-versions.md): consistent reads across shards without old versions.
+- [early-views](early-views.md): letting a lookup pass an epoch that cannot affect it.
+- [lookup-entries](lookup-entries.md): answering a spread tenant's lookup from one node.
+- [lookup-cost](lookup-cost.md): what a lookup costs.
+- [http-cost](http-cost.md): the HTTP layer's share of that.
+- [lookup-thread](lookup-thread.md): reading the tables from another thread.
+- [lookup-tail](lookup-tail.md): what sets the p99.
+- [shared-questions](shared-questions.md): lookups that wait, and what a flood does to them.
+
+## Replication and disks
+
+- [raft-library](raft-library.md): choosing a Raft library, and how little of it to use.
+- [peer-network](peer-network.md): sockets on the protocol thread.
+- [requests-once](requests-once.md): resending a write without logging it twice.
+- [forgetful-disks](forgetful-disks.md): the first attempt to notice a rolled-back disk.
+- [disk-rule](disk-rule.md): the one rule that replaced it.
+- [parting-word](parting-word.md): a planned reboot beside a dead node.
+- [checkpoint-cost](checkpoint-cost.md): cheaper checkpoints, and when they are written.
+- [large-shards](large-shards.md): checkpoints and rebuilds of very large shards.
+- [replica-digests](replica-digests.md): comparing replicas' records.
+
+## Restarts, failovers and the JVM
+
+- [restart-and-failover](restart-and-failover.md): serving sooner after a restart.
+- [waits-under-faults](waits-under-faults.md): latencies while machines fail, in 0.3.0.
+- [failover-under-load](failover-under-load.md): the same in 0.5.0.
+- [rolling-restart](rolling-restart.md): warming a node up before it joins.
+- [warm-up](warm-up.md): the JIT compiler's share of the cost.
+- [trained-start](trained-start.md): compiling from a training run.
+- [collector](collector.md): choosing the garbage collector.
+
+## Backups and recovery
+
+- [archive](archive.md): continuous backups.
+- [snapshots](snapshots.md): a tenant at one position while writes go on.
+- [cluster-identity](cluster-identity.md): what a node believes of its peers and their clocks.
+- [one-identity](one-identity.md): why a restored cluster gets a new ID.
+- [census](census.md): checking shards against each other after a loss.
+- [exact-prefix](exact-prefix.md): why a tenant comes back exactly or not at all.
+- [tenants-set-aside](tenants-set-aside.md): confining bad state to one tenant.
+
+## Overload and fairness
+
+- [storms](storms.md): keeping one tenant's storms from its neighbours.
+- [shares](shares.md): each tenant's share of a node.
+- [loops-and-admission](loops-and-admission.md): whom to charge for a request of many tenants.
+- [write-window](write-window.md): admitting only what the cluster can save.
+- [quotas](quotas.md): one token bucket at each tenant's home.
+
+## Placement and scale
+
+- [placement](placement.md): heartbeats and balancing.
+- [cells](cells.md): dividing a large cluster.
+- [scaling](scaling.md): runs on up to 1,000 small machines.
+- [large-machines](large-machines.md): several loops in one node.
+- [twelve-machines](twelve-machines.md): a run on twelve large machines.
+- [many-tenants](many-tenants.md): 100,000 tenants.
+- [running-totals](running-totals.md): counting memory without walking every tenant.
+
+## The log and the change feed
+
+- [log-and-changes](log-and-changes.md): where history is kept.
+- [history-files](history-files.md): its files, planned for purges and retention.
+- [cold-history](cold-history.md): keeping changes for a day.
+- [one-feed](one-feed.md): following many tenants in one call.
+- [revert](revert.md): recording senders, and undoing a range.
+
+## Clients and connectors
+
+- [client-and-import](client-and-import.md): ordering in the Java client, and reading users' files.
+- [client-lookups](client-lookups.md): shared and hedged lookups.
+- [real-values](real-values.md): values, files and times as they really come.
+- [misleading-inputs](misleading-inputs.md): inputs that look sound and merge strangers.
+- [warehouse-files](warehouse-files.md): folders, many tenants and a flat export.
+- [kafka-catch-up](kafka-catch-up.md): leaving a slow tenant's records in the topic.
+- [kafka-sink](kafka-sink.md): publishing changes exactly once.
+- [ways-in](ways-in.md): what each way in costs.
+- [console-outcomes-and-alerts](console-outcomes-and-alerts.md): what the console and the alerts may claim.
+
+## Benchmarks
+
+- [baseline](baseline.md): the first measured commit.
+- [field-benchmark](field-benchmark.md): traffic as a real service gets it.
+- [varied-mix](varied-mix.md): a second mix, against overfitting.
+- [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes of 0.4.0 cost.
+- [duel](duel.md): the comparison with Valkey.
+
+## Testing
+
+- [checking](checking.md): judging answers against a naive model.
+- [simulation](simulation.md): the deterministic simulator and its planted bugs.
+- [promise-check](promise-check.md): an independent check of the promises.
+- [audit](audit.md): the code's assumptions, and fuzzing.
+- [seeds-with-removal](seeds-with-removal.md): seeds that failed once clients erased.
+- [seeds-with-purges](seeds-with-purges.md): seeds that failed in purges.
+- [admitted-faults](admitted-faults.md): what became of the known faults of 0.3.0.
+- [promises-compared](promises-compared.md): the promises of 0.3.0 against those of 0.4.0.
+- [changed-tests](changed-tests.md): the tests that changed in 0.4.0.
+- [old-cases](old-cases.md): old bug reports, run against 0.5.0.
+
+## Model-labelled reviews of 0.5.0
+
+- [review-rules](review-rules.md): the matching rules.
+- [review-inputs](review-inputs.md): files and SDKs.
+- [review-fast-paths](review-fast-paths.md): the new write and lookup paths.
+- [review-promises](review-promises.md): the promise check, and late and pipelined writes.
+- [review-promises-with-loops](review-promises-with-loops.md): the promises on nodes of several loops.
+- [review-machines](review-machines.md): large nodes and many tenants.
+- [review-backups](review-backups.md): backups and restores.
+- [review-drills](review-drills.md): the recovery steps on real processes.
+- [review-simulator](review-simulator.md): what the simulator judges.
+- [review-forgetting](review-forgetting.md): expiry.
+- [review-purges](review-purges.md): purges and deletion.
+- [review-platform](review-platform.md): quotas, the feed and Kafka.
