@@ -22,6 +22,7 @@
     <module>testing/simulator</module>
     <module>connectors</module>
     <module>cli</module>
+    <module>testing/checks</module>
     <module>testing/system-tests</module>
   </modules>
 

@@ -53,10 +53,6 @@
           </archive>
         </configuration>
       </plugin>
-      <!-- The launcher gathers the jars that this lists. -->
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-      </plugin>
     </plugins>
   </build>
 </project>

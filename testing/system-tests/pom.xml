@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.idgraph</groupId>
-      <artifactId>idgraph-cli</artifactId>
+      <artifactId>idgraph-checks</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

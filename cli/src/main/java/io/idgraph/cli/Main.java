@@ -36,13 +36,12 @@ import io.idgraph.cli.operations.UsageCommand;
 import io.idgraph.cli.operations.VouchCommand;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.testing.BenchCommand;
-import io.idgraph.cli.testing.CheckCommand;
-import io.idgraph.cli.testing.FaultsCommand;
-import io.idgraph.cli.testing.StormsCommand;
+import io.idgraph.cli.testing.CheckoutCommand;
 import io.idgraph.cli.testing.TrainCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.util.ServiceLoader;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -106,9 +105,6 @@ import picocli.CommandLine.ScopeType;
             CensusCommand.class,
             TrainCommand.class,
             BenchCommand.class,
-            CheckCommand.class,
-            FaultsCommand.class,
-            StormsCommand.class,
         })
 public final class Main {
     private static final char UNDECODABLE = '\uFFFD';
@@ -130,8 +126,9 @@ public final class Main {
             err.flush();
             return CommandLine.ExitCode.USAGE;
         }
-        int exitCode = new CommandLine(new Main())
-                .setOut(out)
+        var commands = new CommandLine(new Main());
+        ServiceLoader.load(CheckoutCommand.class).forEach(commands::addSubcommand);
+        int exitCode = commands.setOut(out)
                 .setErr(err)
                 .setExpandAtFiles(false)
                 .setOverwrittenOptionsAllowed(true)

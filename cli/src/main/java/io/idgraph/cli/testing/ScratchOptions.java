@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of the cluster that a test command starts for itself. */
-final class ScratchOptions {
+public final class ScratchOptions {
     @Option(
             names = "--scratch",
             order = 110,
@@ -36,12 +36,12 @@ final class ScratchOptions {
     private List<String> defaultOption = List.of();
 
     /** The last of two options with one name counts, so the command line can override this one. */
-    void defaultNodeOption(String option) {
+    public void defaultNodeOption(String option) {
         defaultOption = List.of(option);
     }
 
     /** Runs the test and returns the exit code. A cluster that fails it is left on disk. */
-    int run(int nodes, Terminal terminal, ScratchCluster.Test test) throws IOException {
+    public int run(int nodes, Terminal terminal, ScratchCluster.Test test) throws IOException {
         try (var cluster = new ScratchCluster(
                 parent,
                 port,

@@ -4,8 +4,8 @@ import io.idgraph.cli.local.LocalCluster;
 import io.idgraph.cli.remote.Connection;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.terminal.Terminal;
-import io.idgraph.testkit.faults.Nodes;
 import io.idgraph.testkit.http.Api;
+import io.idgraph.testkit.nodes.Nodes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,9 +21,9 @@ import picocli.CommandLine.Spec;
  * never does, since a test leaves tenants behind.
  */
 @Command
-final class Target {
+public final class Target {
     /** A test of a running cluster. It may leave evidence of a failure in the directory given. */
-    interface Test {
+    public interface Test {
         boolean passes(Api api, List<Long> ownPids, Path evidence) throws IOException;
     }
 
@@ -49,16 +49,15 @@ final class Target {
     private @Nullable Nodes own;
 
     /** While a test runs: the cluster that was started for it, if one was. */
-    @Nullable
-    Nodes ownNodes() {
+    public @Nullable Nodes ownNodes() {
         return own;
     }
 
-    void defaultNodeOption(String option) {
+    public void defaultNodeOption(String option) {
         scratch.defaultNodeOption(option);
     }
 
-    int run(Terminal terminal, Test test) throws IOException {
+    public int run(Terminal terminal, Test test) throws IOException {
         var given = command.commandLine().getParseResult();
         if (given.hasMatchedOption("--url") || given.hasMatchedOption("--dir")) {
             try (var api = new Api(connection.urls(), connection.key(), connection.caFile())) {

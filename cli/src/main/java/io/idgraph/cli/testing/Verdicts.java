@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.Map;
 
 /** Prints what the checker found. */
-final class Verdicts {
+public final class Verdicts {
     private Verdicts() {}
 
     /** Returns whether every tenant passed, and the replicas are equal. */
-    static boolean show(Map<String, Verdict> verdicts, Api api, Terminal terminal) throws IOException {
+    public static boolean show(Map<String, Verdict> verdicts, Api api, Terminal terminal) throws IOException {
         verdicts.forEach((tenant, verdict) -> (tenant + ": " + verdict).lines().forEach(terminal::say));
         List<String> differences = Replicas.differences(api);
         differences.forEach(terminal::say);

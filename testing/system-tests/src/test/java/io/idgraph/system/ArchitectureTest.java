@@ -70,7 +70,8 @@ class ArchitectureTest {
         "client,      ''",
         "connectors,  graph client",
         "testkit,     client",
-        "cli,         platform replication graph control cluster server client connectors testkit"
+        "cli,         platform replication graph control cluster server client connectors testkit",
+        "checks,      cli testkit"
     })
     void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {
         String[] packages = Stream.of((module + " " + allowed).split(" "))
@@ -104,7 +105,7 @@ class ArchitectureTest {
     void theCheckersShareNoCodeWithTheClient() {
         noClasses()
                 .that()
-                .resideInAPackage("io.idgraph.testkit..")
+                .resideInAnyPackage("io.idgraph.testkit..", "io.idgraph.checks..")
                 .and()
                 .resideOutsideOfPackage("io.idgraph.testkit.field")
                 .should()

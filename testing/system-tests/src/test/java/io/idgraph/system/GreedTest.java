@@ -2,13 +2,13 @@ package io.idgraph.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.checks.storms.Figure;
+import io.idgraph.checks.storms.Storm;
+import io.idgraph.checks.storms.StormRunner;
+import io.idgraph.checks.storms.Strength;
 import io.idgraph.cli.local.LocalCluster;
 import io.idgraph.cli.testing.ScratchCluster;
 import io.idgraph.testkit.http.Api;
-import io.idgraph.testkit.storms.Figure;
-import io.idgraph.testkit.storms.Storm;
-import io.idgraph.testkit.storms.StormRunner;
-import io.idgraph.testkit.storms.Strength;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,15 +2,15 @@ package io.idgraph.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.checks.faults.Fault;
+import io.idgraph.checks.faults.FaultRunner;
 import io.idgraph.cli.testing.ScratchCluster;
 import io.idgraph.testkit.clients.Exercise;
 import io.idgraph.testkit.clients.Subject;
 import io.idgraph.testkit.clients.Trial;
-import io.idgraph.testkit.faults.Fault;
-import io.idgraph.testkit.faults.FaultRunner;
-import io.idgraph.testkit.faults.Switchboard;
 import io.idgraph.testkit.history.Verdict;
 import io.idgraph.testkit.http.Api;
+import io.idgraph.testkit.nodes.Switchboard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

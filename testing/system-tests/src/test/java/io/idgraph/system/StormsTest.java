@@ -2,11 +2,11 @@ package io.idgraph.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.checks.storms.Figure;
+import io.idgraph.checks.storms.Storm;
+import io.idgraph.checks.storms.StormRunner;
+import io.idgraph.checks.storms.Strength;
 import io.idgraph.testkit.http.Api;
-import io.idgraph.testkit.storms.Figure;
-import io.idgraph.testkit.storms.Storm;
-import io.idgraph.testkit.storms.StormRunner;
-import io.idgraph.testkit.storms.Strength;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;

@@ -1,2 +1,0 @@
-/** Breaks a local cluster of real processes in every way it should survive, while recorded clients use it. */
-package io.idgraph.testkit.faults;
