@@ -1,0 +1,23 @@
+"""The client of idgraph, a distributed identity graph. Begin with `Client`."""
+
+from ._answers import Change, ChangePage, HeldPair, Ignored, Profile, Result
+from ._client import Client
+from ._errors import IdgraphError, SendError
+from ._event import Event
+from ._sender import Sender
+from ._tenant import Tenant
+
+__all__ = [
+    "Change",
+    "ChangePage",
+    "Client",
+    "Event",
+    "HeldPair",
+    "IdgraphError",
+    "Ignored",
+    "Profile",
+    "Result",
+    "SendError",
+    "Sender",
+    "Tenant",
+]

@@ -1,0 +1,62 @@
+"""What the cluster answers. Fields that a newer cluster adds are skipped."""
+
+from msgspec import Struct, field
+
+
+class HeldPair(Struct, frozen=True):
+    pair: tuple[str, str]
+    reason: str
+
+
+class Ignored(Struct, frozen=True):
+    reason: str
+    identifier: str | None = None
+
+
+# It can be in no cycle, so the collector need not scan the many that are in flight.
+class Result(Struct, frozen=True, gc=False):
+    """What became of one event. A refused one has a `reason` and a `message`."""
+
+    status: str
+    position: int = 0
+    reason: str | None = None
+    message: str | None = None
+    held: tuple[HeldPair, ...] = ()
+    ignored: tuple[Ignored, ...] = ()
+    still_connected: bool | None = None
+    removed: int | None = None
+    held_partners: tuple[str, ...] = ()
+    truncated: bool = False
+
+    @property
+    def saved(self) -> bool:
+        return self.status not in ("refused", "retry")
+
+
+class Profile(Struct, frozen=True):
+    """One person, as far as the links show. It lists `identifiers` only if members were asked for."""
+
+    profile_id: str
+    version: int
+    as_of: int
+    size: int
+    identifiers: tuple[str, ...] = ()
+    redirected_from: str | None = None
+
+
+class Change(Struct, frozen=True, rename={"from_ids": "from", "to_ids": "to"}):
+    """An event's net effect on profiles."""
+
+    position: int
+    kind: str
+    from_ids: tuple[str, ...]
+    to_ids: tuple[str, ...]
+    moved: dict[str, str]
+    removed: tuple[str, ...] = ()
+    redirects: dict[str, str | None] = field(default_factory=dict)
+
+
+class ChangePage(Struct, frozen=True):
+    changes: tuple[Change, ...]
+    cursor: str
+    as_of: int

@@ -1,0 +1,84 @@
+"""One tenant's events that have no result yet, and the pace at which to send them."""
+
+import random
+import re
+from collections import deque
+from collections.abc import Sequence
+from time import monotonic
+
+import msgspec
+
+from ._errors import IdgraphError, SendError
+from ._event import Event
+
+EVENTS_MAX = 10_000
+FIRST_PAUSE_SECONDS = 0.025
+PAUSE_SECONDS_MAX = 1.0
+
+_NAME = re.compile("[a-z0-9][a-z0-9_-]{0,62}")
+_encode = msgspec.json.Encoder().encode
+
+
+def checked_name(tenant: str) -> str:
+    if not _NAME.fullmatch(tenant):
+        raise ValueError(f"a tenant's name matches {_NAME.pattern}, unlike {tenant!r}")
+    return tenant
+
+
+def fields_of(event: Event) -> bytes:
+    """Its JSON after the opening brace, since the tenant's name goes first."""
+    if not isinstance(event, Event):
+        raise TypeError(f"expected an Event, not {type(event).__name__}")
+    return _encode(event)[1:]
+
+
+class Backlog:
+    def __init__(self, tenant: str, limit: int = EVENTS_MAX) -> None:
+        self.tenant = checked_name(tenant)
+        # Each with its fields. Those in flight are the first.
+        self.events: deque[tuple[Event, bytes]] = deque()
+        self.settled = 0
+        # A tenant is in one request at a time, so no event overtakes an earlier one that must be sent again.
+        self.in_flight = False
+        self.failure: IdgraphError | None = None
+        self.limit = limit
+        self.goes_alone = False
+        self.not_before = 0.0
+        self.in_doubt_until = 0.0
+        self.troubled_since: float | None = None
+        self._backoff = FIRST_PAUSE_SECONDS
+        self._has_shrunk = False
+
+    def release(self, count: int) -> None:
+        for _ in range(count):
+            self.events.popleft()
+        self.settled += count
+
+    def progressed(self, count: int) -> None:
+        self.limit = max(self.limit, count + (count // 4 + 1 if self._has_shrunk else count))
+        self.goes_alone = False
+        self.troubled_since = None
+        self._backoff = FIRST_PAUSE_SECONDS
+
+    def shrink(self, sent: int) -> None:
+        self._has_shrunk = True
+        self.limit = max(1, sent // 2)
+
+    def postpone(self, retry_after: float, retry_for: float) -> bool:
+        """Sets the time of the next attempt. False if it is time to give up."""
+        now = monotonic()
+        if self.troubled_since is None:
+            self.troubled_since = now
+        self.not_before = now + retry_after + random.uniform(self._backoff / 2, self._backoff)
+        self._backoff = min(2 * self._backoff, PAUSE_SECONDS_MAX)
+        return self.not_before < self.troubled_since + retry_for
+
+
+def error_of(backlogs: Sequence[Backlog]) -> SendError | None:
+    """It names the first failure, and hands back the events of all that have failed."""
+    unsent = {each.tenant: [event for event, _ in each.events] for each in backlogs if each.failure}
+    for backlog in backlogs:
+        if cause := backlog.failure:
+            message = f"{sum(map(len, unsent.values()))} events have no result; {backlog.tenant}: {cause.message}"
+            return SendError(cause.status, cause.code, message, cause.retry_after, unsent=unsent)
+    return None

@@ -1,0 +1,153 @@
+"""Repeats a call, on other nodes if need be, until it succeeds, is rejected for good, or has taken too long."""
+
+import random
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from enum import Enum, auto
+from time import monotonic, sleep
+from typing import Generic
+
+import msgspec
+
+from ._errors import NO_ANSWER, IdgraphError, blames_node, may_still_arrive
+from ._router import Router
+from ._routes import Routes
+from ._transport import Answer, Request, T
+
+FIRST_BACKOFF_SECONDS = 0.025
+BACKOFF_SECONDS_MAX = 2.0
+FIRST_LOOKUP_SECONDS = 0.5
+OTHER_CLOCK_SECONDS = 2.0
+# A node gives up a call 7 seconds after its `sent_at`.
+EXPIRY_SECONDS = 8.0
+SLOWEST_BYTES_PER_SECOND = 32 << 10
+
+
+class Kind(Enum):
+    # A late copy is harmless, as of links.
+    PLAIN = auto()
+    # It leaves a silent or failing node early.
+    LOOKUP = auto()
+    # A late copy could undo a later call, so it is dated. After a repeat has been saved it does nothing.
+    DECISIONS = auto()
+    # It is dated too, and a copy that may still arrive must expire even before a repeat.
+    ADMINISTRATIVE = auto()
+
+
+@dataclass(slots=True)
+class Call(Generic[T]):
+    request: Request[T]
+    kind: Kind = Kind.PLAIN
+    way: Callable[[Routes], Sequence[str]] = lambda _: ()
+    retry_for: float | None = None
+    # The code of a temporary error that the caller handles itself.
+    handles: str | None = None
+    # Until when one of its attempts may still take effect.
+    in_doubt_until: float = 0
+
+
+class _Clock(msgspec.Struct):
+    now: int | None = None
+
+
+_CLOCK = Request("GET", "/v1/key", msgspec.json.Decoder(_Clock).decode)
+
+
+def sleep_until(moment: float) -> None:
+    if (seconds := moment - monotonic()) > 0:
+        sleep(seconds)
+
+
+class Caller:
+    def __init__(self, router: Router, timeout: float, retry_for: float) -> None:
+        self.router = router
+        self.timeout = timeout
+        self.retry_for = retry_for
+        self._abandoned_until = 0.0
+
+    def call(self, call: Call[T]) -> Answer[T]:
+        """A dated call fails only once none of its attempts can come after whatever the program does next."""
+        try:
+            return self._repeat(call)
+        except IdgraphError:
+            self.wait_out(call.in_doubt_until)
+            raise
+        except BaseException:
+            self.abandon(call.in_doubt_until)
+            raise
+
+    def wait_out(self, expiry: float) -> None:
+        try:
+            sleep_until(expiry)
+        finally:
+            self.abandon(expiry)
+
+    def abandon(self, expiry: float) -> None:
+        """An interrupted call cannot wait for its attempts to expire, so the next dated call does."""
+        self._abandoned_until = max(self._abandoned_until, expiry)
+
+    def _repeat(self, call: Call[T]) -> Answer[T]:
+        retry_for = self.retry_for if call.retry_for is None else call.retry_for
+        deadline = monotonic() + retry_for
+        patience = min(FIRST_LOOKUP_SECONDS, retry_for / 2) if call.kind is Kind.LOOKUP else self.timeout
+        backoff = FIRST_BACKOFF_SECONDS
+        upload = 0
+        blamed: set[str] = set()
+        reported = None
+        while True:
+            nodes = self.router.ranked(call.way(self.router.routes()), blamed)
+            seconds = max(0.001, min(min(patience, self.timeout) + upload, deadline - monotonic()))
+            try:
+                if call.kind in (Kind.PLAIN, Kind.LOOKUP):
+                    return self.router.send(nodes[0], call.request, seconds)
+                return self._attempt_dated(nodes, call, seconds)
+            except IdgraphError as error:
+                if not error.temporary or error.code == call.handles:
+                    raise
+                failure = error
+            # What one node said tells more than another's silence.
+            if reported is None or failure.status != NO_ANSWER:
+                reported = failure
+            # Only now, so that the first node that falls silent is left soon.
+            if failure.code == "no_answer" or failure.status == 408:
+                upload = len(call.request.body) // SLOWEST_BYTES_PER_SECOND
+                patience *= 2
+            pause = failure.retry_after + random.uniform(0, backoff)
+            backoff = min(2 * backoff, BACKOFF_SECONDS_MAX)
+            if blames_node(failure):
+                has_tried_all = blamed.issuperset(nodes[1:])
+                blamed = set() if has_tried_all else blamed | {nodes[0]}
+                pause = 0 if call.kind is Kind.LOOKUP and not has_tried_all else pause
+            if monotonic() + pause >= deadline:
+                raise reported
+            sleep(pause)
+
+    def _attempt_dated(self, nodes: Sequence[str], call: Call[T], seconds: float) -> Answer[T]:
+        """An attempt can lie in a paused node's socket, so it names the cluster's time and expires."""
+        sleep_until(self._abandoned_until)
+        node, now = self._cluster_time(nodes, seconds)
+        # A long body is dated for when it will have arrived, or on a slow line it would always be too late.
+        transfer = min(len(call.request.body) // SLOWEST_BYTES_PER_SECOND, seconds)
+        sent_at = None if now is None else now + int(1000 * transfer)
+        request = replace(call.request, query={**call.request.query, "sent_at": sent_at})
+        before = call.in_doubt_until
+        call.in_doubt_until = max(before, monotonic() + transfer + EXPIRY_SECONDS)
+        try:
+            return replace(self.router.send(node, request, seconds), expiry=call.in_doubt_until)
+        except IdgraphError as error:
+            if not may_still_arrive(error) and error.code != "unavailable":
+                call.in_doubt_until = before
+            elif call.kind is Kind.ADMINISTRATIVE:
+                sleep_until(call.in_doubt_until)
+            raise
+
+    def _cluster_time(self, nodes: Sequence[str], seconds: float) -> tuple[str, int | None]:
+        """A node has none until it has reached its peers. An operator must be able to act even if none has."""
+        if (now := self.router.send(nodes[0], _CLOCK, seconds).value.now) is not None:
+            return nodes[0], now
+        for node in nodes[1:]:
+            with suppress(IdgraphError):
+                if (now := self.router.send(node, _CLOCK, OTHER_CLOCK_SECONDS).value.now) is not None:
+                    return node, now
+        return nodes[0], None

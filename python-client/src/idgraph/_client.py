@@ -1,0 +1,109 @@
+"""The entry point, and the calls that are not on one tenant."""
+
+import os
+import re
+import ssl
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Literal, Self
+
+import msgspec
+
+from ._answers import Result
+from ._caller import Call, Caller, Kind
+from ._event import Event
+from ._positions import Positions
+from ._router import ROUTES, Router
+from ._sender import Listener, Sender
+from ._tenant import Tenant
+from ._transport import Query, Request, Transport
+from ._writer import Writer
+
+_URL = re.compile(r"https?://[^/?#@\s]+")
+_TAKES_SENT_AT = re.compile(
+    r"/v1/(events|tenants/[^/]+(/(events|recover|quota|keys.*))?|(keys|cluster|nodes|backup).*)"
+)
+
+
+class Client:
+    """A connection to a cluster. Thread-safe: make one and share it.
+
+    Args:
+        urls: Any of the cluster's nodes. The client learns the others.
+        key: An API key.
+        ca_file: The cluster's `ca.crt`. By default the system's authorities are trusted.
+        consistency: With `latest`, a read reflects all that was acknowledged to anyone. With `session` any replica
+            may answer: it reflects all that this client has seen, and others' writes within 10 seconds.
+        timeout: The seconds for which a node may be silent in one attempt.
+        retry_for: The seconds for which a call is repeated. One that could undo later calls and is left in doubt
+            raises only once it has expired, which takes 8 seconds more, and longer for a large body.
+        route: Whether to call the nodes that hold a tenant. Turn it off behind a load balancer.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        key: str,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        consistency: Literal["latest", "session"] = "latest",
+        timeout: float = 10,
+        retry_for: float = 60,
+        route: bool = True,
+    ) -> None:
+        seeds = [url.rstrip("/") for url in ([urls] if isinstance(urls, str) else urls)]
+        if not all(map(_URL.fullmatch, seeds)) or len({seed.partition(":")[0] for seed in seeds}) != 1:
+            raise ValueError("give URLs such as https://host:7400, all with the same scheme")
+        if not re.fullmatch("[!-~]+", key.strip()):
+            raise ValueError("a key is one word of ASCII characters")
+        if consistency not in ("latest", "session"):
+            raise ValueError("consistency is 'latest' or 'session'")
+        if timeout <= 0 or retry_for <= 0:
+            raise ValueError("timeout and retry_for must be positive")
+        tls = ssl.create_default_context(cafile=ca_file) if seeds[0].startswith("https:") else None
+        self._transport = Transport(key.strip(), tls)
+        self._caller = Caller(Router(self._transport, seeds, route), timeout, retry_for)
+        self._positions = Positions(consistency == "session")
+        self._writer = Writer(self._caller, self._positions)
+
+    def tenant(self, name: str) -> Tenant:
+        return Tenant(name, self._caller, self._writer, self._positions)
+
+    def send(self, events: Iterable[tuple[str, Event]]) -> list[Result]:
+        """Saves pairs of a tenant and an event, each tenant's in order. A refusal is a result: check `saved`."""
+        return self._writer.send(events)
+
+    def sender(self, *, on_refused: Listener, on_saved: Listener | None = None, buffer_bytes: int = 32 << 20) -> Sender:
+        """Opens a `Sender`. The listeners get a tenant, an event and its result.
+
+        They run on the sender's threads, and must not call it. If one raises, so does the next `flush`.
+        """
+        return Sender(self._writer, on_refused, on_saved, buffer_bytes)
+
+    def call(
+        self, method: str, path: str, body: Mapping[str, object] | None = None, *, query: Query | None = None
+    ) -> Any:
+        """Makes any call whose answer is JSON, as in `call("PUT", "/v1/tenants/shop", {})`.
+
+        It is retried, and a change can never take effect after a later one. It does not raise `Tenant.position`.
+        """
+        if not re.fullmatch(r"/[\w%./:~-]*", path, re.ASCII):
+            raise ValueError("a path begins with a slash and is percent-encoded, and its parameters go in query")
+        method, query = method.upper(), query or {}
+        wait = float(str(query.get("wait") or (body or {}).get("wait") or 0))
+        json = b"" if body is None else msgspec.json.encode(dict(body))
+        kind = Kind.ADMINISTRATIVE if method != "GET" and _TAKES_SENT_AT.fullmatch(path) else Kind.PLAIN
+        return self._caller.call(Call(Request(method, path, msgspec.json.decode, query, json, wait), kind)).value
+
+    def refresh_routes(self) -> None:
+        """Fetches the routes now. The client does so in the background every 5 seconds while it is in use."""
+        self._caller.router.use(self._caller.call(Call(ROUTES)).value)
+
+    def close(self) -> None:
+        """Closes the connections. Close its senders first."""
+        self._transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

@@ -1,0 +1,58 @@
+"""How calls fail."""
+
+from dataclasses import dataclass, field
+
+from ._answers import Result
+from ._event import Event
+
+NO_ANSWER = 0
+
+
+@dataclass(eq=False)
+class IdgraphError(Exception):
+    """A call that the cluster rejected, or that got no answer before the client stopped retrying.
+
+    `status` and `code` are the API's. Without a usable answer the status is 0, and the code is `unreachable`,
+    `no_answer`, `untrusted` or `bad_answer`. An error of another server, such as a proxy, has the code `foreign`.
+    """
+
+    status: int
+    code: str
+    message: str
+    retry_after: float = 0
+    as_of: int = 0
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+    @property
+    def temporary(self) -> bool:
+        """Whether the same call may succeed later."""
+        return self.code in ("unreachable", "no_answer") or self.status in (408, 429, 502, 503, 504)
+
+
+@dataclass(eq=False, repr=False)
+class SendError(IdgraphError):
+    """Some events have no result. They may have been saved, and it is safe to send them again.
+
+    `unsent` has them by tenant and in order. After a `send`, `results` has each event's result, or None.
+    """
+
+    unsent: dict[str, list[Event]] = field(default_factory=dict)
+    results: list[Result | None] = field(default_factory=list)
+
+
+def blames_node(error: IdgraphError) -> bool:
+    """Whether another node might do better. Overload, and being set aside, belong to the tenant."""
+    return error.temporary and error.status != 429 and error.code != "set_aside"
+
+
+def may_still_arrive(error: IdgraphError) -> bool:
+    """Whether the request may have left, and no node has said what became of it."""
+    return error.code in ("no_answer", "bad_answer") or (error.code == "foreign" and error.status >= 500)
+
+
+def may_be_a_strangers(error: IdgraphError) -> bool:
+    """Whether another cluster's node, or another kind of server, would answer a good call so."""
+    is_foreign = error.code == "foreign" and error.status != 413 and not error.temporary
+    return is_foreign or error.status == 401 or error.code in ("untrusted", "bad_answer")

@@ -1,0 +1,146 @@
+"""The calls on one tenant's graph."""
+
+from collections.abc import Callable, Iterable, Sequence
+from typing import TypeVar
+from urllib.parse import quote
+
+import msgspec
+
+from ._answers import ChangePage, Profile, Result
+from ._backlog import checked_name
+from ._caller import Call, Caller, Kind
+from ._errors import IdgraphError
+from ._event import Event
+from ._positions import Positions
+from ._transport import Query, Request
+from ._writer import Writer
+
+
+class _Resolved(msgspec.Struct):
+    as_of: int
+    profiles: list[Profile | None]
+
+
+_Read = TypeVar("_Read", Profile, _Resolved)
+_PROFILE = msgspec.json.Decoder(Profile).decode
+_RESOLVED = msgspec.json.Decoder(_Resolved).decode
+_CHANGES = msgspec.json.Decoder(ChangePage).decode
+
+
+class Tenant:
+    """One tenant's graph, from `Client.tenant`. Thread-safe. Every call may raise `IdgraphError`.
+
+    With `at_least`, any replica that has reached that position may answer a read. `deadline` is in seconds, and
+    replaces the client's `retry_for`.
+    """
+
+    def __init__(self, name: str, caller: Caller, writer: Writer, positions: Positions) -> None:
+        self.name = checked_name(name)
+        self._path = f"/v1/tenants/{name}"
+        self._caller = caller
+        self._writer = writer
+        self._positions = positions
+
+    @property
+    def position(self) -> int:
+        """The highest that this client has seen. Another process that passes it as `at_least` reads nothing older."""
+        return self._positions.highest(self.name)
+
+    def send(self, events: Iterable[Event]) -> list[Result]:
+        """Saves the events in order, and gives a result for each. A refusal is a result: check `saved`."""
+        return self._writer.send(((self.name, event) for event in events), f"{self._path}/events")
+
+    def unlink(self, *identifiers: str, id: str) -> Result:
+        """Sends one `Event.unlink`, and raises if it is refused."""
+        return self._decide(Event.unlink(*identifiers, id=id))
+
+    def erase(self, *identifiers: str, id: str, suppress: bool = False, if_one_person: bool = True) -> Result:
+        """Sends one `Event.erase`, and raises if it is refused, as with the code `several_people`."""
+        return self._decide(Event.erase(*identifiers, id=id, suppress=suppress, if_one_person=if_one_person))
+
+    def resolve(
+        self, identifier: str, *, members: bool = False, at_least: int | None = None, deadline: float | None = None
+    ) -> Profile | None:
+        """The identifier's profile, or None if it is unknown."""
+
+        def request(position: int | None) -> Request[Profile]:
+            query: Query = {"identifier": identifier, "members": members or None, "at_least": position}
+            return Request("GET", f"{self._path}/resolve", _PROFILE, query)
+
+        try:
+            return self._read(request, at_least, deadline, identifier)
+        except IdgraphError as error:
+            if error.code == "unknown_identifier":
+                return None
+            raise
+
+    def resolve_many(
+        self,
+        identifiers: Sequence[str],
+        *,
+        members: bool = False,
+        at_least: int | None = None,
+        deadline: float | None = None,
+    ) -> list[Profile | None]:
+        """The profiles of up to 1,000 identifiers, in order and all read at one position."""
+
+        def request(position: int | None) -> Request[_Resolved]:
+            body: dict[str, object] = {"identifiers": identifiers, "members": members}
+            if position is not None:
+                body["at_least"] = position
+            return Request("POST", f"{self._path}/resolve", _RESOLVED, body=msgspec.json.encode(body))
+
+        return self._read(request, at_least, deadline).profiles if identifiers else []
+
+    def profile(
+        self, profile_id: str, *, members: bool = False, at_least: int | None = None, deadline: float | None = None
+    ) -> Profile:
+        """The profile that an ID now leads to. An ID that was never issued is a 404, and one that has ended a 410."""
+        path = f"{self._path}/profiles/{quote(profile_id, safe='')}"
+
+        def request(position: int | None) -> Request[Profile]:
+            return Request("GET", path, _PROFILE, {"members": members or None, "at_least": position})
+
+        return self._read(request, at_least, deadline)
+
+    def changes(self, after: str | int, *, wait: int = 0, limit: int | None = None) -> ChangePage:
+        """The changes after a cursor or a position. If there are none, it waits for up to `wait` seconds.
+
+        Go on from each page's cursor: unlike a position, it always gets 410 if the tenant has gone back.
+        """
+        query: Query = {"cursor" if isinstance(after, str) else "after": after, "wait": wait, "limit": limit}
+        request = Request("GET", f"{self._path}/changes", _CHANGES, query, long_poll=max(0, wait))
+        page = self._caller.call(Call(request, way=lambda routes: routes.replicas(self.name))).value
+        self._positions.observe(self.name, page.as_of)
+        return page
+
+    def _read(
+        self,
+        request: Callable[[int | None], Request[_Read]],
+        asked: int | None,
+        deadline: float | None,
+        identifier: str | None = None,
+    ) -> _Read:
+        while True:
+            at_least = self._positions.at_least(self.name, asked)
+            call = Call(request(at_least), Kind.LOOKUP, lambda routes: routes.replicas(self.name, identifier), deadline)
+            try:
+                answer = self._caller.call(call).value
+            except IdgraphError as error:
+                # That somebody is gone is a read too, and no later one may bring them back.
+                if error.as_of:
+                    self._positions.observe(self.name, error.as_of, by_default_read=at_least is None)
+                if error.code != "position_ahead" or not at_least:
+                    raise
+                self._positions.drop(self.name, at_least)
+                if at_least == asked:
+                    raise
+            else:
+                self._positions.observe(self.name, answer.as_of, by_default_read=at_least is None)
+                return answer
+
+    def _decide(self, event: Event) -> Result:
+        [result] = self.send([event])
+        if not result.saved:
+            raise IdgraphError(200, result.reason or result.status, result.message or "the event was refused")
+        return result

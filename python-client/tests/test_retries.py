@@ -1,0 +1,127 @@
+"""What is sent again, when and where, on a clock of the test's own."""
+
+import pickle
+from typing import NoReturn
+
+import pytest
+from conftest import Stubs
+from stub import NOW, Clock, Reply, Seen, error, first, saved
+
+from idgraph import Client, Event, IdgraphError, SendError
+
+pytestmark = pytest.mark.usefixtures("clock")
+UNLINK = Event.unlink("login:ada", "cookie:c1", id="u1", ts=9)
+APPLIED = {"status": "applied", "position": 1}
+RETRY = {"status": "retry", "reason": "unavailable"}
+
+
+def link(ts: int) -> Event:
+    return Event.link("cookie:c1", ts=ts)
+
+
+def profile(as_of: int) -> Reply:
+    return Reply({"profile_id": "p", "version": 1, "as_of": as_of, "size": 1, "of_a_later_release": 1})
+
+
+@pytest.mark.parametrize(
+    "reply", [error(429, "overloaded", 3), error(503, "unavailable", 3), error(429, "over_quota", 3)]
+)
+def test_retry_after_is_obeyed(stubs: Stubs, clock: Clock, reply: Reply) -> None:
+    stub, start = stubs(first(reply)), clock.now()
+    assert Client(stub.url, "key").tenant("shop").send([link(1)])[0].saved
+    assert 3 <= clock.now() - start < 4
+    assert stub.seen[0] == stub.seen[1]
+    assert "sent_at" not in stub.seen[0].query
+
+
+def test_only_the_unsaved_rest_of_a_tenant_is_sent_again(stubs: Stubs) -> None:
+    refused = {"status": "refused", "reason": "invalid_ts"}
+    stub = stubs(first(Reply({"results": [APPLIED, RETRY, RETRY, refused, APPLIED]})))
+    results = Client(stub.url, "key").send(zip("ababa", [link(1), link(2), UNLINK, link(4), link(5)], strict=True))
+    assert [result.position for result in results] == [1, 0, 9, 1, 5]
+    assert [(event["tenant"], event["ts"]) for event in stub.seen[1].events] == [("a", 9), ("a", 5)]
+    assert [seen.query["sent_at"] for seen in stub.seen] == [str(NOW)] * 2
+
+
+def test_a_tenant_that_stays_late_fails_alone_once_its_decision_has_expired(stubs: Stubs, clock: Clock) -> None:
+    times = []
+
+    def script(seen: Seen) -> Reply:
+        times.append(clock.now())
+        return Reply({"results": [RETRY if event["tenant"] == "a" else APPLIED for event in seen.events]})
+
+    with pytest.raises(SendError, match="unavailable") as raised:
+        Client(stubs(script).url, "key", retry_for=20).send([("a", UNLINK), ("b", link(1)), ("a", link(2))])
+    failure = pickle.loads(pickle.dumps(raised.value))
+    assert [result and result.status for result in failure.results] == [None, "applied", None]
+    assert failure.unsent == {"a": [UNLINK, link(2)]}
+    assert clock.now() >= times[-1] + 8
+
+
+@pytest.mark.parametrize("reply", [error(429, "over_quota"), Reply("a proxy's page", 413)])
+def test_a_batch_shrinks_until_it_passes(stubs: Stubs, reply: Reply) -> None:
+    stub = stubs(lambda seen: reply if len(seen.events) > 2 else saved(seen))
+    results = Client(stub.url, "key").send(("ab"[n % 2], link(n)) for n in range(20))
+    assert [result.position for result in results] == list(range(20))
+
+
+def test_an_answer_with_too_few_results_acknowledges_nothing(stubs: Stubs) -> None:
+    with pytest.raises(SendError, match="bad_answer") as raised:
+        Client(stubs(first(Reply({"results": [APPLIED]}))).url, "key").tenant("shop").send([link(1), link(2)])
+    assert raised.value.results == [None, None]
+
+
+def test_an_unanswered_decision_is_repeated_at_once_but_a_policy_once_it_has_expired(
+    stubs: Stubs, clock: Clock
+) -> None:
+    stub, start = stubs(first(None, Reply({"results": [APPLIED]}), None, Reply({}))), clock.now()
+    client = Client(stub.url, "key")
+    client.tenant("shop").send([UNLINK])
+    assert clock.now() - start < 1
+    client.call("PUT", "/v1/tenants/shop", {})
+    assert clock.now() - start >= 8
+    assert [seen.query["sent_at"] for seen in stub.seen] == [str(NOW)] * 4
+
+
+def test_the_next_decision_waits_for_an_interrupted_one(
+    stubs: Stubs, clock: Clock, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt(_: float) -> NoReturn:
+        raise KeyboardInterrupt
+
+    shop, start = Client(stubs(first(None)).url, "key").tenant("shop"), clock.now()
+    monkeypatch.setattr("idgraph._caller.sleep", interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        shop.send([Event("block", ("cookie:c1",), id="b1")])
+    monkeypatch.setattr("idgraph._caller.sleep", clock.sleep)
+    shop.send([Event("unblock", ("cookie:c1",), id="b2")])
+    assert clock.now() - start >= 8
+
+
+def test_a_decision_goes_to_a_node_that_has_the_time(stubs: Stubs) -> None:
+    starting, other = stubs(saved), stubs(saved)
+    starting.fixed["/v1/key"] = {}
+    starting.route_to(starting.url, other.url)
+    client = Client(starting.url, "key")
+    client.refresh_routes()
+    client.tenant("shop").send([UNLINK])
+    assert (starting.seen, other.seen[0].query) == ([], {"sent_at": str(NOW)})
+
+
+def test_a_session_follows_every_answer_and_drops_a_lost_position(stubs: Stubs) -> None:
+    unknown = Reply({"error": "unknown_identifier", "as_of": 70}, 404)
+    stub = stubs(first(profile(50), unknown, error(409, "position_ahead"), profile(20), profile(21), profile(21)))
+    shop = Client(stub.url, "key", consistency="session").tenant("shop")
+    for _ in range(4):
+        shop.resolve("cookie:c1")
+    shop.resolve("cookie:c1", at_least=5)
+    assert [seen.query.get("at_least") for seen in stub.seen] == ["0", "50", "70", None, "20", "21"]
+
+
+def test_a_lookup_ends_by_its_deadline(stubs: Stubs, clock: Clock) -> None:
+    stub, start = stubs(lambda _: error(503, "unavailable", 7)), clock.now()
+    with pytest.raises(IdgraphError) as raised:
+        Client(stub.url, "key").tenant("shop").resolve("cookie:c1", deadline=20)
+    assert raised.value.temporary
+    assert len(stub.seen) == 3
+    assert clock.now() - start < 20

@@ -1,0 +1,62 @@
+"""Where calls go, also when the routes are wrong."""
+
+import ssl
+from pathlib import Path
+
+import pytest
+from cluster import idgraph
+from conftest import Stubs
+from stub import NOW, Reply, Stub, error, saved
+
+from idgraph import Client, Event, IdgraphError, Tenant
+from idgraph._routes import Endpoint, Routes, slot_of
+
+pytestmark = pytest.mark.usefixtures("clock")
+LINK = Event.link("cookie:c1", ts=NOW)
+
+
+def routed_shop(seed: Stub, ca_file: Path | None = None) -> Tenant:
+    client = Client(seed.url, "key", ca_file=ca_file)
+    client.refresh_routes()
+    return client.tenant("shop")
+
+
+def test_a_write_goes_to_the_leader(stubs: Stubs) -> None:
+    seed, leader = stubs(saved), stubs(saved)
+    seed.route_to(leader.url, seed.url)
+    routed_shop(seed).send([LINK])
+    assert (len(seed.seen), len(leader.seen)) == (0, 1)
+
+
+@pytest.mark.parametrize(
+    "reply", [None, error(503, "unavailable"), error(401, "unauthorized"), Reply("a page", 404), Reply("a page")]
+)
+def test_a_stale_route_costs_one_attempt(stubs: Stubs, reply: Reply | None) -> None:
+    seed, stale = stubs(saved), stubs(lambda _: reply)
+    seed.route_to(stale.url, seed.url)
+    shop = routed_shop(seed)
+    assert all(shop.send([LINK])[0].saved for _ in range(3))
+    assert (len(seed.seen), len(stale.seen)) == (3, 1)
+
+
+def test_tls_is_verified_and_never_left_for_a_plain_route(stubs: Stubs, tmp_path: Path) -> None:
+    credentials = tmp_path / "credentials"
+    idgraph("credentials", credentials, "--hosts", "127.0.0.1")
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(credentials / "node.crt", credentials / "node.key")
+    plain = stubs(saved)
+    with Stub(saved, tls) as seed:
+        seed.route_to(plain.url)
+        assert routed_shop(seed, credentials / "ca.crt").send([LINK])[0].saved
+        with pytest.raises(IdgraphError, match="untrusted"):
+            Client(seed.url, "key", route=False).refresh_routes()
+        seed.shutdown()
+    assert plain.seen == []
+
+
+def test_a_spread_tenants_lookup_goes_by_its_slot() -> None:
+    assert slot_of("login:ABC") == slot_of("email_sha256:BA78" + "0" * 60) == 0xBA78
+    endpoints = [Endpoint("a", 0), Endpoint("b", 0)]
+    routes = Routes(endpoints, [[0, 1], [1, 0]], {"bank": 0}, {"bank": [(0, 0), (0xBA78, 1), (0xBA79, 0)]})
+    assert routes.replicas("bank", "login:abc") == ["b", "a"]
+    assert routes.replicas("bank", "login:other") == routes.replicas("bank") == ["a", "b"]

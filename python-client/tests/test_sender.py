@@ -1,0 +1,123 @@
+"""The sender's buffer, order and failures."""
+
+import subprocess
+import sys
+import threading
+
+import pytest
+from conftest import PATIENCE, Stubs
+from stub import Reply, Seen, Stub, error, first, saved
+
+from idgraph import Client, Event, IdgraphError, Result, SendError
+
+
+def link(ts: int) -> Event:
+    return Event.link("cookie:" + "c" * 100, ts=ts)
+
+
+def patient(stub: Stub) -> Client:
+    return Client(stub.url, "key", timeout=PATIENCE, retry_for=PATIENCE)
+
+
+def test_add_waits_for_room(stubs: Stubs) -> None:
+    done: list[object] = []
+    with patient(stubs(saved)).sender(
+        on_refused=print, on_saved=lambda *s: done.append(s), buffer_bytes=3000
+    ) as sender:
+        for n in range(100):
+            sender.add("shop", link(n))
+            assert n + 1 - len(done) <= 5
+    assert len(done) == 100
+
+
+def test_a_late_tenant_keeps_its_order_and_holds_up_no_other(stubs: Stubs) -> None:
+    others_done = threading.Event()
+    log: dict[str, list[int]] = {"late": [], "well": []}
+
+    def result(tenant: str, ts: int, is_late: bool) -> object:
+        if tenant == "late" and is_late:
+            return {"status": "retry", "reason": "unavailable"}
+        log[tenant].append(ts)
+        return {"status": "applied", "position": len(log[tenant])}
+
+    def script(seen: Seen) -> Reply:
+        is_late = not others_done.is_set()
+        return Reply({"results": [result(event["tenant"], event["ts"], is_late) for event in seen.events]})
+
+    def on_saved(_tenant: str, event: Event, _result: Result) -> None:
+        if event.ts == 1999:
+            others_done.set()
+
+    with patient(stubs(script)).sender(on_refused=print, on_saved=on_saved) as sender:
+        for n in range(2000):
+            sender.add("late", link(n))
+            sender.add("well", link(n))
+    assert log == {"late": list(range(2000)), "well": list(range(2000))}
+
+
+def test_a_stopped_tenant_keeps_its_events_until_it_is_resumed(stubs: Stubs) -> None:
+    stub = stubs(first(error(403, "forbidden")))
+    with patient(stub).sender(on_refused=print) as sender:
+        sender.add("shop", link(1))
+        for _ in range(2):
+            with pytest.raises(SendError, match="forbidden") as raised:
+                sender.flush()
+            assert raised.value.unsent == {"shop": [link(1)]}
+            sender.add("bank", link(0))
+        with pytest.raises(IdgraphError, match="forbidden"):
+            sender.add("shop", link(2))
+        sender.resume("shop")
+        sender.add("shop", link(3))
+    assert [event["ts"] for seen in stub.seen for event in seen.events if event["tenant"] == "shop"] == [1, 1, 3]
+
+
+def test_a_buffer_full_of_a_stopped_tenant_raises_until_it_is_withdrawn(stubs: Stubs) -> None:
+    stub = stubs(first(error(403, "forbidden")))
+    with patient(stub).sender(on_refused=print, buffer_bytes=1) as sender:
+        sender.add("shop", link(1))
+        with pytest.raises(IdgraphError, match="buffer_full"):
+            sender.add("bank", link(2))
+        assert sender.withdraw("shop") == [link(1)]
+        sender.add("shop", link(3))
+    assert [event["ts"] for seen in stub.seen for event in seen.events] == [1, 3]
+    with pytest.raises(RuntimeError, match="closed"):
+        sender.add("shop", link(4))
+
+
+def test_a_listeners_exception_reaches_flush_and_loses_no_result(stubs: Stubs) -> None:
+    refused = []
+
+    def on_refused(_tenant: str, event: Event, _result: Result) -> None:
+        refused.append(event)
+        sender.flush()
+
+    stub = stubs(lambda seen: Reply({"results": [{"status": "refused"} for _ in seen.events]}))
+    sender = patient(stub).sender(on_refused=on_refused)
+    sender.add("shop", link(1))
+    sender.add("shop", link(2))
+    with pytest.raises(RuntimeError, match="listener"):
+        sender.close()
+    assert refused == [link(1), link(2)]
+
+
+def test_bad_input_raises_at_once_and_harms_no_other_event(stubs: Stubs) -> None:
+    stub = stubs(saved)
+    with patient(stub).sender(on_refused=print) as sender:
+        with pytest.raises(ValueError, match="tenant's name"):
+            sender.add('shop","x":"', link(1))
+        with pytest.raises(UnicodeEncodeError):
+            sender.add("shop", Event.link("login:\ud800", ts=2))
+        sender.add("shop", link(3))
+    assert [event["ts"] for seen in stub.seen for event in seen.events] == [3]
+
+
+def test_a_program_that_forgets_to_close_loses_nothing(stubs: Stubs) -> None:
+    stub = stubs(saved)
+    program = f"""
+from idgraph import Client, Event
+sender = Client({stub.url!r}, "key", timeout={PATIENCE}).sender(on_refused=print)
+for n in range(1000):
+    sender.add("shop", Event.link("cookie:c1", ts=n))
+"""
+    subprocess.run([sys.executable, "-c", program], check=True)
+    assert [event["ts"] for seen in stub.seen for event in seen.events] == list(range(1000))
