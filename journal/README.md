@@ -131,6 +131,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 
 - [client-and-import](client-and-import.md): ordering in the Java client, and reading users' files.
 - [client-lookups](client-lookups.md): shared and hedged lookups.
+- [python-client](python-client.md): the Python client's sender, and its HTTP library.
 - [real-values](real-values.md): values, files and times as they really come.
 - [misleading-inputs](misleading-inputs.md): inputs that look sound and merge strangers.
 - [warehouse-files](warehouse-files.md): folders, many tenants and a flat export.
