@@ -28,7 +28,9 @@ public record Stall(
         /** No node that answers has any of its log. The best is then the one that would found it again. */
         NO_COPY,
         /** The nodes are marked as restored, and wait for those that are absent, or else for a third one. */
-        RESTORE_WAITS
+        RESTORE_WAITS,
+        /** A majority is here, but the unproven one has left its parting word with a node that is not. */
+        ABSENT_WITNESS
     }
 
     public boolean isReopening() {
@@ -65,6 +67,12 @@ public record Stall(
             case UNPROVEN_DISKS ->
                 "%s rebooted, and cannot rule out an old disk alone. %s; or, if no disk was restored, run idgraph vouch %s"
                         .formatted(String.join(", ", unproven), start, String.join(" ", unproven));
+            case ABSENT_WITNESS ->
+                "%s left a parting word with a node that does not answer, and vouch cannot take it back. %s, with an empty directory if the disk is lost%s"
+                        .formatted(
+                                String.join(", ", unproven),
+                                start,
+                                group == 0 ? "" : "; or, if it will never return and the control group serves, " + giveUp);
             case LOST_DISKS ->
                 "acknowledged events may be missing (empty, damaged or old disks: %s). %s, or %s"
                         .formatted(

@@ -10,11 +10,14 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node a is dead, b stops in good order, and c is its witness. */
 class PartingWordTest {
-    private final TestCluster cluster = new TestCluster(1, 4, 1, ReplicationSettings.defaults());
+    private static final ReplicationSettings TRUSTING = ReplicationSettings.defaults().withTrustedDisk();
+
+    private TestCluster cluster = new TestCluster(1, 4, 1, ReplicationSettings.defaults());
 
     @BeforeEach
     void loseA() {
@@ -152,20 +155,108 @@ class PartingWordTest {
         assertThat(words).isEmpty();
     }
 
-    @Test
-    void aWitnessThatMissedAVouchErasesTheWordWhenItCatchesUp() {
-        Drive.Image parted = stopB();
-        cluster.machine("c").kill();
-        cluster.start("a");
-        reboot("b");
+    @ParameterizedTest
+    @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+    void noOperatorsWordLetsTheWitnessAdmitAnOutdatedSnapshot(boolean reboots, boolean trustsDisk) {
+        Drive.Image parted = stopBAndSwapCForA();
+        if (reboots) {
+            cluster.machine("b").losePower();
+        }
+        cluster.start("b", trustsDisk ? TRUSTING : ReplicationSettings.defaults());
         cluster.vouch();
-        cluster.write(1);
-        cluster.start("c");
-        cluster.awaitAgreement();
-        cluster.machine("a").kill();
-        writeWithoutC();
 
-        assertWaitsOn(parted);
+        assertSnapshotLosesNothing(parted);
+        cluster.start("a");
+        cluster.awaitAgreement();
+    }
+
+    @Test
+    void aSnapshotHasNoWordThatAPowerLossCouldHideFromItsOwner() {
+        for (int seed = 0; seed < 40; seed++) {
+            cluster = new TestCluster(seed, 4, 1, ReplicationSettings.defaults());
+            loseA();
+            cluster.lead("c");
+            List<Message> words = new ArrayList<>();
+            cluster.drop((_, message) -> message instanceof Message.Word && !words.add(message));
+            CompletableFuture<Void> parted = cluster.host("b").part();
+            int[] steps = {seed % 10};
+            cluster.await("some steps of the stop", () -> parted.isDone() || (!words.isEmpty() && steps[0]-- <= 0));
+            Drive.Image parting = cluster.drive("b").copy();
+            cluster.machine("c").kill();
+            reboot("b");
+            cluster.start("a");
+            cluster.vouch();
+
+            assertSnapshotLosesNothing(parting);
+        }
+    }
+
+    @Test
+    void aReopeningNeedsThePledgeOfAWitnessThatIsNotGone() {
+        cluster.start("a");
+        cluster.lead("c");
+        loseA();
+        Drive.Image parted = stopB();
+        cluster.drop((to, message) ->
+                to.equals("c") && (cluster.sender().equals("b") || !(message instanceof Message.Call)));
+        for (String node : List.of("a", "b")) {
+            cluster.drive(node).restore(cluster.drive(node).copy(), false);
+            cluster.start(node);
+        }
+        cluster.world.runFor(5_000);
+        cluster.unawareOfLosses.addAll(List.of("b", "c"));
+        cluster.acceptLoss(List.of());
+        assertThat(cluster.stalls()).anyMatch(Stall::isReopening);
+        cluster.machine("c").kill();
+        cluster.drop((_, _) -> false);
+
+        assertSnapshotLosesNothing(parted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOperatorsWordCountsOnceTheWitnessHasAnswered(boolean trustsDisk) {
+        cluster.stop("b");
+        for (String node : List.of("b", "c")) {
+            cluster.machine(node).losePower();
+            cluster.start(node, trustsDisk ? TRUSTING : ReplicationSettings.defaults());
+        }
+        if (!trustsDisk) {
+            cluster.assertServesNothing("b", "c");
+            assertThat(cluster.stalls()).extracting(Stall::cause).containsExactly(Stall.Cause.UNPROVEN_DISKS);
+            cluster.vouch();
+        }
+
+        cluster.write(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+    void aWitnessThatIsGoneForGoodCostsNoWrite(boolean bothReboot, boolean isReplaced) {
+        cluster.write(3);
+        stopBAndSwapCForA();
+        cluster.start("b");
+        if (bothReboot) {
+            reboot("a");
+            reboot("b");
+        }
+        cluster.vouch();
+        cluster.assertServesNothing("a", "b");
+        assertThat(cluster.stalls())
+                .singleElement()
+                .satisfies(stall -> assertThat(stall.explanation())
+                        .startsWith("b left a parting word")
+                        .contains("Start c, with an empty directory"));
+
+        if (isReplaced) {
+            cluster.drive("c").wipe();
+            cluster.start("c");
+        } else {
+            cluster.acceptLoss(List.of("c"));
+        }
+        cluster.write(1);
+        cluster.awaitSameValues("a", "b");
+        assertThat(cluster.ledger("a", 0).size()).isEqualTo(5 + 3 + 1);
     }
 
     @Test
@@ -229,6 +320,31 @@ class PartingWordTest {
     private Drive.Image stopB() {
         cluster.stop("b");
         return cluster.drive("b").copy();
+    }
+
+    private Drive.Image stopBAndSwapCForA() {
+        Drive.Image parted = stopB();
+        cluster.machine("c").kill();
+        cluster.start("a");
+        return parted;
+    }
+
+    /** Has a and b write if they will, and then c and the snapshot of b. */
+    private void assertSnapshotLosesNothing(Drive.Image snapshot) {
+        writeIfServing();
+        cluster.machine("a").kill();
+        cluster.rebootOnSnapshot("b", snapshot);
+        cluster.start("c");
+        writeIfServing();
+    }
+
+    private void writeIfServing() {
+        if (cluster.world.runUntil(() -> !cluster.leaders(0).isEmpty(), 20_000)) {
+            assertThat(cluster.ledger(cluster.awaitLeader(0), 0).size())
+                    .as("acknowledged values that the leader has")
+                    .isEqualTo(cluster.history(0).size());
+            cluster.write(3);
+        }
     }
 
     private void reboot(String node) {

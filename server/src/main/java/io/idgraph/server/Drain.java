@@ -33,7 +33,7 @@ final class Drain {
     /** An export that another node serves may draw on this one's memory. Supervisors commonly allow 30 seconds in all. */
     private static final Duration EXPORTS = Duration.ofSeconds(25);
 
-    /** It takes a round trip and two syncs, unless a witness has just failed. */
+    /** It takes a round trip and three syncs, unless a witness has just failed. */
     private static final Duration PARTING = Duration.ofSeconds(2);
 
     private final List<NodeLoop> loops;

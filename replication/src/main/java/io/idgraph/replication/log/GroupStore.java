@@ -33,6 +33,7 @@ public final class GroupStore {
     private @Nullable PartingWord witnessedWord;
     private int witnessedTerm;
 
+    private boolean hasWitnessAnswered;
     private boolean saved;
     private long commitIndex;
     private long recordedCommit;
@@ -73,9 +74,20 @@ public final class GroupStore {
         return trust.isForgetful() ? null : ownWord;
     }
 
-    /** Whether the note proves the disk, so that it waits only for this witness to erase its word. */
-    public boolean isProvenButForWordWith(String witness) {
-        return trust == Trust.PROVEN && ownWord != null && ownWord.peer().equals(witness);
+    /** The peer that may still have this replica's word, and would so admit a snapshot from the stop. */
+    public @Nullable String awaitedWitness() {
+        PartingWord word = ownWord();
+        return word == null || hasWitnessAnswered ? null : word.peer();
+    }
+
+    /** The witness erases its copy before it answers a roll call. This one stays, since it may yet be told the word. */
+    public void witnessAnswered() {
+        hasWitnessAnswered = true;
+    }
+
+    /** Whether the note proves the disk, though it has left a word. */
+    public boolean isProvenButForWord() {
+        return trust == Trust.PROVEN && ownWord != null;
     }
 
     /** The word of a peer that has stopped. Only a replica that has been proven ever since has one. */
@@ -86,6 +98,7 @@ public final class GroupStore {
     /** Gives up the proof for a word. */
     public void part(PartingWord word) {
         ownWord = word;
+        hasWitnessAnswered = false;
         witnessedWord = null;
         save();
     }
@@ -147,8 +160,8 @@ public final class GroupStore {
     /** A removed replica speaks for the entry that removed it, so that a peer with an old list finds the new members. */
     public ReplicaState state(boolean isWhole, boolean isLeader) {
         return removal != null && !removal.entry().isBefore(log.last())
-                ? new ReplicaState(term, removal.entry(), removal.members(), removal, trust(), false, false)
-                : new ReplicaState(term, log.last(), members(), committed(), trust(), isWhole, isLeader);
+                ? new ReplicaState(term, removal.entry(), removal.members(), removal, trust(), false, false, false, null)
+                : new ReplicaState(term, log.last(), members(), committed(), trust(), isWhole, isLeader, witnessedWord != null, awaitedWitness());
     }
 
     /** Gives every founder the same first entry. */

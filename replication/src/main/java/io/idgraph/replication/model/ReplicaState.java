@@ -2,6 +2,7 @@ package io.idgraph.replication.model;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica says of itself in a roll call.
@@ -9,6 +10,8 @@ import io.idgraph.wire.ByteWriter;
  * @param last the end of its log, or the entry that removed it
  * @param members the members as of {@code last}, which may not be committed yet
  * @param isWhole it can build its state machine up to {@code last} without help
+ * @param isWitness it keeps a peer's parting word
+ * @param awaitedWitness the peer that may still keep this one's parting word
  */
 public record ReplicaState(
         int term,
@@ -17,7 +20,9 @@ public record ReplicaState(
         CommitPoint committed,
         Trust trust,
         boolean isWhole,
-        boolean isLeader) {
+        boolean isLeader,
+        boolean isWitness,
+        @Nullable String awaitedWitness) {
     /** The end of what the group could go on from, were this replica the only one left. */
     public EntryId held() {
         return isWhole ? last : EntryId.NONE;
@@ -26,6 +31,7 @@ public record ReplicaState(
     public void write(ByteWriter out) {
         last.write(out.varint(term));
         committed.write(members.write(out)).constant(trust).bool(isWhole).bool(isLeader);
+        out.bool(isWitness).optionalString(awaitedWitness);
     }
 
     public static ReplicaState read(ByteReader in) {
@@ -36,6 +42,8 @@ public record ReplicaState(
                 CommitPoint.read(in),
                 in.constant(Trust.values()),
                 in.bool(),
-                in.bool());
+                in.bool(),
+                in.bool(),
+                in.optional(ByteReader::string));
     }
 }

@@ -73,16 +73,16 @@ public final class Admission {
         reset();
         if (isProven()) {
             owner.restartRaft();
-        } else if (context.settings().trustsDisk() && store.trust() == Trust.UNPROVEN) {
+        } else if (context.settings().trustsDisk() && takesOperatorsWord()) {
             admit();
         } else if (isWanted()) {
             call();
         }
     }
 
-    /** Takes an operator's word that the disk has not gone back, unless there is evidence that it has. */
+    /** Takes an operator's word that the disk has not gone back, if that is all that it waits for. */
     public void vouch() {
-        if (store.trust() == Trust.UNPROVEN
+        if (takesOperatorsWord()
                 && !parting.isUnderWay()
                 && rollCall.roster(state()).members().contains(context.self())) {
             LOG.warn("Group {} takes this node in on an operator's word", store.id());
@@ -173,9 +173,13 @@ public final class Admission {
             return;
         }
         ReplicaState other = answer.state();
+        boolean isFromWitness = node.equals(store.awaitedWitness());
+        if (isFromWitness) {
+            store.witnessAnswered();
+        }
         if (store.hasLog() && isLonely() && showsRemoval(other)) {
             dismiss(other.committed());
-        } else if (store.isProvenButForWordWith(node)) {
+        } else if (isFromWitness && (store.isProvenButForWord() || context.settings().trustsDisk())) {
             admit();
         } else if (!isProven()) {
             store.learnTerm(other.term());
@@ -243,6 +247,11 @@ public final class Admission {
 
     private boolean isProven() {
         return store.trust() == Trust.PROVEN;
+    }
+
+    /** It overrides no evidence that the disk went back, and cannot make an absent witness forget a parting word. */
+    private boolean takesOperatorsWord() {
+        return store.trust() == Trust.UNPROVEN && store.awaitedWitness() == null;
     }
 
     /** A replica without a log lies dormant unless its group is asking for it. */

@@ -98,8 +98,18 @@ public final class Parting {
             LOG.info("Group {} lacks a voter, so this node leaves its parting word with {}", store.id(), node);
             hasLeft = true;
             stopReplica.run();
-            store.part(new PartingWord(node, word.value()));
+            // A snapshot may keep a write that a power loss drops. The disk must then still know whom to wait for.
+            store.part(new PartingWord(node, PartingWord.NONE));
+            context.store().log().afterSync(() -> {
+                store.part(new PartingWord(node, word.value()));
+                finishOnceSynced(open);
+            });
+        } else {
+            finishOnceSynced(open);
         }
+    }
+
+    private void finishOnceSynced(Asked open) {
         context.store().log().afterSync(() -> open.done().complete(null));
     }
 

@@ -59,17 +59,25 @@ final class Pledges {
         return Long.valueOf(nonce).equals(nonces.get(node));
     }
 
-    /** One member can acknowledge nothing alone. An absent one's pledge may be that of an empty disk, so it is no help. */
+    /**
+     * One member can acknowledge nothing alone, unless it is a witness, which can admit a snapshot of another. An absent
+     * one's pledge may be that of an empty disk, so it is no help.
+     */
     boolean suffice() {
         List<String> free = others().stream()
                 .filter(node -> !wasCounted(node) || !nonces.containsKey(node))
                 .toList();
-        boolean canDoWithout = free.size() == 1 && others().size() > 1 && askedHeartbeats > HEARTBEATS_FOR_ALL;
+        boolean canDoWithout = free.size() == 1 && !isWitness(free.getFirst()) && others().size() > 1 && askedHeartbeats > HEARTBEATS_FOR_ALL;
         return !isRefused && (free.stream().noneMatch(this::wasCounted) || canDoWithout);
     }
 
     boolean haveFailed() {
         return isRefused || (askedHeartbeats > HEARTBEATS_MAX && !suffice());
+    }
+
+    private boolean isWitness(String node) {
+        ReplicaState state = counted.states().get(node);
+        return state != null && state.isWitness();
     }
 
     private boolean wasCounted(String node) {

@@ -76,8 +76,8 @@ record Roster(NavigableMap<String, ReplicaState> states, Hint hint) {
                                 >= list.majority());
     }
 
-    List<String> membersThatAre(Predicate<Trust> test) {
-        return those(members(), state -> test.test(state.trust())).toList();
+    List<String> membersThatAre(Predicate<ReplicaState> test) {
+        return those(members(), test).toList();
     }
 
     int highestTerm() {

@@ -30,15 +30,18 @@ record Survivors(Roster present) {
                 || (present.isWhole() && isHeld(present.bestLog()))) {
             return null;
         }
-        if (present.hasMajorities(state -> !state.trust().isForgetful() && isHeld(state.last()))) {
-            return Stall.Cause.UNPROVEN_DISKS;
+        if (present.hasMajorities(this::seemsSound)) {
+            return present.hasMajorities(state -> seemsSound(state) && !lacksWitness(state))
+                    ? Stall.Cause.UNPROVEN_DISKS
+                    : Stall.Cause.ABSENT_WITNESS;
         }
         return present.absent().isEmpty() || !forgetful().isEmpty() ? Stall.Cause.LOST_DISKS : Stall.Cause.ABSENT_NODES;
     }
 
     Stall stall(int group, String best, Stall.Cause cause) {
-        return new Stall(
-                group, cause, best, present.absent(), forgetful(), present.membersThatAre(Trust.UNPROVEN::equals));
+        List<String> unproven = present.membersThatAre(
+                cause == Stall.Cause.ABSENT_WITNESS ? this::lacksWitness : state -> state.trust() == Trust.UNPROVEN);
+        return new Stall(group, cause, best, present.absent(), forgetful(), unproven);
     }
 
     /** The reopened group needs a majority too, so that no write is ever acknowledged from one copy. */
@@ -76,7 +79,7 @@ record Survivors(Roster present) {
     }
 
     private List<String> forgetful() {
-        return present.membersThatAre(trust -> trust.isForgetful() || present.isSuperseded());
+        return present.membersThatAre(state -> state.trust().isForgetful() || present.isSuperseded());
     }
 
     private Stream<String> bestFirst() {
@@ -86,6 +89,15 @@ record Survivors(Roster present) {
                 .sorted(Map.Entry.comparingByValue(
                         Comparator.comparing(ReplicaState::held).reversed()))
                 .map(Map.Entry::getKey);
+    }
+
+    private boolean seemsSound(ReplicaState state) {
+        return !state.trust().isForgetful() && isHeld(state.last());
+    }
+
+    private boolean lacksWitness(ReplicaState state) {
+        String witness = state.awaitedWitness();
+        return witness != null && !present.states().containsKey(witness);
     }
 
     private boolean isHeld(EntryId entry) {

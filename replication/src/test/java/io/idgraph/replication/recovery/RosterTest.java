@@ -18,7 +18,7 @@ class RosterTest {
     private static final Membership ABC = new Membership(List.of("a", "b", "c"), List.of());
     private static final Membership LEARNING = ABC.withLearner("d");
     private static final ReplicaState EMPTY =
-            new ReplicaState(0, EntryId.NONE, Membership.NONE, CommitPoint.NONE, Trust.LOST, false, false);
+            new ReplicaState(0, EntryId.NONE, Membership.NONE, CommitPoint.NONE, Trust.LOST, false, false, false, null);
 
     private final NavigableMap<String, ReplicaState> states = new TreeMap<>();
     private final Roster roster = new Roster(states, Hint.NONE);
@@ -74,6 +74,6 @@ class RosterTest {
     private static ReplicaState state(
             int term, long lastIndex, Membership newest, Membership committed, Trust trust, boolean isLeader) {
         var commitPoint = new CommitPoint(new EntryId(1, lastIndex - 1), committed);
-        return new ReplicaState(term, new EntryId(1, lastIndex), newest, commitPoint, trust, true, isLeader);
+        return new ReplicaState(term, new EntryId(1, lastIndex), newest, commitPoint, trust, true, isLeader, false, null);
     }
 }
