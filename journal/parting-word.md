@@ -25,16 +25,40 @@ both know of the same three voters, as committed and as last logged. No majority
 | Leave a word at every stop | Every restart would then depend on one peer. Five seconds of silence is longer than a pause or a quick restart, and shorter than an operator needs to react |
 | One word for a node | Each loop has its own log, and each shard its own third member |
 
-It has a price. After stopping A, waiting five seconds, and stopping B and then C, a start of only A and B waits for C or for `vouch`. It used to serve.
-
-`vouch` is the one way past the second fact. We kept it, since the witness may be gone for good. A witness that returns erases the word at its first entry of a later term, and the fault model has what is left.
+It has a price. After stopping A, waiting five seconds, and stopping B and then C, a start of only A and B waits for C. It used to serve.
 
 `--note-dir` refuses a directory that is not on tmpfs, since a note that was restored with the disk would prove a snapshot.
+
+`init` erases only the note in `/dev/shm`, and we left that. A stale note in `--note-dir` cannot prove a new directory, which has promised nothing. It can only make it look old.
+Three real nodes, wiped and initialised over such notes, warned of old disks until all three were up, and then founded a healthy cluster. `vouch` cannot stand in for a missing founder there.
+
+## Three ways past the second fact
+
+At first `vouch` overrode the wait, since the witness may be gone for good, and the fault model listed the result. That was wrong: a true `vouch` and one restored disk lost acknowledged writes.
+C and a snapshot of B see exactly what they would see if B had never run again, so neither can refuse. The cure must keep the live B from promising. Looking for every way in which B comes to count found three holes.
+In each, a seeded test lost three acknowledged writes.
+
+| Hole | Fix |
+|---|---|
+| `vouch`, or a start with `--trust-disk`, while C is away | Neither counts until C has answered a roll call, which erases the word. The stall's cause is `absent_witness` |
+| A snapshot catches the word before its sync, and a power loss drops it. B then knows of no witness, and is truly vouched for | B syncs the witness's name before it writes the word. A stop takes one more sync |
+| `accept-loss` counts C as present, and then does without its pledge, since one member can acknowledge nothing alone | A replica says in roll calls that it is a witness, and its pledge is then required |
+
+If C is gone for good, there are two ways out, and neither loses a write, since A and B together hold them all. C can start on an empty directory, which completes the roll call.
+Or `accept-loss --gone` reopens the shard. That needs the control group, so a cluster of three uses the first.
+
+Two cases remain, both after a false statement by the operator:
+
+- B is vouched for on a disk from before the stop. That disk equals one that crashed before the stop, and A heard of neither, so refusing it means refusing every `vouch`. It is the fault model's row for vouching for a disk that went back.
+- C is replaced or named as gone, and yet returns with its disk and its note, to meet only the snapshot. A and B cannot tell this from a C that is truly gone, and C and the snapshot cannot tell it from nothing having happened.
+  So any rule that lets both pairs serve has this case. A word that expires would narrow it, but would rest safety on clocks. A reboot of C erases the word.
 
 ## Tests
 
 `PartingWordTest` has a case for each of these arguments. The simulator's fault `PLANNED_STOP` cuts the stop short at a random step, and often restores its snapshot later.
 Words admitted 10 replicas in the first 130 seeds. A planted witness that keeps a used word was caught at seed 103.
+
+`aWitnessThatMissedAVouchErasesTheWordWhenItCatchesUp` needed the `vouch` that is now refused. `noOperatorsWordLetsTheWitnessAdmitAnOutdatedSnapshot` replaces it, and gives the witness no time to catch up.
 
 `SecondFaultTest.aMajorityServesAfterOneOfThemReboots` cut B's power, which no safe rule can serve through. It is now `aMajorityServesAfterOneOfThemIsStoppedAndRebooted`, with six seconds and a
 planned stop before the cut. Its old steps are in `PartingWordTest.aCrashWaitsForAnOperator`, which requires the wait.

@@ -72,7 +72,9 @@ public record Stall(
                         .formatted(
                                 String.join(", ", unproven),
                                 start,
-                                group == 0 ? "" : "; or, if it will never return and the control group serves, " + giveUp);
+                                group == 0
+                                        ? ""
+                                        : "; or, if it will never return and the control group serves, " + giveUp);
             case LOST_DISKS ->
                 "acknowledged events may be missing (empty, damaged or old disks: %s). %s, or %s"
                         .formatted(

@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node a is dead, b stops in good order, and c is its witness. */
 class PartingWordTest {
-    private static final ReplicationSettings TRUSTING = ReplicationSettings.defaults().withTrustedDisk();
+    private static final ReplicationSettings TRUSTING =
+            ReplicationSettings.defaults().withTrustedDisk();
 
     private TestCluster cluster = new TestCluster(1, 4, 1, ReplicationSettings.defaults());
 

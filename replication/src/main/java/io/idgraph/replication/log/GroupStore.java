@@ -160,8 +160,18 @@ public final class GroupStore {
     /** A removed replica speaks for the entry that removed it, so that a peer with an old list finds the new members. */
     public ReplicaState state(boolean isWhole, boolean isLeader) {
         return removal != null && !removal.entry().isBefore(log.last())
-                ? new ReplicaState(term, removal.entry(), removal.members(), removal, trust(), false, false, false, null)
-                : new ReplicaState(term, log.last(), members(), committed(), trust(), isWhole, isLeader, witnessedWord != null, awaitedWitness());
+                ? new ReplicaState(
+                        term, removal.entry(), removal.members(), removal, trust(), false, false, false, null)
+                : new ReplicaState(
+                        term,
+                        log.last(),
+                        members(),
+                        committed(),
+                        trust(),
+                        isWhole,
+                        isLeader,
+                        witnessedWord != null,
+                        awaitedWitness());
     }
 
     /** Gives every founder the same first entry. */

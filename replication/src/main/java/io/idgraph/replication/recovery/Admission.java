@@ -179,7 +179,8 @@ public final class Admission {
         }
         if (store.hasLog() && isLonely() && showsRemoval(other)) {
             dismiss(other.committed());
-        } else if (isFromWitness && (store.isProvenButForWord() || context.settings().trustsDisk())) {
+        } else if (isFromWitness
+                && (store.isProvenButForWord() || context.settings().trustsDisk())) {
             admit();
         } else if (!isProven()) {
             store.learnTerm(other.term());

@@ -67,7 +67,10 @@ final class Pledges {
         List<String> free = others().stream()
                 .filter(node -> !wasCounted(node) || !nonces.containsKey(node))
                 .toList();
-        boolean canDoWithout = free.size() == 1 && !isWitness(free.getFirst()) && others().size() > 1 && askedHeartbeats > HEARTBEATS_FOR_ALL;
+        boolean canDoWithout = free.size() == 1
+                && !isWitness(free.getFirst())
+                && others().size() > 1
+                && askedHeartbeats > HEARTBEATS_FOR_ALL;
         return !isRefused && (free.stream().noneMatch(this::wasCounted) || canDoWithout);
     }
 

@@ -74,6 +74,7 @@ class RosterTest {
     private static ReplicaState state(
             int term, long lastIndex, Membership newest, Membership committed, Trust trust, boolean isLeader) {
         var commitPoint = new CommitPoint(new EntryId(1, lastIndex - 1), committed);
-        return new ReplicaState(term, new EntryId(1, lastIndex), newest, commitPoint, trust, true, isLeader, false, null);
+        return new ReplicaState(
+                term, new EntryId(1, lastIndex), newest, commitPoint, trust, true, isLeader, false, null);
     }
 }
