@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.NodeHealth;
+import io.idgraph.platform.Network;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
@@ -60,6 +61,40 @@ class NodeHealthTest {
 
         listens.set(true);
         cluster.awaitView("n0", 5_000, view -> BareCluster.count(view, ClusterView.State.UP) == 3);
+    }
+
+    @Test
+    void anEmptyNodeThatIsReadyIsStillRecoveringUntilItHasItsCopies() {
+        world.runFor(10_000);
+        world.machine("n2").kill();
+        world.machine("n2").drive().wipe();
+        world.network()
+                .setFilter(sent -> sent.lane() == Network.Lane.CALLS || !sent.to().equals("n2"));
+        cluster.start("n2");
+
+        assertThat(world.runUntil(() -> !health("n2").isRecovering(), 30_000)).isFalse();
+        assertThat(health("n2").isReady()).isTrue();
+
+        world.network().setFilter(_ -> true);
+        assertThat(world.runUntil(() -> !health("n2").isRecovering(), 30_000)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void theNextDiskMayBeLostAsSoonAsANodeHasRecovered(long seed) {
+        var rolled = new BareCluster(seed).up(3);
+        rolled.world.runFor(10_000);
+
+        for (Machine machine : rolled.world.machines()) {
+            machine.kill();
+            machine.drive().wipe();
+            rolled.start(machine.name());
+            NodeHealth health = rolled.control(machine.name()).health();
+            assertThat(rolled.world.runUntil(() -> !health.isRecovering(), 30_000)).isTrue();
+        }
+
+        rolled.world.runFor(10_000);
+        assertThat(rolled.groupsOn("n2")).hasSize(5).allMatch(group -> group.leader() != null);
     }
 
     @Test

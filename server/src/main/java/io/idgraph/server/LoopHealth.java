@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One loop's health, except that it is ready only if all of the node's loops are. */
+/** One loop's health, except that it is ready, or has recovered, only if all of the node's loops are. */
 record LoopHealth(NodeHealth own, List<NodeLoop> loops) implements NodeHealth {
     @Override
     public @Nullable String whyNotReady() {
@@ -13,6 +13,11 @@ record LoopHealth(NodeHealth own, List<NodeLoop> loops) implements NodeHealth {
                 .flatMap(loop -> Stream.ofNullable(loop.node().health().whyNotReady()))
                 .findFirst()
                 .orElse(null);
+    }
+
+    @Override
+    public boolean isRecovering() {
+        return loops.stream().anyMatch(loop -> loop.node().health().isRecovering());
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.Security;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -157,6 +158,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        forgetAddressesQuickly();
         InetAddress address = InetAddress.getAllByName(host)[0];
         NodeOptions.Builder options = NodeOptions.builder(id, data, credentials)
                 .http(new InetSocketAddress(address, port))
@@ -184,6 +186,13 @@ public final class NodeCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> node.stop(Duration.ofSeconds(stopDelaySeconds))));
         node.awaitClose();
         return Exit.OK;
+    }
+
+    /** A replaced container keeps its name, and the JVM would dial its old address for 30 seconds. */
+    private static void forgetAddressesQuickly() {
+        // The JVM reads these once, at its first lookup.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
     }
 
     private void warmUp(NodeOptions options) throws InterruptedException {

@@ -14,6 +14,11 @@ public interface NodeHealth {
         return whyNotReady() == null;
     }
 
+    /** Whether a replica here still lacks what its group has, so that stopping another node could stall the group. */
+    default boolean isRecovering() {
+        return false;
+    }
+
     /** Whether it has heard from no other node for most of a second, so that waiting for one would be in vain. */
     boolean isCutOff();
 

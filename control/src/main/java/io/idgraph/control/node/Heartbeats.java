@@ -37,6 +37,7 @@ public final class Heartbeats {
     private final PeerNews news;
     private BooleanSupplier steady = () -> false;
     private boolean joined;
+    private volatile boolean up;
     private long answeredMillis = Long.MIN_VALUE;
     private @Nullable Report lastHeard;
     private Roster roster = Roster.NONE;
@@ -94,6 +95,11 @@ public final class Heartbeats {
         return joined;
     }
 
+    /** Whether it has joined, and reports itself as healthy. Any thread. */
+    boolean isUp() {
+        return up;
+    }
+
     boolean isAnswered() {
         return wasAnsweredWithin(BELIEF_MILLIS);
     }
@@ -117,6 +123,7 @@ public final class Heartbeats {
                 steady.getAsBoolean() || catalog.openShards().size() < Sizing.SHARDS_MIN,
                 this::isKnownToBeLed,
                 problems.reported());
+        up = joined && report.healthy();
         // Looking costs nothing, and lets the end of a recovery be told at once.
         loop.schedule(settings.heartbeatMillis() / (report.healthy() ? pace : STARTING_PACE), () -> tick(replicas));
         if (!calling && loop.millis() >= restEnd && (loop.millis() >= nextBeat || !report.equals(lastHeard))) {

@@ -65,6 +65,11 @@ public final class Readiness implements NodeHealth {
     }
 
     @Override
+    public boolean isRecovering() {
+        return !heartbeats.isUp();
+    }
+
+    @Override
     public boolean isCutOff() {
         return peers.isCutOff();
     }

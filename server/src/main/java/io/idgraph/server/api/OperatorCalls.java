@@ -217,6 +217,9 @@ record OperatorCalls(Api.Backend backend, Metrics metrics, Authenticator authent
         if (obstacle != null) {
             throw HttpError.unavailable(obstacle);
         }
+        if (call.flag("caught_up") && backend.health().isRecovering()) {
+            throw HttpError.unavailable("this node serves, but is still recovering");
+        }
         return completedFuture(status("ready"));
     }
 
