@@ -69,7 +69,8 @@ class NodeHealthTest {
         world.machine("n2").kill();
         world.machine("n2").drive().wipe();
         world.network()
-                .setFilter(sent -> sent.lane() == Network.Lane.CALLS || !sent.to().equals("n2"));
+                .setFilter(
+                        sent -> sent.lane() == Network.Lane.CALLS || !sent.to().equals("n2"));
         cluster.start("n2");
 
         assertThat(world.runUntil(() -> !health("n2").isRecovering(), 30_000)).isFalse();
@@ -90,7 +91,8 @@ class NodeHealthTest {
             machine.drive().wipe();
             rolled.start(machine.name());
             NodeHealth health = rolled.control(machine.name()).health();
-            assertThat(rolled.world.runUntil(() -> !health.isRecovering(), 30_000)).isTrue();
+            assertThat(rolled.world.runUntil(() -> !health.isRecovering(), 30_000))
+                    .isTrue();
         }
 
         rolled.world.runFor(10_000);
