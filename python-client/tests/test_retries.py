@@ -83,6 +83,13 @@ def test_an_unanswered_decision_is_repeated_at_once_but_a_policy_once_it_has_exp
     assert [seen.query["sent_at"] for seen in stub.seen] == [str(NOW)] * 4
 
 
+def test_a_decision_in_doubt_fails_only_once_it_has_expired(stubs: Stubs, clock: Clock) -> None:
+    stub, start = stubs(first(error(503, "unavailable"), error(403, "forbidden"))), clock.now()
+    with pytest.raises(SendError, match="forbidden"):
+        Client(stub.url, "key").tenant("shop").send([UNLINK])
+    assert clock.now() - start >= 8
+
+
 def test_the_next_decision_waits_for_an_interrupted_one(
     stubs: Stubs, clock: Clock, monkeypatch: pytest.MonkeyPatch
 ) -> None:
