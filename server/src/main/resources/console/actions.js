@@ -1,11 +1,11 @@
 import { reload } from "./address.js";
-import { isAboutKey, leavesDoubt } from "./api.js";
+import { leavesDoubt } from "./api.js";
 import { html, setChildren } from "./dom.js";
 import { outcomeOf } from "./outcomes.js";
 import { leftByBlock, needsRejoin, rejoin } from "./rejoin.js";
 import { visible } from "./text.js";
 import { identifierLabel } from "./view.js";
-import { announce, button, errorNotice, hint, notice, row } from "./widgets.js";
+import { announce, button, failedWriteNotice, hint, notice, row } from "./widgets.js";
 
 /**
  * @import { Hold, Op } from "./api.js"
@@ -199,9 +199,7 @@ function ask(view, { verb, question, effect }, identifiers, afterwards, act) {
       confirm.remove();
     } catch (error) {
       inDoubt ||= leavesDoubt(error);
-      const next = isAboutKey(error) ? "Sign out, and sign in with another key." : "It is safe to send this again.";
-      const advice = inDoubt ? `It may have been saved, and may take effect once the cluster answers. ${next}` : next;
-      setChildren(outcome, errorNotice(error, advice));
+      setChildren(outcome, failedWriteNotice(error, inDoubt));
     }
     sending = false;
     dialog.removeAttribute("closedby");

@@ -31,6 +31,7 @@ const TIMEOUT_MS = 20_000;
 /** By then the nodes have given up a request that said when it was sent. */
 const EXPIRY_MS = 8000;
 const LARGEST_PAGE = "1000";
+const LOOKUPS_PER_REQUEST = 1000;
 
 export class ApiError extends Error {
   /** @param {string} code @param {string} message */
@@ -47,7 +48,7 @@ export function isAboutKey(error) {
 
 /** Whether a write that failed so may have been saved. @param {unknown} error */
 export function leavesDoubt(error) {
-  return error instanceof ApiError && ["no_answer", "unavailable"].includes(error.code);
+  return error instanceof ApiError && ["no_answer", "unavailable", "set_aside"].includes(error.code);
 }
 
 /** The HTTP API of the node that served this page. */
@@ -115,11 +116,9 @@ export class TenantApi {
     this.name = name;
   }
 
-  /** It expires like an event, or a late copy could end a later tenant of this name. @param {string} confirm */
-  async delete(confirm) {
-    const { now } = await this.#api.ownKey();
-    const query = new URLSearchParams({ confirm, ...(now !== undefined && { sent_at: String(now) }) });
-    await this.#api.call(`${this.#path}?${query}`, undefined, "DELETE");
+  /** @param {string} confirm */
+  delete(confirm) {
+    return this.#write("DELETE", this.#path, { confirm });
   }
 
   /** @returns {Promise<Tenant>} */
@@ -207,6 +206,22 @@ export class TenantApi {
     return new Set(free);
   }
 
+  /** The pairs whose ends are in one profile all the same. @param {Hold[]} holds */
+  async withinProfiles(holds) {
+    const ends = [...new Set(holds.flatMap(({ pair }) => pair))];
+    /** @type {Map<string, string | undefined>} */
+    const ids = new Map();
+    for (let from = 0; from < ends.length; from += LOOKUPS_PER_REQUEST) {
+      const identifiers = ends.slice(from, from + LOOKUPS_PER_REQUEST);
+      /** @type {{profiles: (Profile | null)[]}} */
+      const { profiles } = await this.#api.call(`${this.#path}/resolve`, { identifiers });
+      for (const [index, identifier] of identifiers.entries()) {
+        ids.set(identifier, profiles[index]?.profile_id);
+      }
+    }
+    return holds.filter(({ pair: [one, other] }) => ids.get(one) && ids.get(one) === ids.get(other));
+  }
+
   /** @param {{cursor?: string, limit?: string}} query @returns {Promise<{blocked: string[], cursor: string | null}>} */
   blocked(query) {
     return this.#get("blocked", query);
@@ -222,19 +237,29 @@ export class TenantApi {
     return this.#get("refusals");
   }
 
+  /** @param {Event[]} events */
+  async send(events) {
+    /** @type {{results: [Result, ...Result[]]}} */
+    const { results } = await this.#write("POST", `${this.#path}/events`, {}, events);
+    return results;
+  }
+
   /**
    * A request that lies in a paused node's socket, or between two nodes, must not undo what the operator then does at
    * another node. So it expires, and a failure that leaves it in doubt is shown only then.
-   * @param {Event[]} events
+   * @template Answer
+   * @param {string} method
+   * @param {string} path
+   * @param {Record<string, string>} query
+   * @param {unknown} [body]
+   * @returns {Promise<Answer>}
    */
-  async send(events) {
+  async #write(method, path, query, body) {
     const { now } = await this.#api.ownKey();
-    const query = now === undefined ? "" : `?sent_at=${now}`;
+    const dated = new URLSearchParams({ ...query, ...(now !== undefined && { sent_at: String(now) }) });
     const expiry = performance.now() + EXPIRY_MS;
     try {
-      /** @type {{results: [Result, ...Result[]]}} */
-      const { results } = await this.#api.call(`${this.#path}/events${query}`, events);
-      return results;
+      return await this.#api.call(`${path}?${dated}`, body, method);
     } catch (error) {
       if (leavesDoubt(error)) {
         await new Promise((resolve) => setTimeout(resolve, expiry - performance.now()));

@@ -4,7 +4,7 @@ import { needsRejoin } from "./rejoin.js";
 import { passesFilter } from "./search.js";
 import { hideMore, table } from "./tables.js";
 import { count, HELD_BECAUSE, heldBecause, number, time } from "./text.js";
-import { button, errorNotice, hint, input, row } from "./widgets.js";
+import { badge, button, errorNotice, hint, input, row } from "./widgets.js";
 
 /**
  * @import { Hold } from "./api.js"
@@ -27,6 +27,8 @@ export function heldList(view, identifier, isBlocked) {
   let isWhole = true;
   let mostRead = READ_AT_ONCE;
   let mostShown = ROWS_AT_ONCE;
+  /** @type {WeakMap<Hold, Element>} Only pairs that are shown are looked up, since lookups count against a quota. */
+  const explanations = new WeakMap();
   const text = input({ type: "search", required: false, "aria-label": "Filter held pairs", placeholder: "Filter" });
   const reason = html(
     "select",
@@ -44,7 +46,7 @@ export function heldList(view, identifier, isBlocked) {
   const columns = [
     { title: "Identifier", cell: ({ pair }) => view.link(pair[0]) },
     { title: "Seen with", cell: ({ pair }) => view.link(pair[1]) },
-    { title: "Held because", cell: (hold) => heldBecause(hold.reason) },
+    { title: "Held because", cell: (hold) => explanations.get(hold) },
     { title: "Last seen (UTC)", look: "time", cell: ({ ts }) => time(ts) },
     { title: "", look: "actions", cell: actions },
   ];
@@ -66,15 +68,32 @@ export function heldList(view, identifier, isBlocked) {
     return holds.filter((hold) => [hold.reason, ""].includes(reason.value) && passesFilter(hold.pair, text.value));
   }
 
-  function show() {
+  async function show() {
     const rows = matches();
     const shown = rows.slice(0, mostShown);
     const extent = isWhole
       ? `${number(shown.length)} of ${count(rows.length, "pair")}, newest first.`
       : `There are more. The order and the filter cover the ${count(holds.length, "pair")} read so far.`;
-    const ifEmpty = holds.length > 0 ? "No pair matches." : "Nothing is held.";
+    const noMatch = isWhole ? "No pair matches." : "No match among those read so far.";
+    const ifEmpty = holds.length > 0 ? noMatch : "Nothing is held.";
+    const explained = explain(shown.filter((hold) => !explanations.has(hold)));
     setChildren(list, table(columns, shown, ifEmpty), (rows.length > 0 || !isWhole) && hint(extent));
     hideMore(more, isWhole && shown.length === rows.length, list);
+    await explained;
+  }
+
+  /** Gives the stored reasons at once, and corrects those that a later merge has outdated. @param {Hold[]} fresh */
+  async function explain(fresh) {
+    for (const hold of fresh) {
+      explanations.set(hold, html("span", {}, heldBecause(hold.reason)));
+    }
+    try {
+      for (const hold of await view.tenant.withinProfiles(fresh)) {
+        explanations.get(hold)?.replaceChildren(badge("good", "one profile"), " Other links join the two");
+      }
+    } catch (error) {
+      setChildren(problem, errorNotice(error, "Other links may have joined some of these pairs."));
+    }
   }
 
   async function read() {
@@ -92,7 +111,7 @@ export function heldList(view, identifier, isBlocked) {
       const mayRejoin = identifier && !isBlocked && (await needsRejoin(view.tenant, holds));
       setChildren(offer, mayRejoin && rejoinButton(view, identifier));
       setChildren(problem);
-      show();
+      await show();
     } catch (error) {
       setChildren(problem, errorNotice(error, holds.length > 0 && "The list may be out of date."));
       problem.scrollIntoView({ block: "nearest" });
@@ -115,7 +134,7 @@ export function heldList(view, identifier, isBlocked) {
       mostRead = holds.length + READ_AT_ONCE;
       void read();
     } else {
-      show();
+      void show();
     }
   }
 

@@ -1,8 +1,9 @@
 import { actionButton } from "./actions.js";
+import { leavesDoubt } from "./api.js";
 import { html, setChildren } from "./dom.js";
 import { table } from "./tables.js";
 import { number, time } from "./text.js";
-import { badge, card, errorNotice, facts, field, form, hint, input, notice, row } from "./widgets.js";
+import { badge, card, facts, failedWriteNotice, field, form, hint, input, notice, row } from "./widgets.js";
 
 /**
  * @import { Hub, Tenant } from "./api.js"
@@ -108,19 +109,22 @@ function quota(tenant) {
 function deletion(view) {
   const name = input({});
   const outcome = html("div");
+  let inDoubt = false;
 
   async function submit() {
     if (name.value !== view.tenant.name) {
       setChildren(outcome, notice("warning", "That is not this tenant's name"));
       return;
     }
+    setChildren(outcome, hint("Deleting…"));
     try {
       await view.tenant.delete(name.value);
       // The list of tenants and the address both name it.
       history.replaceState(null, "", location.pathname);
       location.reload();
     } catch (error) {
-      setChildren(outcome, errorNotice(error));
+      inDoubt ||= leavesDoubt(error);
+      setChildren(outcome, failedWriteNotice(error, inDoubt));
     }
   }
 

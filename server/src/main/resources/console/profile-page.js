@@ -3,7 +3,7 @@ import { ApiError } from "./api.js";
 import { html, setChildren } from "./dom.js";
 import { drawGraph } from "./graph.js";
 import { heldList } from "./held-list.js";
-import { passesFilter, search } from "./search.js";
+import { blockedReading, passesFilter, search } from "./search.js";
 import { pagedTable, pagesOf } from "./tables.js";
 import { count, number, shorten, time, visible } from "./text.js";
 import { identifierLabel } from "./view.js";
@@ -26,8 +26,9 @@ export async function profilePage(view) {
     return await knownProfile(view, typed, await search(view.tenant, typed));
   } catch (error) {
     const isUnknown = error instanceof ApiError && error.code === "unknown_identifier";
-    if (isUnknown && (await view.tenant.isBlocked(typed).catch(() => false))) {
-      return [subject(view, typed, true), hint("No link has named it, so it has no profile.")];
+    const blocked = isUnknown && (await blockedReading(view.tenant, typed));
+    if (blocked) {
+      return [subject(view, blocked, true), hint("No link has named it, so it has no profile.")];
     }
     throw error;
   }

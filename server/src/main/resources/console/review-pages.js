@@ -1,7 +1,7 @@
 import { actionButton, confirmAction } from "./actions.js";
 import { html, setChildren } from "./dom.js";
 import { heldList } from "./held-list.js";
-import { identifierToBlock } from "./search.js";
+import { oneIdentifier } from "./search.js";
 import { pagedTable, table } from "./tables.js";
 import { shorten, time, trimmed, visible } from "./text.js";
 import { badge, card, errorNotice, field, form, hint, input } from "./widgets.js";
@@ -16,28 +16,6 @@ export async function heldPage(view) {
 
 /** @param {View} view */
 export async function blockedPage(view) {
-  const entered = input({ placeholder: "device:kiosk-7" });
-  const problem = html("div");
-  const suppressed = input({ placeholder: "email:ada@example.com" });
-  const unsuppress = () => confirmAction(view, "unsuppress", [trimmed(suppressed.value)]);
-
-  async function block() {
-    if (problem.ariaBusy) {
-      return;
-    }
-    problem.ariaBusy = "true";
-    setChildren(problem);
-    try {
-      const identifier = await identifierToBlock(view.tenant, trimmed(entered.value));
-      if (!view.left.aborted) {
-        confirmAction(view, "block", [identifier]);
-      }
-    } catch (error) {
-      setChildren(problem, errorNotice(error));
-    }
-    problem.ariaBusy = null;
-  }
-
   const list = pagedTable(
     [
       { title: "Identifier", cell: (identifier) => view.link(identifier) },
@@ -50,16 +28,48 @@ export async function blockedPage(view) {
     "Nothing is blocked.",
   );
   return [
-    view.session.mayChange && form("Block", block, field("Identifier to block", entered)),
-    problem,
+    view.session.mayChange && actionForm(view, "block", "Block", "device:kiosk-7"),
     card("Blocked identifiers", hint("These link to nothing. An operator or automatic repair blocked them."), list),
     view.session.mayChange &&
       card(
         "Suppressed identifiers",
         hint("An erasure can keep identifiers out. They cannot be listed, since only their hashes are kept."),
-        form("Unsuppress", unsuppress, field("Identifier to unsuppress", suppressed)),
+        actionForm(view, "unsuppress", "Unsuppress", "email:ada@example.com"),
       ),
   ];
+}
+
+/**
+ * Acts on the one identifier that the entered text stands for.
+ * @param {View} view
+ * @param {"block" | "unsuppress"} op
+ * @param {string} verb
+ * @param {string} placeholder
+ */
+function actionForm(view, op, verb, placeholder) {
+  const entered = input({ placeholder });
+  const fields = form(verb, submit, field(`Identifier to ${op}`, entered));
+  const problem = html("div", { hidden: true });
+
+  async function submit() {
+    if (fields.ariaBusy) {
+      return;
+    }
+    fields.ariaBusy = "true";
+    setChildren(problem);
+    try {
+      const identifier = await oneIdentifier(view.tenant, trimmed(entered.value));
+      if (!view.left.aborted) {
+        confirmAction(view, op, [identifier]);
+      }
+    } catch (error) {
+      setChildren(problem, errorNotice(error));
+    }
+    problem.hidden = !problem.hasChildNodes();
+    fields.ariaBusy = null;
+  }
+
+  return html("div", { class: "stack" }, fields, problem);
 }
 
 /** @param {View} view */
@@ -74,11 +84,13 @@ export async function refusalsPage(view) {
       { title: "Identifier", cell: ({ identifier }) => sentText(identifier ?? "") },
     ],
     refusals,
-    "Nothing is listed. The list is kept in memory, so a restart empties it.",
+    "Nothing is listed.",
   );
-  return [
-    card("Recent refusals", hint("Refused events, and identifiers left out of Segment events. Newest first."), list),
-  ];
+  const explanation = hint(
+    "Refused events, and identifiers left out of Segment events, newest first. ",
+    "The list is kept in memory, so a restart empties it.",
+  );
+  return [card("Recent refusals", explanation, list)];
 }
 
 /** @param {string} text */

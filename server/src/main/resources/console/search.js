@@ -43,14 +43,14 @@ export async function search(tenant, typed) {
  * @param {TenantApi} tenant
  * @param {string} typed
  */
-export async function identifierToBlock(tenant, typed) {
+export async function oneIdentifier(tenant, typed) {
   const { tried, answers, known } = await lookUp(tenant, typed);
   if (typed.includes(":") && typeof answers[0] === "string") {
     return answers[0];
   }
   const contacts = contactsIn(typed);
   const isWhole = typed.includes(":") && (!CONTACT_LABEL.test(typed) || /^(?:email|phone):/i.test(typed));
-  const unseen = contacts.length === 0 && isWhole ? [typed] : contacts;
+  const unseen = (contacts.length === 0 && isWhole) || contacts.includes(typed) ? [typed] : contactReadings(typed);
   const meant = known.length > 0 && contacts.length < 2 ? known : unseen;
   const [identifier] = meant;
   if (identifier === undefined) {
@@ -66,6 +66,13 @@ export async function identifierToBlock(tenant, typed) {
   return identifier;
 }
 
+/** The first reading that is blocked, which it can be without ever being seen. @param {TenantApi} tenant @param {string} typed */
+export async function blockedReading(tenant, typed) {
+  const tried = readings(typed);
+  const answers = await Promise.all(tried.map((reading) => tenant.isBlocked(reading).catch(keepIfInvalid)));
+  return tried[answers.indexOf(true)];
+}
+
 /** Each reading's answer is its spelling, undefined, or why it is not valid. @param {TenantApi} tenant @param {string} typed */
 async function lookUp(tenant, typed) {
   const tried = [...new Set(readings(typed))];
@@ -75,7 +82,7 @@ async function lookUp(tenant, typed) {
 
 /** The identifiers that a text may stand for, the most literal first. @param {string} typed */
 function readings(typed) {
-  const contacts = contactsIn(typed).flatMap((contact) => [contact, withoutMarkup(contact)]);
+  const contacts = contactReadings(typed);
   if (typed.includes(":")) {
     return [typed, ...contacts];
   }
@@ -86,14 +93,19 @@ function readings(typed) {
   return [...exact, ...contacts, ...ids(text)];
 }
 
-/** An address may really have these characters, so this is only a second reading. @param {string} contact */
+/** Each contact with and without its markup, since an address may really have those characters. @param {string} typed */
+function contactReadings(typed) {
+  return [...new Set(contactsIn(typed).flatMap((contact) => [contact, withoutMarkup(contact)]))];
+}
+
+/** @param {string} contact */
 function withoutMarkup(contact) {
   return contact.replace(/^email:(?:[*_~`]+|.*=)/, "email:").replaceAll(/%2B/gi, "+");
 }
 
 /** Whether either end contains a filter's text, or the phone or email in it. @param {string[]} pair @param {string} filter */
 export function passesFilter(pair, filter) {
-  const contacts = contactsIn(filter).map((each) =>
+  const contacts = contactReadings(filter).map((each) =>
     each.startsWith("phone:") ? each.replace(/^\D*0?|\D/g, "") : each,
   );
   const wanted = [trimmed(filter), ...contacts].map((each) => each.toLowerCase());

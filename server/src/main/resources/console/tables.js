@@ -101,7 +101,10 @@ export function pagesOf(rows) {
  */
 export function hideMore(more, isHidden, list) {
   if (isHidden && document.activeElement === more) {
-    /** @type {HTMLElement | null} */ (list.querySelector("tbody tr:last-child a"))?.focus({ preventScroll: true });
+    /** @type {HTMLElement | null} */
+    const last = list.querySelector("tbody tr:last-child a");
+    list.tabIndex = -1;
+    (last ?? list).focus({ preventScroll: true });
   }
   more.hidden = isHidden;
 }

@@ -1,4 +1,4 @@
-import { ApiError } from "./api.js";
+import { ApiError, isAboutKey } from "./api.js";
 import { html, setChildren } from "./dom.js";
 import { shorten, visible } from "./text.js";
 
@@ -38,6 +38,13 @@ export function errorNotice(error, advice) {
   // A message may quote what the user typed.
   const message = shorten(visible(error instanceof Error ? error.message : String(error)), 400);
   return notice("bad", title, message.charAt(0).toUpperCase() + message.slice(1), advice);
+}
+
+/** @param {unknown} error @param {boolean} inDoubt whether this attempt or an earlier one may have been saved */
+export function failedWriteNotice(error, inDoubt) {
+  const next = isAboutKey(error) ? "Sign out, and sign in with another key." : "It is safe to send this again.";
+  const doubt = inDoubt ? "It may have been saved, and may take effect once the cluster answers. " : "";
+  return errorNotice(error, doubt + next);
 }
 
 /** @param {Tone} tone @param {string} text */

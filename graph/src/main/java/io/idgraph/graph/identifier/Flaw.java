@@ -4,7 +4,8 @@ import java.util.Locale;
 
 /** Why a piece of text does not count as an identifier. */
 public enum Flaw {
-    INVALID_TYPE("an identifier is type:value, and the type matches [a-z][a-z0-9_]{0,31}"),
+    INVALID_TYPE(
+            "an identifier is type:value, and a type is a letter and up to 31 more letters, digits or underscores"),
     EMPTY("the value is empty"),
     TOO_LONG("the value is longer than 512 bytes"),
     INVALID_UNICODE("the text is not valid Unicode"),
