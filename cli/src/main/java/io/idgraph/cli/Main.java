@@ -31,6 +31,7 @@ import io.idgraph.cli.operations.InitCommand;
 import io.idgraph.cli.operations.MarkRestoredCommand;
 import io.idgraph.cli.operations.NodeCommand;
 import io.idgraph.cli.operations.RestoreCommand;
+import io.idgraph.cli.operations.RotateCommand;
 import io.idgraph.cli.operations.StatusCommand;
 import io.idgraph.cli.operations.UsageCommand;
 import io.idgraph.cli.operations.VouchCommand;
@@ -91,6 +92,7 @@ import picocli.CommandLine.ScopeType;
             FeedCommands.Log.class,
             RevertCommand.class,
             CredentialsCommand.class,
+            RotateCommand.class,
             InitCommand.class,
             NodeCommand.class,
             StatusCommand.class,

@@ -4,7 +4,6 @@ import io.idgraph.cluster.Node;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.Problem;
-import io.idgraph.platform.system.CertificateCheck;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
 import io.idgraph.server.api.Metrics;
@@ -114,13 +113,6 @@ final class NodeGauges {
                 InternalErrors::count);
         metrics.gauge("idgraph.http.connections", "Open client connections", listener::connectionCount);
         metrics.gauge("idgraph.http.in.flight.bytes", "Memory held by requests and answers", listener::inFlightBytes);
-    }
-
-    static void register(Metrics metrics, CertificateCheck certificate) {
-        metrics.gauge(
-                "idgraph.certificate.expiry.timestamp.seconds",
-                "When this node's certificate ends, or its authority's if that is sooner",
-                () -> certificate.expiry().getEpochSecond());
     }
 
     private static Set<String> nodesDown(ClusterView cluster) {

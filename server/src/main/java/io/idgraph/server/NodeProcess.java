@@ -9,8 +9,6 @@ import io.idgraph.control.identity.Identity;
 import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Platform;
-import io.idgraph.platform.system.CertificateCheck;
-import io.idgraph.platform.system.ClusterCredentials;
 import io.idgraph.platform.system.FileDisk;
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.platform.system.TcpNetwork;
@@ -21,13 +19,11 @@ import io.idgraph.server.api.Metrics;
 import io.idgraph.server.api.Rehearsal;
 import io.idgraph.server.http.HttpLimits;
 import io.idgraph.server.http.HttpListener;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -44,6 +40,7 @@ public final class NodeProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
     private final NodeOptions options;
+    private final NodeCredentials credentials;
     private final NodeSettings settings;
     private final LoopDirectories directories;
 
@@ -60,8 +57,9 @@ public final class NodeProcess implements AutoCloseable {
     private @Nullable HeapWatch heapWatch;
     private volatile @Nullable IOException failure;
 
-    private NodeProcess(NodeOptions options) {
+    private NodeProcess(NodeOptions options, NodeCredentials credentials) {
         this.options = options;
+        this.credentials = credentials;
         settings = options.settings().withSharedDisk();
         directories = new LoopDirectories(options.dataDirectory());
         List<SystemLoop> loops = Stream.iterate(new SystemLoop(), SystemLoop::sibling)
@@ -123,17 +121,13 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Returns once the node listens. It is ready later, when it has joined its cluster. */
     public static NodeProcess start(NodeOptions options) throws IOException {
-        ClusterCredentials credentials = ClusterCredentials.load(options.credentialsDirectory());
-        if (options.https() && !credentials.hasCertificate()) {
-            throw new IOException("serving HTTP beyond loopback needs TLS, but " + options.credentialsDirectory()
-                    + " has no certificate");
-        }
+        var credentials = new NodeCredentials(options);
         if (!options.noteDirectory().equals(FileDisk.SHARED_MEMORY)) {
             FileDisk.checkNoteDirectory(options.noteDirectory());
         }
-        NodeProcess process = new NodeProcess(options);
+        NodeProcess process = new NodeProcess(options, credentials);
         try {
-            process.open(credentials);
+            process.open();
         } catch (IOException | RuntimeException e) {
             process.close();
             throw e;
@@ -187,6 +181,7 @@ public final class NodeProcess implements AutoCloseable {
         if (heapWatch != null) {
             heapWatch.close();
         }
+        credentials.close();
         listener.close();
         // The first holds the lock that keeps another process from starting.
         Stream.concat(serving.stream(), running.stream())
@@ -197,12 +192,11 @@ public final class NodeProcess implements AutoCloseable {
         closed.countDown();
     }
 
-    private void open(ClusterCredentials credentials) throws IOException {
-        SslContext tls = options.https() ? credentials.httpsContext() : null;
+    private void open() throws IOException {
         NodeLoop first = serving.getFirst();
         first.lock(options.dataDirectory(), options.noteDirectory());
-        TcpNetwork network =
-                TcpNetwork.start(first.loop(), options.id(), options.peer(), options.advertisedPeer(), credentials);
+        TcpNetwork network = TcpNetwork.start(
+                first.loop(), options.id(), options.peer(), options.advertisedPeer(), credentials.first());
         for (NodeLoop loop : serving) {
             startNext(loop, serving.size(), network);
         }
@@ -215,15 +209,13 @@ public final class NodeProcess implements AutoCloseable {
                 }));
         metrics.counter(
                 "idgraph.peer.trunks.dialed", "Sockets opened to carry many loops' messages", network::trunksDialed);
-        watchProcess(first, credentials);
-        String adminKey = credentials.adminKey();
-        Rehearsal.run(
-                listener,
-                serving.stream().map(loop -> backendOf(loop, adminKey)).toList());
+        credentials.keepCurrent(network, metrics);
+        watchProcess(first);
+        Rehearsal.run(listener, serving.stream().map(this::backendOf).toList());
         List<Api> apis = serving.stream()
-                .map(loop -> new Api(backendOf(loop, adminKey), metrics.on(loop.loop())))
+                .map(loop -> new Api(backendOf(loop), metrics.on(loop.loop())))
                 .toList();
-        listener.bind(options.http(), tls, new LoopApis(apis));
+        listener.bind(options.http(), credentials::https, new LoopApis(apis));
         listens = true;
     }
 
@@ -255,13 +247,9 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     /** The first loop speaks for what the process has only one of. */
-    private void watchProcess(NodeLoop first, ClusterCredentials credentials) throws IOException {
+    private void watchProcess(NodeLoop first) {
         NodeGauges.register(metrics, listener);
-        if (options.https() || !options.peer().getAddress().isLoopbackAddress()) {
-            CertificateCheck certificate = credentials.checkCertificate();
-            first.loop().execute(() -> first.node().reportProblems(() -> certificate.problems(Instant.now())));
-            NodeGauges.register(metrics, certificate);
-        }
+        first.loop().execute(() -> first.node().reportProblems(credentials::problems));
         if (!JvmMemory.hasFixedHeap()) {
             heapWatch = new HeapWatch(
                     options.memoryBytes(),
@@ -272,7 +260,7 @@ public final class NodeProcess implements AutoCloseable {
         }
     }
 
-    private Api.Backend backendOf(NodeLoop loop, String adminKey) {
+    private Api.Backend backendOf(NodeLoop loop) {
         Node node = loop.node();
         return new Api.Backend(
                 node.service(),
@@ -280,7 +268,7 @@ public final class NodeProcess implements AutoCloseable {
                 node.backups(),
                 node.metering(),
                 new LoopHealth(node.health(), running),
-                adminKey,
+                credentials.adminKeys(),
                 options.openMetrics());
     }
 

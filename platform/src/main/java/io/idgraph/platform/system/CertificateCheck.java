@@ -9,10 +9,10 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What is wrong, or soon will be, with the certificates that a node started with. */
+/** What is wrong, or soon will be, with the certificates that a node uses. */
 public final class CertificateCheck {
     private static final Duration NOTICE = Duration.ofDays(30);
-    private static final String REMEDY = "Run 'idgraph credentials' where ca.key is, copy the result here and restart";
+    private static final String REMEDY = "Run 'idgraph credentials' where ca.key is, and copy the result here";
 
     private final X509Certificate node;
     private final @Nullable X509Certificate authority;
@@ -22,8 +22,10 @@ public final class CertificateCheck {
     /** @param chain the node's certificate, and then any intermediate ones */
     CertificateCheck(List<X509Certificate> chain, List<X509Certificate> authorities) {
         this.node = chain.getFirst();
-        this.authority =
-                authorities.stream().filter(this::hasSigned).findFirst().orElse(null);
+        this.authority = authorities.stream()
+                .filter(signer -> hasSigned(signer, node))
+                .findFirst()
+                .orElse(null);
         this.foreign = authority == null && !authorities.isEmpty() && chain.size() == 1;
     }
 
@@ -47,12 +49,12 @@ public final class CertificateCheck {
                     + REMEDY;
         } else {
             trouble = "its certificate authority " + (now.isBefore(expiry) ? "expires" : "expired") + " at " + expiry
-                    + ". Every node needs a new ca.crt, and a certificate signed by that";
+                    + ". Replace it, beginning with 'idgraph rotate add DIR --authority'";
         }
         return List.of(new Problem("certificate", trouble));
     }
 
-    private boolean hasSigned(X509Certificate signer) {
+    static boolean hasSigned(X509Certificate signer, X509Certificate node) {
         try {
             node.verify(signer.getPublicKey());
             return true;

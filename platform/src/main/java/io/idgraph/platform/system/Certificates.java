@@ -9,9 +9,13 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Date;
 import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -41,6 +45,7 @@ final class Certificates {
     private static final X500Name NODE = new X500Name("CN=idgraph node");
     static final Duration VALIDITY = Duration.ofDays(3_650);
     private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+    private static final String SIGNATURE = "SHA256withECDSA";
 
     private Certificates() {}
 
@@ -64,7 +69,7 @@ final class Certificates {
             throw new IllegalArgumentException("a certificate needs at least one host name or address");
         }
         X509CertificateHolder issuer = parse(authority.certificate(), X509CertificateHolder.class);
-        PrivateKey issuerKey = new JcaPEMKeyConverter().getPrivateKey(parse(authority.key(), PrivateKeyInfo.class));
+        PrivateKey issuerKey = privateKey(authority.key());
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         try {
             KeyPair keys = newKeys();
@@ -81,6 +86,43 @@ final class Certificates {
         } catch (GeneralSecurityException | OperatorCreationException failure) {
             throw new IOException("could not make a node certificate", failure);
         }
+    }
+
+    /** Pairs the key with the authority that it belongs to. */
+    static Pem withKey(List<X509Certificate> authorities, String key) throws IOException {
+        try {
+            Signature signature = Signature.getInstance(SIGNATURE);
+            signature.initSign(privateKey(key));
+            byte[] signed = signature.sign();
+            for (X509Certificate authority : authorities) {
+                if (authority.getPublicKey() instanceof ECPublicKey publicKey) {
+                    signature.initVerify(publicKey);
+                    if (signature.verify(signed)) {
+                        return new Pem(format(authority), key);
+                    }
+                }
+            }
+        } catch (GeneralSecurityException failure) {
+            throw new IOException("cannot sign with ca.key, which must be an EC key", failure);
+        }
+        throw new IOException("ca.key belongs to no authority in ca.crt");
+    }
+
+    static List<String> hostsOf(X509Certificate certificate) throws IOException {
+        try {
+            Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+            return names == null
+                    ? List.of()
+                    : names.stream()
+                            .map(kindAndName -> kindAndName.get(1).toString())
+                            .toList();
+        } catch (GeneralSecurityException failure) {
+            throw new IOException("cannot read the hosts of the node certificate", failure);
+        }
+    }
+
+    private static PrivateKey privateKey(String pem) throws IOException {
+        return new JcaPEMKeyConverter().getPrivateKey(parse(pem, PrivateKeyInfo.class));
     }
 
     private static GeneralNames names(List<String> hosts) {
@@ -115,7 +157,7 @@ final class Certificates {
     private static Pem sign(X509v3CertificateBuilder certificate, KeyPair keys, PrivateKey issuerKey)
             throws OperatorCreationException, IOException {
         return new Pem(
-                format(certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey))),
+                format(certificate.build(new JcaContentSignerBuilder(SIGNATURE).build(issuerKey))),
                 format(new JcaPKCS8Generator(keys.getPrivate(), null)));
     }
 

@@ -1,19 +1,9 @@
 package io.idgraph.platform.system;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -31,16 +21,11 @@ public final class ClusterCredentials {
     public static final String NODE_KEY = "node.key";
 
     private static final int SECRET_BYTES = 32;
-    private static final int SECRET_CHARACTERS_MIN = 16;
 
     private final Path directory;
-    private final String clusterSecret;
-    private final String adminKey;
 
-    private ClusterCredentials(Path directory) throws IOException {
+    private ClusterCredentials(Path directory) {
         this.directory = directory;
-        this.clusterSecret = readSecret(CLUSTER_SECRET);
-        this.adminKey = readSecret(ADMIN_KEY);
     }
 
     /** Makes the cluster secret and the admin key, keeping any that are already there. */
@@ -48,15 +33,17 @@ public final class ClusterCredentials {
         OwnerOnly.createDirectories(directory);
         for (String name : List.of(CLUSTER_SECRET, ADMIN_KEY)) {
             if (!Files.exists(directory.resolve(name))) {
-                byte[] secret = new byte[SECRET_BYTES];
-                new SecureRandom().nextBytes(secret);
-                OwnerOnly.write(directory, name, HexFormat.of().formatHex(secret) + "\n");
+                OwnerOnly.write(directory, name, newSecret() + "\n");
             }
         }
         return load(directory);
     }
 
+    /** Throws if a secret is missing or weak. */
     public static ClusterCredentials load(Path directory) throws IOException {
+        var files = new CredentialFiles(directory);
+        var _ = files.clusterSecrets();
+        var _ = files.adminKeys();
         return new ClusterCredentials(directory);
     }
 
@@ -74,22 +61,16 @@ public final class ClusterCredentials {
         if (!Files.exists(caCertificate())) {
             save(Certificates.newAuthority(), CA_CERTIFICATE, CA_KEY);
         }
-        Certificates.Pem authority = new Certificates.Pem(read(CA_CERTIFICATE), read(CA_KEY));
-        save(Certificates.issue(authority, hosts, expiry), NODE_CERTIFICATE, NODE_KEY);
+        save(Certificates.issue(authority(), hosts, expiry), NODE_CERTIFICATE, NODE_KEY);
     }
 
-    public boolean hasCertificate() {
-        return Files.exists(directory.resolve(NODE_CERTIFICATE));
+    /** What the directory holds now. */
+    public CredentialFiles files() throws IOException {
+        return new CredentialFiles(directory);
     }
 
-    public CertificateCheck checkCertificate() throws IOException {
-        return new CertificateCheck(
-                certificates(NODE_CERTIFICATE),
-                Files.exists(caCertificate()) ? certificates(CA_CERTIFICATE) : List.of());
-    }
-
-    public String adminKey() {
-        return adminKey;
+    public String adminKey() throws IOException {
+        return files().adminKeys().getFirst();
     }
 
     /** What an HTTPS client must trust. */
@@ -97,72 +78,23 @@ public final class ClusterCredentials {
         return directory.resolve(CA_CERTIFICATE);
     }
 
-    /** For the HTTPS listener, whose clients present API keys and no certificates. */
-    public SslContext httpsContext() throws IOException {
-        return SslContextBuilder.forServer(file(NODE_CERTIFICATE), file(NODE_KEY))
-                .protocols("TLSv1.3", "TLSv1.2")
-                .build();
-    }
-
-    SslContext peerListenerContext() throws IOException {
-        return SslContextBuilder.forServer(file(NODE_CERTIFICATE), file(NODE_KEY))
-                .trustManager(file(CA_CERTIFICATE))
-                .clientAuth(ClientAuth.REQUIRE)
-                .protocols("TLSv1.3")
-                .build();
-    }
-
-    /** Host names are not checked: the authority signs for this cluster alone, and the handshake checks node IDs. */
-    SslContext peerDialerContext() throws IOException {
-        return SslContextBuilder.forClient()
-                .keyManager(file(NODE_CERTIFICATE), file(NODE_KEY))
-                .trustManager(file(CA_CERTIFICATE))
-                .endpointIdentificationAlgorithm(null)
-                .protocols("TLSv1.3")
-                .build();
-    }
-
-    byte[] clusterSecret() {
-        return clusterSecret.getBytes(UTF_8);
-    }
-
-    private List<X509Certificate> certificates(String name) throws IOException {
-        try (InputStream in = Files.newInputStream(file(name).toPath())) {
-            List<X509Certificate> found = CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
-                    .map(X509Certificate.class::cast)
-                    .toList();
-            if (found.isEmpty()) {
-                throw new CertificateException("it is empty");
-            }
-            return found;
-        } catch (CertificateException e) {
-            throw new IOException(directory.resolve(name) + " holds no certificate: " + e.getMessage(), e);
+    /** Of the authorities in {@code ca.crt}, the one that {@code ca.key} signs for. */
+    Certificates.Pem authority() throws IOException {
+        Path key = directory.resolve(CA_KEY);
+        if (!Files.isReadable(key)) {
+            throw new IOException(key + " is missing or cannot be read");
         }
+        return Certificates.withKey(files().tls().certificates(CA_CERTIFICATE), Files.readString(key));
+    }
+
+    static String newSecret() {
+        byte[] secret = new byte[SECRET_BYTES];
+        new SecureRandom().nextBytes(secret);
+        return HexFormat.of().formatHex(secret);
     }
 
     private void save(Certificates.Pem pem, String certificateName, String keyName) throws IOException {
         OwnerOnly.write(directory, keyName, pem.key());
         OwnerOnly.write(directory, certificateName, pem.certificate());
-    }
-
-    private String readSecret(String name) throws IOException {
-        String secret = read(name).strip();
-        if (secret.length() < SECRET_CHARACTERS_MIN) {
-            throw new IOException(
-                    directory.resolve(name) + " must hold " + SECRET_CHARACTERS_MIN + " characters or more");
-        }
-        return secret;
-    }
-
-    private String read(String name) throws IOException {
-        return Files.readString(file(name).toPath());
-    }
-
-    private File file(String name) throws IOException {
-        Path path = directory.resolve(name);
-        if (!Files.isReadable(path)) {
-            throw new IOException(path + " is missing or cannot be read");
-        }
-        return path.toFile();
     }
 }

@@ -14,6 +14,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean awaitsReceipt;
     private int silentTicks;
     private int idleTicks;
+    private int outdatedTicks;
+    private int revokedTicks;
 
     private enum State {
         HANDSHAKING,
@@ -150,11 +153,29 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             owesReceipt = false;
             send(Frame.signal(Frame.RECEIPT));
         } else if (state == State.OPEN && idleTicks > timeouts.idleTicks()) {
-            // The other side closes, so that what it has already sent still arrives.
-            state = State.RETIRING;
-            awaitsReceipt = true;
-            send(Frame.signal(Frame.GOODBYE));
+            sayGoodbye();
         }
+    }
+
+    /**
+     * Called at each tick once the credentials have changed. The connection ends as an idle one does, with no message lost,
+     * unless the peer ignores the goodbye. Chance spreads the new handshakes over a few ticks.
+     */
+    void tickOutdated(RandomGenerator random) {
+        outdatedTicks++;
+        revokedTicks += handshake.isRevoked() ? 1 : 0;
+        if (revokedTicks > 1 || outdatedTicks > timeouts.outdatedTicks()) {
+            abort();
+        } else if (isOpen() && (revokedTicks > 0 || outdatedTicks > random.nextInt(PeerTimeouts.RENEWAL_TICKS))) {
+            sayGoodbye();
+        }
+    }
+
+    /** The other side closes, so that what it has already sent still arrives. */
+    private void sayGoodbye() {
+        state = State.RETIRING;
+        awaitsReceipt = true;
+        send(Frame.signal(Frame.GOODBYE));
     }
 
     @Override

@@ -1,13 +1,18 @@
 package io.idgraph.platform.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One side of the proof that both ends of a connection know the cluster secret. Each sends a hello with a fresh nonce,
@@ -19,14 +24,16 @@ final class Handshake {
     private static final String MAC = "HmacSHA256";
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private final byte[] secret;
+    private final Supplier<List<String>> secrets;
     private final boolean dialer;
     private final Hello local;
     private final byte[] hello;
     private byte[] peerHello = new byte[0];
+    private @Nullable String provenByPeer;
 
-    Handshake(byte[] secret, Hello local, boolean dialer) {
-        this.secret = secret;
+    /** @param secrets those accepted at the moment. This side proves the first */
+    Handshake(Supplier<List<String>> secrets, Hello local, boolean dialer) {
+        this.secrets = secrets;
         this.dialer = dialer;
         this.local = local;
         byte[] nonce = new byte[NONCE_BYTES];
@@ -58,19 +65,25 @@ final class Handshake {
     }
 
     byte[] proof() {
-        return mac(dialer, hello, peerHello);
+        return mac(secrets.get().getFirst(), dialer, hello, peerHello);
     }
 
     void verify(byte[] peerProof) {
-        if (!MessageDigest.isEqual(peerProof, mac(!dialer, peerHello, hello))) {
-            throw new MalformedException("it has a different cluster secret");
-        }
+        provenByPeer = secrets.get().stream()
+                .filter(secret -> MessageDigest.isEqual(peerProof, mac(secret, !dialer, peerHello, hello)))
+                .findFirst()
+                .orElseThrow(() -> new MalformedException("it has a different cluster secret"));
     }
 
-    private byte[] mac(boolean byDialer, byte[] proverHello, byte[] verifierHello) {
+    /** Whether the secret that the peer proved is no longer accepted. */
+    boolean isRevoked() {
+        return provenByPeer != null && !secrets.get().contains(provenByPeer);
+    }
+
+    private static byte[] mac(String secret, boolean byDialer, byte[] proverHello, byte[] verifierHello) {
         try {
             Mac mac = Mac.getInstance(MAC);
-            mac.init(new SecretKeySpec(secret, MAC));
+            mac.init(new SecretKeySpec(secret.getBytes(UTF_8), MAC));
             return mac.doFinal(new ByteWriter()
                     .bool(byDialer)
                     .blob(proverHello)

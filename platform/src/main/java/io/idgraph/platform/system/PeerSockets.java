@@ -9,12 +9,10 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Opens peer sockets: plain ones that stay on loopback if the node listens there, and otherwise mutual TLS. */
 final class PeerSockets {
@@ -28,26 +26,17 @@ final class PeerSockets {
     private final PeerPort port;
     private final Trunks trunks;
     private final int connectMillis;
-    private final @Nullable SslContext listenerTls;
-    private final @Nullable SslContext dialerTls;
+    private final PeerCredentials credentials;
 
-    PeerSockets(
-            SystemLoop loop,
-            InetSocketAddress listening,
-            ClusterCredentials credentials,
-            boolean tls,
-            PeerTimeouts timeouts)
-            throws IOException {
+    PeerSockets(SystemLoop loop, InetSocketAddress listening, PeerCredentials credentials, PeerTimeouts timeouts) {
         this.loop = loop;
         this.listening = listening;
-        this.trunks = new Trunks(timeouts);
+        this.trunks = new Trunks(credentials, timeouts);
         this.connectMillis = timeouts.connectTicks() * timeouts.tickMillis();
-        this.listenerTls = tls ? credentials.peerListenerContext() : null;
-        this.dialerTls = tls ? credentials.peerDialerContext() : null;
+        this.credentials = credentials;
         this.port = new PeerPort(
                 timeouts,
-                () -> new PeerPort.Taker(
-                        trunks.threads().next(), socket -> prepare(socket, listenerTls, trunks::accept)));
+                () -> new PeerPort.Taker(trunks.threads().next(), socket -> prepare(socket, false, trunks::accept)));
     }
 
     private PeerSockets(SystemLoop loop, PeerSockets first) {
@@ -56,8 +45,7 @@ final class PeerSockets {
         port = first.port;
         trunks = first.trunks;
         connectMillis = first.connectMillis;
-        listenerTls = first.listenerTls;
-        dialerTls = first.dialerTls;
+        credentials = first.credentials;
     }
 
     PeerSockets forSibling(SystemLoop sibling) {
@@ -67,7 +55,7 @@ final class PeerSockets {
     /** A node's loops must call this in their order. */
     void accept(Consumer<Channel> onChannel) {
         trunks.add(takerOfStreams(onChannel));
-        port.add(loop.eventLoop(), channel -> prepare(channel, listenerTls, onChannel));
+        port.add(loop.eventLoop(), channel -> prepare(channel, false, onChannel));
     }
 
     void listen() throws IOException {
@@ -121,7 +109,7 @@ final class PeerSockets {
                     @Override
                     protected void initChannel(Channel channel) {
                         PeerPort.askFor(LoopIds.indexOf(node), channel);
-                        prepare(channel, dialerTls, onChannel);
+                        prepare(channel, true, onChannel);
                     }
                 })
                 .register();
@@ -143,7 +131,7 @@ final class PeerSockets {
         try {
             Trunk trunk = trunks.to(address, resolved, socket -> {
                 PeerPort.askFor(PeerPort.TRUNK, socket);
-                prepare(socket, dialerTls, _ -> {});
+                prepare(socket, true, _ -> {});
             });
             trunk.open(LoopIds.indexOf(node), takerOfStreams(onChannel));
         } catch (IOException failure) {
@@ -152,7 +140,7 @@ final class PeerSockets {
     }
 
     private PeerPort.Taker takerOfStreams(Consumer<Channel> onChannel) {
-        return new PeerPort.Taker(loop.eventLoop(), stream -> prepare(stream, null, onChannel));
+        return new PeerPort.Taker(loop.eventLoop(), stream -> prepare(stream, false, onChannel));
     }
 
     private InetSocketAddress resolve(String address) throws IOException {
@@ -161,20 +149,18 @@ final class PeerSockets {
             throw new IOException(address + " is not host:port");
         }
         InetAddress host = InetAddress.getByName(address.substring(0, colon));
-        if (dialerTls == null && !host.isLoopbackAddress()) {
+        if (!credentials.usesTls() && !host.isLoopbackAddress()) {
             throw new IOException("a node that listens on loopback only talks to loopback, not to " + address);
         }
         return new InetSocketAddress(host, Integer.parseInt(address.substring(colon + 1)));
     }
 
-    private static void prepare(Channel channel, @Nullable SslContext tls, Consumer<Channel> onChannel) {
+    private void prepare(Channel channel, boolean isDialer, Consumer<Channel> onChannel) {
         channel.config()
                 .setWriteBufferWaterMark(WRITE_BUFFER)
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 64 << 10, 256 << 10))
                 .setOption(ChannelOption.TCP_NODELAY, true);
-        if (tls != null) {
-            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-        }
+        credentials.secure(channel, isDialer);
         onChannel.accept(channel);
     }
 }

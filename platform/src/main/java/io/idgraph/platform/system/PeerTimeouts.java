@@ -10,4 +10,12 @@ package io.idgraph.platform.system;
 record PeerTimeouts(
         int tickMillis, int connectTicks, int handshakeTicks, int silenceTicks, int idleTicks, int claimAgainTicks) {
     static final PeerTimeouts DEFAULT = new PeerTimeouts(500, 3, 20, 8, 240, 10);
+
+    /** After a change of credentials, each connection says goodbye within this time. */
+    static final int RENEWAL_TICKS = 4;
+
+    /** How long a connection can outlast the credentials that it was made with. */
+    int outdatedTicks() {
+        return RENEWAL_TICKS + silenceTicks;
+    }
 }

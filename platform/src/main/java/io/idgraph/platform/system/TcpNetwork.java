@@ -41,7 +41,7 @@ public final class TcpNetwork implements Network {
     private final String localNode;
     private final String advertised;
     private final Gatekeeper gatekeeper;
-    private final byte[] secret;
+    private final PeerCredentials credentials;
     private final PeerTimeouts timeouts;
     private final SequencedSet<Connection> unproven = new LinkedHashSet<>();
     private final PeerSockets sockets;
@@ -60,7 +60,7 @@ public final class TcpNetwork implements Network {
             SystemLoop loop,
             String node,
             String advertised,
-            byte[] secret,
+            PeerCredentials credentials,
             PeerSockets sockets,
             PeerTimeouts timeouts) {
         this.advertised = advertised;
@@ -70,7 +70,7 @@ public final class TcpNetwork implements Network {
             disconnectAll();
             turnedAwayListener.run();
         });
-        this.secret = secret;
+        this.credentials = credentials;
         this.timeouts = timeouts;
         this.sockets = sockets;
         this.search = new AddressSearch(loop, peers, (peer, frame) -> enqueue(peer, frame.outgoing()));
@@ -82,16 +82,16 @@ public final class TcpNetwork implements Network {
      * @param advertised the {@code host:port} at which other nodes reach this one
      */
     public static TcpNetwork start(
-            SystemLoop loop, String node, InetSocketAddress listen, String advertised, ClusterCredentials credentials)
+            SystemLoop loop, String node, InetSocketAddress listen, String advertised, CredentialFiles files)
             throws IOException {
         if (listen.isUnresolved()) {
             throw new IOException("unknown host " + listen.getHostString());
         }
         boolean tls = !listen.getAddress().isLoopbackAddress();
-        if (tls && !credentials.hasCertificate()) {
+        if (tls && !files.hasCertificate()) {
             throw new IOException("listening beyond loopback needs TLS, but the credentials have no certificate");
         }
-        return start(loop, node, listen, advertised, credentials, tls, PeerTimeouts.DEFAULT);
+        return start(loop, node, listen, advertised, files, tls, PeerTimeouts.DEFAULT);
     }
 
     static TcpNetwork start(
@@ -99,13 +99,13 @@ public final class TcpNetwork implements Network {
             String node,
             InetSocketAddress listen,
             String advertised,
-            ClusterCredentials credentials,
+            CredentialFiles files,
             boolean tls,
             PeerTimeouts timeouts)
             throws IOException {
-        var sockets = new PeerSockets(loop, listen, credentials, tls, timeouts);
-        TcpNetwork network =
-                new TcpNetwork(loop, node, advertised, credentials.clusterSecret(), sockets, timeouts).open();
+        var credentials = new PeerCredentials(files, tls);
+        var sockets = new PeerSockets(loop, listen, credentials, timeouts);
+        TcpNetwork network = new TcpNetwork(loop, node, advertised, credentials, sockets, timeouts).open();
         sockets.listen();
         return network;
     }
@@ -116,7 +116,7 @@ public final class TcpNetwork implements Network {
                         sibling,
                         LoopIds.of(localNode, index),
                         advertised,
-                        secret,
+                        credentials,
                         sockets.forSibling(sibling),
                         timeouts)
                 .open();
@@ -212,6 +212,18 @@ public final class TcpNetwork implements Network {
         return sockets.trunksDialed();
     }
 
+    public boolean usesTls() {
+        return credentials.usesTls();
+    }
+
+    /**
+     * Changes the secrets and certificates of the whole node, unless it throws. Within seconds, every connection that was
+     * made with the earlier ones is replaced. Not to be called from a loop.
+     */
+    public void use(CredentialFiles files) throws IOException {
+        credentials.replace(files);
+    }
+
     int connectionCount() {
         return connections.size();
     }
@@ -266,8 +278,8 @@ public final class TcpNetwork implements Network {
     }
 
     private void adopt(Channel channel, @Nullable Peer dialed) {
-        Handshake handshake =
-                new Handshake(secret, gatekeeper.hello(dialed != null && dialed.isExpress), dialed != null);
+        Handshake handshake = new Handshake(
+                credentials::secrets, gatekeeper.hello(dialed != null && dialed.isExpress), dialed != null);
         Connection connection =
                 new Connection(channel, handshake, dialed == null ? null : dialed.node, timeouts, events);
         channel.pipeline().addLast(connection);
@@ -308,7 +320,12 @@ public final class TcpNetwork implements Network {
     }
 
     private void tick() {
-        List.copyOf(connections).forEach(Connection::tick);
+        for (Connection connection : List.copyOf(connections)) {
+            connection.tick();
+            if (credentials.isOutdated(connection.channel())) {
+                connection.tickOutdated(loop.random());
+            }
+        }
     }
 
     private void deliver(String fromNode, Lane lane, byte[] message) {
@@ -362,6 +379,8 @@ public final class TcpNetwork implements Network {
             connection.channel().closeFuture().addListener(closed -> {
                 if (connection.equals(peer.connection) && !connection.isRetiring()) {
                     reportUnreachable(peer);
+                } else if (peer.hasMessages()) {
+                    flushSoon(peer);
                 }
             });
             flushSoon(peer);

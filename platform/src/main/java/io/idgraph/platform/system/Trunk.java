@@ -36,9 +36,14 @@ final class Trunk extends ByteToMessageDecoder {
     private static final int CREDIT = 3;
     private static final int END = 4;
 
+    /** The sender's credentials have changed, so both ends must move their streams to a new trunk. */
+    private static final int RETIRE = 5;
+
     private final Channel socket;
     private final boolean wasDialedHere;
     private final List<PeerPort.Taker> takers;
+    private final PeerCredentials credentials;
+    private final PeerTimeouts timeouts;
     private final long patienceNanos;
     private final Map<Integer, TrunkStream> streams = new ConcurrentHashMap<>();
     private final Queue<Piece> outgoing = new ConcurrentLinkedQueue<>();
@@ -49,6 +54,7 @@ final class Trunk extends ByteToMessageDecoder {
     private final AtomicBoolean isWriteDue = new AtomicBoolean(true);
 
     private volatile boolean hasEnded;
+    private volatile boolean isRetired;
     private volatile long heardAt = System.nanoTime();
     private @Nullable Throwable failure;
 
@@ -56,10 +62,17 @@ final class Trunk extends ByteToMessageDecoder {
             int kind, int stream, int value, @Nullable ByteBuf bytes) {}
 
     /** @param takers the loops that the other end may open streams to */
-    Trunk(Channel socket, boolean wasDialedHere, List<PeerPort.Taker> takers, PeerTimeouts timeouts) {
+    Trunk(
+            Channel socket,
+            boolean wasDialedHere,
+            List<PeerPort.Taker> takers,
+            PeerCredentials credentials,
+            PeerTimeouts timeouts) {
         this.socket = socket;
         this.wasDialedHere = wasDialedHere;
         this.takers = takers;
+        this.credentials = credentials;
+        this.timeouts = timeouts;
         patienceNanos = MILLISECONDS.toNanos(
                 (long) Math.min(timeouts.silenceTicks(), timeouts.handshakeTicks()) * timeouts.tickMillis());
     }
@@ -70,6 +83,14 @@ final class Trunk extends ByteToMessageDecoder {
 
     boolean wasDialedHere() {
         return wasDialedHere;
+    }
+
+    boolean isRetired() {
+        return isRetired;
+    }
+
+    boolean takesNewStreams() {
+        return socket.isOpen() && !isRetired;
     }
 
     boolean hasStreams() {
@@ -113,6 +134,7 @@ final class Trunk extends ByteToMessageDecoder {
     void start() {
         closeIfUnusedForLong();
         later(0, this::write);
+        retireOnceOutdated();
     }
 
     @Override
@@ -144,6 +166,10 @@ final class Trunk extends ByteToMessageDecoder {
         int value = in.readInt();
         if (value < 0 || (kind == BYTES && value > PIECE_BYTES_MAX)) {
             throw new MalformedException("a trunk's frame is too long");
+        }
+        if (kind == RETIRE) {
+            isRetired = true;
+            return;
         }
         if (kind == BYTES && in.readableBytes() < value) {
             in.resetReaderIndex();
@@ -198,6 +224,18 @@ final class Trunk extends ByteToMessageDecoder {
             }
         }
         socket.flush();
+    }
+
+    /** Its connections see that at their next tick. A peer that goes on opening streams cannot keep it open. */
+    private void retireOnceOutdated() {
+        long tickNanos = MILLISECONDS.toNanos(timeouts.tickMillis());
+        if (credentials.isOutdated(socket)) {
+            send(new Piece(RETIRE, 0, 0, null));
+            isRetired = true;
+            later(timeouts.outdatedTicks() * tickNanos, this::abort);
+        } else if (socket.isOpen()) {
+            later(tickNanos, this::retireOnceOutdated);
+        }
     }
 
     private void closeIfUnusedForLong() {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Trunks {
     private static final int THREADS = 2;
 
+    private final PeerCredentials credentials;
     private final PeerTimeouts timeouts;
     private final List<PeerPort.Taker> loops = new CopyOnWriteArrayList<>();
     private final Map<String, Trunk> byAddress = new HashMap<>();
@@ -32,7 +33,8 @@ final class Trunks {
     private @Nullable EventLoopGroup threads;
     private long dials;
 
-    Trunks(PeerTimeouts timeouts) {
+    Trunks(PeerCredentials credentials, PeerTimeouts timeouts) {
+        this.credentials = credentials;
         this.timeouts = timeouts;
     }
 
@@ -58,7 +60,7 @@ final class Trunks {
 
     /** The trunk to that address, which may still be connecting. The consumer sets a new socket up. */
     synchronized Trunk to(String address, InetSocketAddress resolved, Consumer<Channel> prepare) throws IOException {
-        byAddress.values().removeIf(trunk -> !trunk.socket().isOpen());
+        byAddress.values().removeIf(trunk -> !trunk.takesNewStreams());
         Trunk known = byAddress.get(address);
         if (known != null) {
             return known;
@@ -73,7 +75,7 @@ final class Trunks {
             throw new IOException(registered.cause().getMessage(), registered.cause());
         }
         Channel socket = registered.channel();
-        var trunk = new Trunk(socket, true, loops, timeouts);
+        var trunk = new Trunk(socket, true, loops, credentials, timeouts);
         registered.addListener(_ -> {
             prepare.accept(socket);
             socket.pipeline().addLast(trunk);
@@ -88,7 +90,7 @@ final class Trunks {
 
     /** On the socket's thread. Callers that open no stream cannot use up the descriptors. */
     synchronized void accept(Channel socket) {
-        var trunk = new Trunk(socket, false, loops, timeouts);
+        var trunk = new Trunk(socket, false, loops, credentials, timeouts);
         socket.pipeline().addLast(trunk);
         trunk.start();
         unused.removeIf(other -> other.hasStreams() || !other.socket().isOpen());
@@ -102,7 +104,8 @@ final class Trunks {
     synchronized void proved(Trunk trunk, String address, boolean hasLowerId) {
         Trunk known = byAddress.get(address);
         if (!trunk.wasDialedHere()
-                && (hasLowerId || known == null || !known.socket().isOpen())) {
+                && trunk.takesNewStreams()
+                && (hasLowerId || known == null || !known.takesNewStreams())) {
             byAddress.put(address, trunk);
         }
     }

@@ -33,11 +33,11 @@ class ClusterCredentialsTest {
 
     @Test
     void neverReplacesASecret() throws IOException {
-        ClusterCredentials first = ClusterCredentials.create(directory);
+        CredentialFiles first = ClusterCredentials.create(directory).files();
         ClusterCredentials second = ClusterCredentials.create(directory);
 
-        assertThat(second.adminKey()).isEqualTo(first.adminKey()).hasSize(64);
-        assertThat(second.clusterSecret()).isEqualTo(first.clusterSecret());
+        assertThat(second.adminKey()).isEqualTo(first.adminKeys().getFirst()).hasSize(64);
+        assertThat(second.files().clusterSecrets()).isEqualTo(first.clusterSecrets());
     }
 
     @Test
@@ -52,7 +52,7 @@ class ClusterCredentialsTest {
         node.verify(authority.getPublicKey());
         assertThat(node.getSubjectAlternativeNames())
                 .containsExactly(List.of(2, "one.example"), List.of(7, "192.0.2.7"));
-        assertThat(credentials.httpsContext().isServer()).isTrue();
+        assertThat(credentials.files().tls().httpsContext().isServer()).isTrue();
     }
 
     @Test

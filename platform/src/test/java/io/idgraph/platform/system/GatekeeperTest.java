@@ -208,7 +208,7 @@ class GatekeeperTest {
                 "does not accept this node's certificate");
 
         Files.copy(credentials.caCertificate(), theirs.caCertificate(), StandardCopyOption.REPLACE_EXISTING);
-        assertThat(theirs.checkCertificate().problems(Instant.now()).toString())
+        assertThat(theirs.files().tls().check().problems(Instant.now()).toString())
                 .contains("not signed by the authority");
     }
 
@@ -217,7 +217,7 @@ class GatekeeperTest {
         Instant expiry =
                 Instant.ofEpochSecond(Instant.now().plus(Duration.ofDays(40)).getEpochSecond());
         credentials.issueCertificate(List.of("localhost"), expiry);
-        CertificateCheck check = credentials.checkCertificate();
+        CertificateCheck check = credentials.files().tls().check();
 
         assertThat(check.problems(Instant.now())).isEmpty();
         assertThat(check.problems(expiry.minus(Duration.ofDays(29))).toString()).contains("expires at " + expiry);

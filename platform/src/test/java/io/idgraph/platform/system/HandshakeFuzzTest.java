@@ -1,6 +1,5 @@
 package io.idgraph.platform.system;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.platform.Network;
@@ -14,7 +13,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class HandshakeFuzzTest {
-    private static final byte[] SECRET = "the cluster's secret".getBytes(UTF_8);
+    private static final List<String> SECRETS = List.of("the cluster's secret");
 
     private final SplittableRandom random = new SplittableRandom(1);
 
@@ -36,9 +35,9 @@ class HandshakeFuzzTest {
     private List<String> dial(int damage) {
         var events = new Recorder(new ArrayList<>());
         var channel = new EmbeddedChannel();
-        var listener = new Handshake(SECRET, new Hello("a", "a:1", 1, 0, List.of(3L), false, null), false);
+        var listener = new Handshake(() -> SECRETS, new Hello("a", "a:1", 1, 0, List.of(3L), false, null), false);
         channel.pipeline().addLast(new Connection(channel, listener, null, PeerTimeouts.DEFAULT, events));
-        var dialer = new Handshake(SECRET, new Hello("b", "b:1", 2, 0, List.of(3L), false, null), true);
+        var dialer = new Handshake(() -> SECRETS, new Hello("b", "b:1", 2, 0, List.of(3L), false, null), true);
         dialer.readHello(listener.hello());
 
         ByteBuf sent = new Frame(Frame.HELLO, dialer.hello()).outgoing().writeTo(Unpooled.buffer());

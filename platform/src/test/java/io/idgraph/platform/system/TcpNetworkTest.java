@@ -340,7 +340,7 @@ class TcpNetworkTest {
         ClusterCredentials secretsOnly = ClusterCredentials.create(directory.resolve("plain"));
         try (SystemLoop loop = new SystemLoop(failure -> {})) {
             assertThatIOException()
-                    .isThrownBy(() -> TcpNetwork.start(loop, "a", new InetSocketAddress(0), "a:1", secretsOnly))
+                    .isThrownBy(() -> TcpNetwork.start(loop, "a", new InetSocketAddress(0), "a:1", secretsOnly.files()))
                     .withMessageContaining("needs TLS");
         }
     }

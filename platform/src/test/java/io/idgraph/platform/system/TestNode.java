@@ -41,7 +41,7 @@ final class TestNode implements AutoCloseable {
         this.name = name;
         this.port = port;
         InetSocketAddress listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
-        network = TcpNetwork.start(loop, name, listen, address(port), credentials, tls, timeouts);
+        network = TcpNetwork.start(loop, name, listen, address(port), credentials.files(), tls, timeouts);
         listen();
     }
 

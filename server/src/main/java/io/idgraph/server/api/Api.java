@@ -47,13 +47,13 @@ public final class Api implements Application {
             BackupService backups,
             Metering metering,
             NodeHealth health,
-            String adminKey,
+            AdminKeys adminKeys,
             boolean openMetrics) {}
 
     public Api(Backend backend, Metrics metrics) {
         this.metrics = metrics;
         health = backend.health();
-        authenticator = new Authenticator(backend.adminKey(), backend.administration());
+        authenticator = new Authenticator(backend.adminKeys(), backend.administration());
         Tenants tenants = new Tenants(
                 backend.service(), backend.administration(), new ReadFloors.Room(), new QuotaGate(backend.metering()));
         var intake = new EventIntake(backend.service(), metrics, health, new WriteShedder(authenticator, metrics));

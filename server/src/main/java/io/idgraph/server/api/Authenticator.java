@@ -32,12 +32,12 @@ final class Authenticator {
     private record LastKey(
             @Nullable String header, KeyHash hash, @Nullable KeyEntry entry, Caller caller) {}
 
-    private final KeyHash adminKey;
+    private final AdminKeys adminKeys;
     private final Administration administration;
     private final SecureRandom random = new SecureRandom();
 
-    Authenticator(String adminKey, Administration administration) {
-        this.adminKey = KeyHash.of(adminKey);
+    Authenticator(AdminKeys adminKeys, Administration administration) {
+        this.adminKeys = adminKeys;
         this.administration = administration;
     }
 
@@ -78,7 +78,9 @@ final class Authenticator {
         boolean stands = last != null
                 && last.header != null
                 && last.header.equals(request.authorization())
-                && (last.entry == null || last.entry.equals(administration.cachedKey(last.hash)));
+                && (last.entry == null
+                        ? adminKeys.contains(last.hash)
+                        : last.entry.equals(administration.cachedKey(last.hash)));
         return last != null && stands ? last.caller : null;
     }
 
@@ -87,7 +89,7 @@ final class Authenticator {
             throw new HttpError(401, "unauthorized", "this call needs the header Authorization: Bearer KEY");
         }
         KeyHash hash = KeyHash.of(key);
-        if (hash.equals(adminKey)) {
+        if (adminKeys.contains(hash)) {
             return CompletableFuture.completedFuture(remember(request, key, hash, null));
         }
         KeyEntry cached = administration.cachedKey(hash);
@@ -117,14 +119,17 @@ final class Authenticator {
 
     private <T> CompletableFuture<T> ifKeyStands(
             Call call, LongUnaryOperator limitAtAge, Supplier<CompletableFuture<T>> next) {
-        KeyHash hash = call.caller() == null ? null : call.caller().key();
-        if (hash == null || administration.cachedKey(hash) != null) {
+        Caller caller = call.caller();
+        if (caller != null && caller.isClusterAdmin()) {
+            return adminKeys.contains(caller.key()) ? next.get() : CompletableFuture.failedFuture(unknownKey());
+        }
+        if (caller == null || administration.cachedKey(caller.key()) != null) {
             return next.get();
         }
         // The key is revoked, or this node's copy lacks it or is in doubt.
         Request request = call.request();
         long limitMillis = limitAtAge.applyAsLong(request.ageMillis());
-        return request.within(limitMillis, lookUp(hash, request)).thenCompose(_ -> next.get());
+        return request.within(limitMillis, lookUp(caller.key(), request)).thenCompose(_ -> next.get());
     }
 
     private CompletableFuture<Caller> lookUp(KeyHash hash, Request request) {
@@ -138,7 +143,7 @@ final class Authenticator {
     }
 
     private static Caller remember(Request request, String key, KeyHash hash, @Nullable KeyEntry entry) {
-        Caller caller = entry == null ? Caller.CLUSTER_ADMIN : Caller.of(entry);
+        Caller caller = entry == null ? Caller.clusterAdmin(hash) : Caller.of(entry);
         String header = key.equals(headerKey(request, false)) ? request.authorization() : null;
         request.ofConnection(LAST_KEY).set(new LastKey(header, hash, entry, caller));
         return caller;

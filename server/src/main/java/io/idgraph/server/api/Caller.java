@@ -14,15 +14,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tenant null for a key for every tenant, which the cluster's admin key is too
  * @param account whose share of a node is used by a call that names no tenant
- * @param key null for the cluster's admin key, which cannot be revoked
  */
-record Caller(
-        @Nullable String tenant,
-        KeyScope scope,
-        boolean isClusterAdmin,
-        String account,
-        @Nullable KeyHash key) {
-    static final Caller CLUSTER_ADMIN = new Caller(null, KeyScope.ADMIN, true, "(operator)", null);
+record Caller(@Nullable String tenant, KeyScope scope, boolean isClusterAdmin, String account, KeyHash key) {
+    static Caller clusterAdmin(KeyHash key) {
+        return new Caller(null, KeyScope.ADMIN, true, "(operator)", key);
+    }
 
     static Caller of(KeyEntry key) {
         return key.tenant().equals(KeyEntry.EVERY_TENANT)
@@ -31,7 +27,7 @@ record Caller(
     }
 
     Origin at(long receivedAt) {
-        return new Origin(key == null ? Origin.CLUSTER_ADMIN : key.first(), receivedAt);
+        return new Origin(isClusterAdmin ? Origin.CLUSTER_ADMIN : key.first(), receivedAt);
     }
 
     Rank rank() {

@@ -28,6 +28,7 @@ public final class Rehearsal {
         var _ = new EventParser(event, event.length, Policy.DEFAULT.spelling(), System.currentTimeMillis())
                 .nativeEvents(true);
         String key = UUID.randomUUID().toString();
+        var keys = new AdminKeys(List.of(key));
         String tenant = UUID.randomUUID().toString();
         var metrics = new Metrics();
         List<Api> apis = loops.stream()
@@ -37,11 +38,11 @@ public final class Rehearsal {
                         real.backups(),
                         real.metering(),
                         new Unhindered(),
-                        key,
+                        keys,
                         false))
                 .map(backend -> new Api(backend, metrics))
                 .toList();
-        String unknownKey = new Authenticator(key, loops.getFirst().administration()).newKey();
+        String unknownKey = new Authenticator(keys, loops.getFirst().administration()).newKey();
         String lookup = "GET /v1/tenants/" + tenant + "/resolve?identifier=login:a&timeout=1";
         String write = "POST /v1/events?timeout=1";
         String events = "[{\"tenant\":\"" + tenant + "\",\"ts\":1,\"identifiers\":[\"login:a\"]}]";

@@ -20,6 +20,7 @@ import java.net.Socket;
 import java.net.SocketAddress;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,9 +43,9 @@ public final class HttpListener implements AutoCloseable {
         this.threads = new HttpThreads(loops, limits);
     }
 
-    /** Starts listening, and returns the address with its real port. */
-    public InetSocketAddress bind(InetSocketAddress address, @Nullable SslContext tls, Application application)
-            throws IOException {
+    /** Starts listening, and returns the address with its real port. Each connection gets the TLS context of its moment. */
+    public InetSocketAddress bind(
+            InetSocketAddress address, Supplier<@Nullable SslContext> tls, Application application) throws IOException {
         listening = listen(address, tls, application, _ -> true);
         return (InetSocketAddress) listening.localAddress();
     }
@@ -56,7 +57,7 @@ public final class HttpListener implements AutoCloseable {
                 var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
                 client.bind(anyPort);
                 client.setSoTimeout(REHEARSAL_MILLIS_MAX);
-                Channel port = listen(anyPort, null, application, client.getLocalSocketAddress()::equals);
+                Channel port = listen(anyPort, () -> null, application, client.getLocalSocketAddress()::equals);
                 try {
                     client.connect(port.localAddress(), REHEARSAL_MILLIS_MAX);
                     client.getOutputStream().write(request.getBytes(US_ASCII));
@@ -72,7 +73,7 @@ public final class HttpListener implements AutoCloseable {
 
     private Channel listen(
             InetSocketAddress address,
-            @Nullable SslContext tls,
+            Supplier<@Nullable SslContext> tls,
             Application application,
             Predicate<SocketAddress> isWelcome)
             throws IOException {
@@ -94,7 +95,7 @@ public final class HttpListener implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        accept(channel, tls, application);
+                        accept(channel, tls.get(), application);
                         if (!isWelcome.test(channel.remoteAddress())) {
                             channel.close();
                         }

@@ -81,6 +81,45 @@ class OpenCallsTest {
     }
 
     @Test
+    void aDroppedAdminKeyIsRefusedOnItsOpenConnection() throws IOException {
+        node.returns.remove("cachedKey"); // It would answer for any key.
+        node.returns.put("resolve", completedFuture(new Resolution(1, List.of(new ProfileView("p", 1, 1, null)))));
+        String lookup = "/v1/tenants/t/resolve?identifier=a:b&at_least=0";
+        node.adminKeys.replace(List.of("next", "key"));
+        assertThat(connection.send(request("GET", lookup, "key", "")).read().status())
+                .isEqualTo(200);
+
+        node.adminKeys.replace(List.of("next"));
+
+        assertThat(connection.send(request("GET", lookup, "key", "")).read().status())
+                .isEqualTo(401);
+        node.client("next").get(lookup).ok();
+    }
+
+    @Test
+    void aBodyThatWasHeldBackUntilTheAdminKeyWasDroppedIsRefused() throws IOException {
+        connection.send(head("POST", "/v1/tenants/t/keys", "key", 2));
+        TestCluster.await(() -> node.listener.requestsInFlight() == 1);
+        node.adminKeys.replace(List.of("next"));
+
+        assertThat(connection.send("{}").read().status()).isEqualTo(401);
+    }
+
+    @Test
+    void anExportEndsOnceItsAdminKeyIsDropped() throws IOException {
+        var profile = new ProfileView("p", 1, 1, List.of(Identifier.of("login:a")));
+        var pages = new ArrayDeque<>(List.of(List.of(profile), List.of(profile)));
+        node.returns.put("export", completedFuture(StandInNode.exportOf(() -> {
+            node.adminKeys.replace(List.of("next"));
+            return completedFuture(pages.poll());
+        })));
+
+        connection.send("GET /v1/tenants/t/export HTTP/1.0\r\nAuthorization: Bearer key\r\n\r\n");
+
+        assertThat(connection.readToEnd()).containsOnlyOnce("login:a").contains("unauthorized");
+    }
+
+    @Test
     void anExportOutlastsASlowCheckOfItsKey() throws IOException {
         var key = new KeyEntry(KeyHash.of(KEY), "t", KeyScope.ADMIN, 0, "");
         var profile = new ProfileView("p", 1, 1, List.of(Identifier.of("login:a")));

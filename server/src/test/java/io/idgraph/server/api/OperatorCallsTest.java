@@ -73,7 +73,9 @@ class OperatorCallsTest {
                 .forEachEntry((path, methods) -> methods.forEachEntry(
                         (method, _) -> described.add(method.toUpperCase(Locale.ROOT) + " " + path)));
 
-        Api api = new Api(new Api.Backend(null, null, null, null, new Healthy(), "key", false), new Metrics());
+        Api api = new Api(
+                new Api.Backend(null, null, null, null, new Healthy(), new AdminKeys(List.of("key")), false),
+                new Metrics());
 
         assertThat(api.routes().stream().map(route -> route.method() + " " + route.path()))
                 .containsExactlyInAnyOrderElementsOf(described);

@@ -51,6 +51,7 @@ final class StandInNode implements AutoCloseable {
             "upgradesOf",
             Upgrades.NONE));
 
+    final AdminKeys adminKeys = new AdminKeys(List.of("key"));
     final Healthy health = new Healthy();
     final SystemLoop loop = new SystemLoop();
     final HttpListener listener;
@@ -72,10 +73,12 @@ final class StandInNode implements AutoCloseable {
                 standIn(BackupService.class),
                 standIn(Metering.class),
                 health,
-                "key",
+                adminKeys,
                 false);
         address = listener.bind(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, new Api(backend, new Metrics()));
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                () -> null,
+                new Api(backend, new Metrics()));
     }
 
     static String request(String method, String path, String key, String body) {

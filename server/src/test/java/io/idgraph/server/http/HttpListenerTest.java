@@ -464,7 +464,7 @@ class HttpListenerTest implements Application {
     private void useTls(Path directory) throws IOException {
         ClusterCredentials credentials = ClusterCredentials.create(directory);
         credentials.issueCertificate(List.of("127.0.0.1"));
-        tls = credentials.httpsContext();
+        tls = credentials.files().tls().httpsContext();
         SslContext trusting = SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .trustManager(credentials.caCertificate().toFile())
@@ -475,7 +475,7 @@ class HttpListenerTest implements Application {
     private RawClient connect(HttpLimits limits) throws IOException {
         if (listener == null) {
             listener = new HttpListener(List.of(loop), limits);
-            address = listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls, this);
+            address = listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), () -> tls, this);
         }
         clients.add(new RawClient(sockets.createSocket(), address));
         return clients.getLast();
