@@ -61,7 +61,7 @@ final class Lookups {
     @Nullable
     Duration patienceIn(Lane lane) {
         return switch (lane) {
-            case QUICK, SUSPECT -> lateAfter();
+            case QUICK, SUSPECT -> Collections.min(List.of(lateAfter(), RoutedCall.NODE_WAIT));
             case PATIENT -> Collections.min(List.of(lateAfter().plus(PATIENCE), RoutedCall.NODE_WAIT));
             case ALONE -> null;
         };
