@@ -122,17 +122,9 @@ class ChangingCredentialsTest {
         assertThat(peopleByWorker).allMatch(people -> people > 0);
         long exported = 0;
         for (String tenant : TENANTS) {
-            exported += Run.of(
-                            "export",
-                            "--tenant=" + tenant,
-                            "--url=" + cluster.url(0),
-                            "--key=" + cluster.adminKey(),
-                            "--ca-file=" + cluster.credentials().resolve("ca.crt"))
-                    .succeeded()
-                    .out()
-                    .lines()
-                    .filter(line -> line.contains("cookie:"))
-                    .count();
+            Path file = directory.resolve(tenant + ".jsonl");
+            Run.of("export", "--tenant=" + tenant, "--output=" + file, "--url=" + cluster.url(0), "--key=" + cluster.adminKey(), "--ca-file=" + cluster.credentials().resolve("ca.crt")).succeeded();
+            exported += Files.readAllLines(file).stream().filter(line -> line.contains("cookie:")).count();
         }
         assertThat(exported)
                 .isEqualTo(peopleByWorker.stream().mapToLong(Integer::longValue).sum());
@@ -156,7 +148,7 @@ class ChangingCredentialsTest {
         for (int node : TlsCluster.NODES) {
             fresh.add(client(node)
                     .retryFor(Duration.ZERO)
-                    .hedgeAfter(Duration.ofSeconds(5))
+                    .hedgeAfter(Duration.ofMinutes(1))
                     .build());
         }
         clients = fresh;
