@@ -123,8 +123,17 @@ class ChangingCredentialsTest {
         long exported = 0;
         for (String tenant : TENANTS) {
             Path file = directory.resolve(tenant + ".jsonl");
-            Run.of("export", "--tenant=" + tenant, "--output=" + file, "--url=" + cluster.url(0), "--key=" + cluster.adminKey(), "--ca-file=" + cluster.credentials().resolve("ca.crt")).succeeded();
-            exported += Files.readAllLines(file).stream().filter(line -> line.contains("cookie:")).count();
+            Run.of(
+                            "export",
+                            "--tenant=" + tenant,
+                            "--output=" + file,
+                            "--url=" + cluster.url(0),
+                            "--key=" + cluster.adminKey(),
+                            "--ca-file=" + cluster.credentials().resolve("ca.crt"))
+                    .succeeded();
+            exported += Files.readAllLines(file).stream()
+                    .filter(line -> line.contains("cookie:"))
+                    .count();
         }
         assertThat(exported)
                 .isEqualTo(peopleByWorker.stream().mapToLong(Integer::longValue).sum());
