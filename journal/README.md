@@ -90,6 +90,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [containers](containers.md): founding a cluster, and rolling it, under Kubernetes.
 - [warm-up](warm-up.md): the JIT compiler's share of the cost.
 - [trained-start](trained-start.md): compiling from a training run.
+- [changing-secrets](changing-secrets.md): new secrets and certificates without a restart.
 - [collector](collector.md): choosing the garbage collector.
 
 ## Backups and recovery
