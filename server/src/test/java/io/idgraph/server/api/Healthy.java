@@ -4,13 +4,19 @@ import io.idgraph.control.api.NodeHealth;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 
-/** A node with nothing wrong, unless a test puts its clock in doubt. */
+/** A node with nothing wrong, unless a test says so. */
 final class Healthy implements NodeHealth {
     volatile boolean isClockInDoubt;
+    volatile boolean isRecovering;
 
     @Override
     public String whyNotReady() {
         return null;
+    }
+
+    @Override
+    public boolean isRecovering() {
+        return isRecovering;
     }
 
     @Override

@@ -230,4 +230,14 @@ class StrainedClusterTest {
         }
         TestCluster.await(() -> client.get("/readyz").status() == 200);
     }
+
+    @Test
+    void aRecoveringNodeIsReadyForClientsButNotForARollout() {
+        assertThat(client.get("/readyz?caught_up=true").status()).isEqualTo(200);
+
+        node.health.isRecovering = true;
+
+        assertThat(client.get("/readyz").status()).isEqualTo(200);
+        assertThat(client.get("/readyz?caught_up=true").status()).isEqualTo(503);
+    }
 }
