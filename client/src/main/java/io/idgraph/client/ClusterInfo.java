@@ -5,12 +5,13 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A cluster's nodes and shards. */
-public record ClusterInfo(List<Node> nodes, List<Shard> shards, List<Problem> problems) {
+/** A cluster's nodes, shards and level. Releases before 0.5.0 report no levels, which are then 0. */
+public record ClusterInfo(List<Node> nodes, List<Shard> shards, List<Problem> problems, int level) {
     /** Something that an operator should know of, and the node that reports it. */
     public record Problem(String node, String kind, String message) {}
 
-    public record Node(String id, @Nullable URI url, String state, int cell) {
+    /** Its release can run at the levels from {@code minLevel} to {@code maxLevel}. */
+    public record Node(String id, @Nullable URI url, String state, int cell, int minLevel, int maxLevel) {
         public boolean isUp() {
             return state.equals("up");
         }

@@ -105,6 +105,14 @@ public final class IdgraphClient {
         return caller.call(request, Stalls.class);
     }
 
+    /**
+     * Raises the cluster's level to that of its nodes' release, and returns it. No node can go back afterwards. It fails
+     * with 409 while a node is down or runs an older release.
+     */
+    public int finalizeUpgrade() {
+        return call(Request.of("POST", "v1", "cluster", "upgrade", "finalize")).path("level").asInt();
+    }
+
     /** Begins the comparison of replicas with this ID, or says how far it has got. */
     public Comparison compareReplicas(long id) {
         return caller.call(Request.of("POST", "v1", "cluster", "compare").withJson(Map.of("id", id)), Comparison.class);

@@ -104,6 +104,8 @@ public final class Node {
         Loop loop = platform.loop();
         platform.beat().start(settings.beat());
         var calls = new Calls(platform);
+        // First, since it refuses a directory of another level before anything is written there.
+        control = new Control(platform, calls, self, seeds, settings.control());
         memory = new Memory(
                 siblings.pages(),
                 task -> Futures.detach(platform.disk().offLoop(() -> {
@@ -115,9 +117,9 @@ public final class Node {
                 new WorkScheduler(loop, scratch, memory, settings.shards().workPerTurn());
 
         var context = new ShardContext(
-                loop, platform.beat(), settings.shards(), memory, scratch, scheduler, new RecentResults());
-        control = new Control(platform, calls, self, seeds, settings.control());
+                loop, platform.beat(), settings.shards(), memory, scratch, scheduler, new RecentResults(), control.identity());
         shards = new Shards(context, siblings);
+        control.identity().onLevelRaised(shards::raiseLevels);
         replicas = new ReplicaHost(
                 platform,
                 settings.replication(),

@@ -2,6 +2,7 @@ package io.idgraph.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.control.api.Levels;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryProgress;
@@ -55,10 +56,11 @@ public final class TestCluster {
             ReplicationSettings.tiny(), ControlSettings.defaults(), ShardSettings.tiny(), Beat.Settings.DEFAULT);
     static final long CALL_MILLIS = 8_000;
 
-    final World world = new World(1);
+    final World world;
     private final NodeSettings settings;
     private final ToLongFunction<String> memoryOf;
     private final ToIntFunction<String> loopsOf;
+    private final Function<String, Levels> levelsOf;
     private final Map<String, Node> nodes = new TreeMap<>();
     private final List<Machine> joiners = new ArrayList<>();
     private final Map<String, String> seeds = new TreeMap<>();
@@ -80,6 +82,12 @@ public final class TestCluster {
     }
 
     TestCluster(NodeSettings settings, ToLongFunction<String> memoryOf, int nodeCount, ToIntFunction<String> loopsOf) {
+        this(1, settings, memoryOf, nodeCount, loopsOf, _ -> Levels.OF_THIS_RELEASE);
+    }
+
+    TestCluster(long seed, NodeSettings settings, ToLongFunction<String> memoryOf, int nodeCount, ToIntFunction<String> loopsOf, Function<String, Levels> levelsOf) {
+        world = new World(seed);
+        this.levelsOf = levelsOf;
         this.loopsOf = loopsOf;
         this.settings = settings;
         this.memoryOf = memoryOf;
@@ -142,7 +150,7 @@ public final class TestCluster {
 
     void start(String node) {
         Machine machine = world.machine(node);
-        var self = new NodeInfo(node, machine.address(), "http://" + node, "", 1, memoryOf.applyAsLong(node));
+        var self = new NodeInfo(node, machine.address(), "http://" + node, "", 1, memoryOf.applyAsLong(node), 1, levelsOf.apply(node));
         var siblings = new Siblings();
         int loops = loopsOf.applyAsInt(node);
         try {

@@ -1,5 +1,6 @@
 package io.idgraph.control;
 
+import io.idgraph.rpc.Failure;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.Directory;
@@ -87,6 +88,7 @@ public final class Control {
     private final ClusterClock clock;
     private final PeerWatch peers;
     private final Identity identity;
+    private final IdentityScreen screen;
     private final Gathering gathering;
     private final RetiredCallers retiredCallers;
     private final Readiness readiness;
@@ -106,11 +108,15 @@ public final class Control {
         this.settings = settings;
         copy = new CatalogCopy(platform);
         try {
-            identity = new Identity(platform, self.id(), this.seeds, upgradeMark(copy.catalog()));
+            identity = new Identity(platform, self.id(), self.levels(), this.seeds, upgradeMark(copy.catalog()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        platform.network().consult(screen());
+        screen = new IdentityScreen(identity, copy::catalog);
+        platform.network().consult(screen);
+        // At once, so that nothing of the new level is sent to them.
+        identity.onLevelRaised(() -> screen.outdatedPeers().forEach(platform.network()::disconnect));
+        copy.reportLevelTo(identity::reach);
         gathering = new Gathering(platform, self, this.seeds, identity, copy);
         // After the saved addresses, so that an operator can correct those.
         new TreeMap<>(seeds).forEach(platform.network()::learn);
@@ -153,13 +159,18 @@ public final class Control {
      * @param loops how many the node ran when this disk was current
      */
     public static CompletableFuture<Void> markRestored(Disk disk, @Nullable RestoreMark mark, int loops) {
+        try {
+            Identity.requireSupportedLevel(disk);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
         return ReplicaHost.markRestored(disk)
                 .thenCompose(_ -> Identity.mark(disk, mark, loops, upgradeMark(CatalogFile.catalogOn(disk))));
     }
 
     /** An empty state machine for the control group. */
     public StateMachine newMachine() {
-        return new ControlMachine(loop, settings, copy::catalog, identity::plan, elected -> coordinator = elected);
+        return new ControlMachine(loop, settings, identity, copy::catalog, identity::plan, elected -> coordinator = elected);
     }
 
     public void start(Replicas replicas, GroupCalls groupCalls, ShardLoad.Source loads) {
@@ -200,7 +211,7 @@ public final class Control {
     }
 
     PeerScreen screen() {
-        return new IdentityScreen(identity, copy::catalog);
+        return screen;
     }
 
     /** How many loops the node has to run, since groups may count on them. An empty or old disk may know of fewer. */
@@ -267,6 +278,10 @@ public final class Control {
             case DROP_KEY ->
                 link.dropKey(from, knownVersion, KeyHash.read(in))
                         .thenApply(_ -> Update.write(copy.catalog(), knownVersion));
+            case SUPPORTS_LEVEL ->
+                self.levels().contains(in.smallVarint())
+                        ? CompletableFuture.completedFuture(Update.write(copy.catalog(), knownVersion))
+                        : ServiceException.failed(Failure.CONFLICT, "this release cannot run at that level");
             case PROBLEMS ->
                 CompletableFuture.completedFuture(
                         Update.write(copy.catalog(), knownVersion).list(problems.reported(), Problem::writeTo));

@@ -38,6 +38,9 @@ public interface Network {
     /** Ends all connections and drops what waits for them, since this node is no longer what its peers let in. */
     void disconnectAll();
 
+    /** Ends any connections with one peer, so that it has to pass the screen again. */
+    void disconnect(String node);
+
     /** Rises with each message from another machine. */
     long messagesReceived();
 

@@ -124,7 +124,15 @@ public final class Calls {
             clocks.heard(from, moment);
         }
         switch (kind) {
-            case REQUEST, REQUEST_IN_DOUBT -> admit(from, kind, callId, in.constant(METHODS), in, moment);
+            case REQUEST, REQUEST_IN_DOUBT -> {
+                int method = in.u8();
+                if (method < METHODS.length) {
+                    admit(from, kind, callId, METHODS[method], in, moment);
+                } else {
+                    String why = localNode() + " runs a release that does not know the method " + method;
+                    answer(from, callId, Method.PING, ServiceException.failed(Failure.INVALID, why));
+                }
+            }
             case LATE -> sendAgainIfInTime(callId);
             case REPLY -> {
                 in.skip(1);

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Show the cluster's nodes, shards and problems.")
 public final class StatusCommand implements Callable<Integer> {
-    private static final String ROW = "%-16s %-10s %4s %8s %6s  %s";
+    private static final String ROW = "%-16s %-10s %4s %8s %6s %7s  %s";
 
     @Option(names = "--json", description = "Print the API's answer.")
     private boolean json;
@@ -33,7 +33,7 @@ public final class StatusCommand implements Callable<Integer> {
         }
         ClusterInfo cluster = connection.client().cluster();
         List<ClusterInfo.Shard> shards = cluster.shards();
-        terminal.say(ROW.formatted("NODE", "STATE", "CELL", "REPLICAS", "LEADS", "URL"));
+        terminal.say(ROW.formatted("NODE", "STATE", "CELL", "REPLICAS", "LEADS", "LEVELS", "URL"));
         for (ClusterInfo.Node node : cluster.nodes()) {
             long replicas = shards.stream()
                     .filter(shard -> shard.replicas().contains(node.id()))
@@ -41,7 +41,8 @@ public final class StatusCommand implements Callable<Integer> {
             long leads = shards.stream()
                     .filter(shard -> node.id().equals(shard.leader()))
                     .count();
-            terminal.say(ROW.formatted(node.id(), node.state(), node.cell(), replicas, leads, node.url()));
+            String levels = node.minLevel() + (node.maxLevel() > node.minLevel() ? "-" + node.maxLevel() : "");
+            terminal.say(ROW.formatted(node.id(), node.state(), node.cell(), replicas, leads, levels, node.url()));
         }
         List<String> leaderless = shards.stream()
                 .filter(shard -> shard.leader() == null)
@@ -49,6 +50,9 @@ public final class StatusCommand implements Callable<Integer> {
                 .toList();
         terminal.say(shards.size() + " shards, "
                 + (leaderless.isEmpty() ? "each with a leader" : "with no leader for " + leaderless));
+        boolean canRise = cluster.nodes().stream().mapToInt(ClusterInfo.Node::maxLevel).min().orElse(0) > cluster.level();
+        terminal.say("The cluster is at level " + cluster.level()
+                + (canRise ? ". Every node supports a later one; see idgraph upgrade finalize" : ""));
         cluster.problems()
                 .forEach(problem -> terminal.say(
                         "Problem on " + problem.node() + " (" + problem.kind() + "): " + problem.message()));

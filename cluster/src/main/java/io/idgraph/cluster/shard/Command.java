@@ -29,6 +29,9 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
     /** In place of a command, has each replica's node rewrite its files. Since version 5. */
     static final int REWRITE = 0xF0;
 
+    /** In place of a command, raises the {@link ShardLevel} to the number that follows. Since version 5. */
+    static final int SET_LEVEL = 0xF1;
+
     /** In place of a kind, says that requests come first. Version 1 has none. */
     private static final int REQUESTS = 0xFF;
 

@@ -15,7 +15,8 @@ enum Section {
     CLOSURE,
     REWRITES,
     BARS,
-    EFFECTIVE;
+    EFFECTIVE,
+    LEVEL;
 
     ByteWriter label() {
         return new ByteWriter().u8(Shard.FORMAT_VERSION).constant(this);

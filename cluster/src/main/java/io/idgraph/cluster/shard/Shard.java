@@ -47,7 +47,7 @@ public final class Shard implements StateMachine {
     private final int id;
     private final ShardContext context;
     private final TenantTally tally;
-    private final Listener listener;
+    private final ShardListener listener;
     private final Histories histories;
     private final Int2ObjectMap<TenantReplica> tenants = new Int2ObjectLinkedOpenHashMap<>();
     private final SortedMap<Integer, TenantReplica> setAside = new TreeMap<>();
@@ -55,6 +55,7 @@ public final class Shard implements StateMachine {
     private final ShardLosses losses = new ShardLosses(tenants.values());
     private final Digests digests = new Digests();
     private final Containment containment;
+    private final ShardLevel level;
     private final MixedBatchRunner mixedBatches;
     private final Fragments.Joiner fragments = new Fragments.Joiner();
     private @Nullable Group group;
@@ -67,11 +68,12 @@ public final class Shard implements StateMachine {
             ShardContext context,
             TenantSizes sizes,
             Map<Integer, FailedCommand> failedByTenant,
-            Listener listener) {
+            ShardListener listener) {
         containment = new Containment(() -> group, failedByTenant);
         this.id = id;
         this.context = context;
         tally = new TenantTally(sizes);
+        level = new ShardLevel(context.level());
         this.listener = listener;
         histories = new Histories(context, this::awaitsRecovery, containment::reloadAfter);
         mixedBatches = new MixedBatchRunner(context, tenants::get);
@@ -79,6 +81,11 @@ public final class Shard implements StateMachine {
 
     public int id() {
         return id;
+    }
+
+    /** As of the last entry applied. A tenant's commands may run later than that, so no rule may depend on it. */
+    public int level() {
+        return level.current();
     }
 
     public Group group() {
@@ -131,8 +138,7 @@ public final class Shard implements StateMachine {
 
     /** Raises {@link #rewrites}, and gives the new number. */
     public CompletableFuture<Long> orderRewrite() {
-        GroupCalls.requireLeader(group);
-        return Objects.requireNonNull(proposer).propose(1, out -> out.u8(Command.REWRITE));
+        return leading().propose(1, out -> out.u8(Command.REWRITE));
     }
 
     /** Once this completes, a checkpoint has nothing that was dropped before the call. */
@@ -291,6 +297,9 @@ public final class Shard implements StateMachine {
             } else if (in.skipIf(Command.OPEN_SHARD)) {
                 losses.open(in.i64(), in.i64());
                 results.add(CompletableFuture.completedFuture(null));
+            } else if (in.skipIf(Command.SET_LEVEL)) {
+                level.reach(in.i32());
+                results.add(CompletableFuture.completedFuture(null));
             } else if (in.skipIf(Command.REWRITE)) {
                 results.add(CompletableFuture.completedFuture(++rewrites));
             } else if (in.skipIf(Command.ARCHIVED)) {
@@ -351,7 +360,7 @@ public final class Shard implements StateMachine {
             return Snapshots.endless();
         }
         workAtSnapshot = histories.work();
-        List<Snapshot> parts = new ArrayList<>();
+        List<Snapshot> parts = new ArrayList<>(level.firstParts());
         for (TenantReplica tenant : tenants.values()) {
             parts.add(Snapshots.labelled(tenant.ref().writeTo(Section.TENANT.label()), ofTenant.apply(tenant)));
         }
@@ -393,6 +402,7 @@ public final class Shard implements StateMachine {
         var in = new ByteReader(chunk);
         in.requireVersion("a shard's checkpoint", FORMAT_VERSION);
         switch (in.constant(SECTIONS)) {
+            case LEVEL -> level.reach(in.i32());
             case TENANT -> tenantFor(TenantRef.read(in)).restore(in);
             case ARCHIVED -> histories.archived().apply(ArchiveMarks.Update.read(in));
             case LOG -> histories.log().restore(in);
@@ -456,9 +466,10 @@ public final class Shard implements StateMachine {
         histories.news().add(tenant.ref().id());
     }
 
-    private Proposer leading() {
+    Proposer leading() {
         GroupCalls.requireLeader(group);
-        return Objects.requireNonNull(proposer);
+        level.raiseIfBehind(Objects.requireNonNull(proposer));
+        return proposer;
     }
 
     private boolean awaitsRecovery(int tenantId) {
@@ -486,14 +497,5 @@ public final class Shard implements StateMachine {
 
     private TenantReplica tenantFor(TenantRef ref) {
         return tenants.computeIfAbsent(ref.id(), _ -> new TenantReplica(this, ref, context));
-    }
-
-    /** Follows a replica's life. */
-    interface Listener {
-        void started(Shard shard);
-
-        void leadershipChanged(Shard shard, boolean leading);
-
-        void closed(Shard shard);
     }
 }

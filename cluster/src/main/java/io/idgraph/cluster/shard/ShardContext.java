@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.control.api.ClusterLevel;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.graph.table.Memory;
@@ -14,4 +15,5 @@ public record ShardContext(
         Memory memory,
         ScratchFile scratch,
         WorkScheduler scheduler,
-        RecentResults recentResults) {}
+        RecentResults recentResults,
+        ClusterLevel level) {}

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The shard replicas on this loop. */
 public final class Shards {
+    private static final long RAISE_MILLIS = 100;
+
     private final ShardContext context;
     private final Siblings siblings;
     private final SortedMap<Integer, Shard> running = new TreeMap<>();
@@ -48,7 +50,7 @@ public final class Shards {
 
     public Shard create(int id) {
         Map<Integer, FailedCommand> failed = failedByShard.computeIfAbsent(id, _ -> new HashMap<>());
-        return new Shard(id, context, sizes, failed, new Shard.Listener() {
+        return new Shard(id, context, sizes, failed, new ShardListener() {
             @Override
             public void started(Shard shard) {
                 if (running.put(id, shard) == null) {
@@ -58,6 +60,7 @@ public final class Shards {
 
             @Override
             public void leadershipChanged(Shard shard, boolean leading) {
+                raiseLevelSoon(shard);
                 onLeadership.accept(shard, leading);
             }
 
@@ -70,6 +73,22 @@ public final class Shards {
                 }
             }
         });
+    }
+
+    /** A leader logs a new level before its next proposal. This is for those that have nothing to propose. */
+    public void raiseLevels() {
+        all().forEach(this::raiseLevelSoon);
+    }
+
+    private void raiseLevelSoon(Shard shard) {
+        if (shard.level() < context.level().current()) {
+            context.loop().schedule(RAISE_MILLIS, () -> {
+                if (shard.isRunning() && shard.group().isLeader()) {
+                    shard.leading();
+                    raiseLevelSoon(shard);
+                }
+            });
+        }
     }
 
     public Collection<Shard> all() {

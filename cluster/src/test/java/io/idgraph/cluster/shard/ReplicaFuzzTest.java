@@ -337,7 +337,7 @@ class ReplicaFuzzTest {
                     memory,
                     scratch,
                     new WorkScheduler(loop, scratch, memory, 1),
-                    new RecentResults());
+                    new RecentResults(), new AnyLevel());
         } catch (IOException e) {
             throw new AssertionError(e);
         }

@@ -28,7 +28,7 @@ class TenantSizesTest {
                 new Memory(),
                 scratch,
                 scheduler,
-                new RecentResults());
+                new RecentResults(), new AnyLevel());
         sizes.setLargeAbove(100);
     }
 

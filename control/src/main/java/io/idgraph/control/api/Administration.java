@@ -51,6 +51,15 @@ public interface Administration {
     /** That of the cluster which this node is in. A restore changes it. Call it on the loop. */
     String clusterId();
 
+    /** See {@link ClusterLevel}. Call it on the loop. */
+    int level();
+
+    /**
+     * Raises the level to the newest that any member supports, and gives that. Fails with {@code CONFLICT}, naming the
+     * nodes that run an older release or do not answer.
+     */
+    CompletableFuture<Integer> finalizeUpgrade();
+
     /**
      * Starts moving everything off a node. Fails with {@code NOT_FOUND}, or with {@code CONFLICT} if fewer than three
      * nodes would be left.

@@ -1,5 +1,6 @@
 package io.idgraph.control.catalog;
 
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.NodeInfo;
@@ -54,6 +55,7 @@ public final class Catalog {
     volatile long version;
     long layoutVersion;
     long mark;
+    int level = Levels.FIRST;
     int lossSeconds;
     int nextTenantId = 1;
     int nextShardId = 1;
@@ -106,6 +108,15 @@ public final class Catalog {
     /** See {@link Change.Marked}. It is 0 before that. */
     public long mark() {
         return mark;
+    }
+
+    public int level() {
+        return level;
+    }
+
+    /** The loops that have not retired, as they last described themselves. */
+    public Stream<NodeInfo> members() {
+        return nodes.values().stream().filter(node -> !node.isRetired()).map(NodeEntry::info);
     }
 
     /** What tells a cluster of release 0.2.0 or earlier from any other: a hash of its first tenant's secret seed, or 0. */
@@ -365,6 +376,11 @@ public final class Catalog {
                 nextTenantId = leapt.nextTenantId() > 0 ? leapt.nextTenantId() : nextTenantId;
                 nextShardId = leapt.nextShardId() > 0 ? leapt.nextShardId() : nextShardId;
                 skipUsedShardIds();
+            }
+            case Change.LevelRaised(int next) -> {
+                if (members().allMatch(member -> member.levels().contains(next))) {
+                    level = Math.max(level, next);
+                }
             }
             case Change.BackupSet(var setting) -> backup = setting;
             case Change.KeyCreated(var key) -> keys.add(key);

@@ -59,6 +59,7 @@ final class CatalogFormat {
             catalog.losses().restore(in);
             catalog.unconfirmedLeavers.addAll(Lists.readNodes(in));
             catalog.deleted().restore(in);
+            catalog.level = in.smallVarint();
         }
         catalog.backup = catalog.storedFormat > 3 ? BackupSetting.read(in) : BackupSetting.NONE;
         return catalog;
@@ -85,6 +86,7 @@ final class CatalogFormat {
                 .add(catalog.losses()::writeTo)
                 .strings(catalog.unconfirmedLeavers)
                 .add(catalog.deleted()::writeTo)
+                .varint(catalog.level)
                 .add(catalog.backup::writeTo);
     }
 

@@ -133,6 +133,9 @@ public sealed interface Change {
     record Leapt(long version, int nextTenantId, int nextShardId, int lossSeconds) implements Change {}
 
     record BackupSet(BackupSetting setting) implements Change {}
+
+    /** Does nothing unless every member supports the level. It is the last change of its entry. */
+    record LevelRaised(int level) implements Change {}
     /** The first of these gives its ID to a cluster from before there were IDs, if it had no tenant to derive one from. */
     record Marked(long mark) implements Change {}
 
@@ -186,6 +189,7 @@ public sealed interface Change {
             case 45 -> new QuotaSet(in.smallVarint(), Quota.read(in));
             case 60 -> new BackupSet(BackupSetting.read(in));
             case 70 -> new Marked(in.i64());
+            case 71 -> new LevelRaised(in.smallVarint());
             case 50 -> new ClusterRestored(in.bool(), Lists.readShards(in));
             case 51 -> LossAccepted.read(in);
             case 52 -> new CensusAsked(in.smallVarint());
@@ -206,6 +210,7 @@ public sealed interface Change {
             case NodeRejoined(var info, long incarnation) ->
                 out.u8(28).add(info::writeTo).i64(incarnation);
             case Marked(long mark) -> out.u8(70).i64(mark);
+            case LevelRaised(int level) -> out.u8(71).varint(level);
             case NodeDraining(var node) -> out.u8(1).string(node);
             case NodeRetired(var node, boolean mustConfirm) ->
                 out.u8(mustConfirm ? 55 : 2).string(node);

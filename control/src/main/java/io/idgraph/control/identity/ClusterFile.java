@@ -1,5 +1,6 @@
 package io.idgraph.control.identity;
 
+import io.idgraph.control.api.Levels;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.WholeFile;
 import io.idgraph.wire.ByteReader;
@@ -17,13 +18,15 @@ import org.slf4j.LoggerFactory;
  * @param node empty until the first start
  * @param seal that of the last restore, if any
  * @param plan how that restore went on, or null while the node is sealed
+ * @param level the highest that anything in the directory may have
  */
 record ClusterFile(
         String node,
         ClusterId cluster,
         @Nullable Seal seal,
-        @Nullable RestorePlan plan) {
-    static final ClusterFile FORMATTED = new ClusterFile("", ClusterId.NONE, null, null);
+        @Nullable RestorePlan plan,
+        int level) {
+    static final ClusterFile FORMATTED = new ClusterFile("", ClusterId.NONE, null, null, Levels.FIRST);
 
     private static final Logger LOG = LoggerFactory.getLogger(ClusterFile.class);
     private static final String NAME = "cluster";
@@ -54,7 +57,8 @@ record ClusterFile(
                 in.string(),
                 ClusterId.read(in),
                 hasRestores ? in.optional(Seal::read) : null,
-                hasRestores ? in.optional(RestorePlan::read) : null);
+                hasRestores ? in.optional(RestorePlan::read) : null,
+                in.hasMore() ? in.smallVarint() : Levels.FIRST);
     }
 
     CompletableFuture<Void> save(Disk disk) {
@@ -65,6 +69,7 @@ record ClusterFile(
                         .add(cluster::writeTo)
                         .optional(seal, Seal::writeTo)
                         .optional(plan, RestorePlan::writeTo)
+                        .varint(level)
                         .toBytes());
     }
 
@@ -73,10 +78,14 @@ record ClusterFile(
     }
 
     ClusterFile with(ClusterId next) {
-        return new ClusterFile(node, next, seal, plan);
+        return new ClusterFile(node, next, seal, plan, level);
+    }
+
+    ClusterFile at(int next) {
+        return new ClusterFile(node, cluster, seal, plan, next);
     }
 
     ClusterFile sealedBy(@Nullable Seal next) {
-        return new ClusterFile(node, cluster, next, null);
+        return new ClusterFile(node, cluster, next, null, level);
     }
 }

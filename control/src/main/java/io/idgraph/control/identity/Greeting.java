@@ -1,5 +1,6 @@
 package io.idgraph.control.identity;
 
+import io.idgraph.control.api.Levels;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -10,15 +11,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seal that of its last restore, also once that is over, so that nodes which have yet to hear the plan let it in
  */
-record Greeting(ClusterId cluster, @Nullable Seal seal, boolean isSealed, long directoryVersion) {
-    static Greeting of(ClusterFile file, long directoryVersion) {
+record Greeting(ClusterId cluster, @Nullable Seal seal, boolean isSealed, long directoryVersion, int level, Levels levels) {
+    static Greeting of(ClusterFile file, long directoryVersion, Levels levels) {
         Seal seal = file.seal();
         return new Greeting(
-                file.cluster(), seal == null ? null : seal.withGone(List.of()), file.isSealed(), directoryVersion);
+                file.cluster(), seal == null ? null : seal.withGone(List.of()), file.isSealed(), directoryVersion, file.level(), levels);
     }
 
+    /** A later release may append to it, and must change nothing else. */
     static Greeting read(ByteReader in) {
-        return new Greeting(ClusterId.read(in), in.optional(Seal::read), in.bool(), in.varint());
+        return new Greeting(ClusterId.read(in), in.optional(Seal::read), in.bool(), in.varint(), in.smallVarint(), Levels.read(in));
     }
 
     byte[] toBytes() {
@@ -26,8 +28,13 @@ record Greeting(ClusterId cluster, @Nullable Seal seal, boolean isSealed, long d
                 .add(cluster::writeTo)
                 .optional(seal, Seal::writeTo)
                 .bool(isSealed)
-                .varint(directoryVersion)
+                .varint(directoryVersion).varint(level).add(levels::writeTo)
                 .toBytes();
+    }
+
+    /** A node that has no directory yet knows only the level that its release would begin at. */
+    int provenLevel() {
+        return directoryVersion > 0 ? level : Levels.FIRST;
     }
 
     boolean isEmpty() {

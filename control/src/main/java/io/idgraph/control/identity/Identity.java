@@ -1,5 +1,8 @@
 package io.idgraph.control.identity;
 
+import java.util.ArrayList;
+import io.idgraph.control.api.ClusterLevel;
+import io.idgraph.control.api.Levels;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Platform;
@@ -18,10 +21,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Which node of which cluster this is, as the {@link ClusterFile} has it. Only a restore's plan changes a directory's
- * cluster. An empty directory joins that of its seeds, and exchanges no message until then.
+ * Which node of which cluster this is, and at which level, as the {@link ClusterFile} has it. Only a restore's plan changes
+ * a directory's cluster. An empty directory joins that of its seeds, and exchanges no message until then.
  */
-public final class Identity {
+public final class Identity implements ClusterLevel {
     static final String OTHER_CLUSTER = "other_cluster";
 
     private static final Logger LOG = LoggerFactory.getLogger(Identity.class);
@@ -31,6 +34,8 @@ public final class Identity {
     private final Platform platform;
     private final List<String> guides;
     private final ClusterChoice choice;
+    private final Levels levels;
+    private final List<Runnable> levelListeners = new ArrayList<>();
 
     /** What the node goes by. It is null until a first one is saved. */
     private @Nullable ClusterFile present;
@@ -44,9 +49,10 @@ public final class Identity {
      * @param upgradeMark for data from before clusters had IDs: a number that only this cluster's nodes can derive from
      *     their data, or 0 if it has none to derive it from
      */
-    public Identity(Platform platform, String node, Collection<String> seeds, OptionalLong upgradeMark)
+    public Identity(Platform platform, String node, Levels levels, Collection<String> seeds, OptionalLong upgradeMark)
             throws IOException {
         this.platform = platform;
+        this.levels = levels;
         guides = LoopIds.isFirst(node) ? List.copyOf(seeds) : List.of(LoopIds.nodeOf(node));
         choice = new ClusterChoice(
                 guides.stream().filter(seed -> !seed.equals(node)).collect(Collectors.toSet()));
@@ -61,9 +67,10 @@ public final class Identity {
                 node,
                 cluster,
                 seal != null && seal.number() == Seal.UNDRAWN ? seal.numbered(draw()) : seal,
-                found.plan());
+                found.plan(),
+                levelOf(found, levels));
         // Peers will remember what was drawn, so they hear of it only once it is saved.
-        if (wanted.equals(saved) || Greeting.of(wanted, 0).isEmpty()) {
+        if (wanted.equals(saved) || Greeting.of(wanted, 0, levels).isEmpty()) {
             present = wanted;
         } else {
             save();
@@ -91,6 +98,11 @@ public final class Identity {
         return file.isSealed() ? file.sealedBy(null).save(disk) : CompletableFuture.completedFuture(null);
     }
 
+    /** Throws unless this release may change the stopped node's directory. */
+    public static void requireSupportedLevel(Disk disk) throws IOException {
+        levelOf(Objects.requireNonNullElse(ClusterFile.load(disk), ClusterFile.FORMATTED), Levels.OF_THIS_RELEASE);
+    }
+
     /** Null unless the stopped node's directory is sealed. */
     public static @Nullable RestoreMark markOn(Disk disk) throws IOException {
         ClusterFile file = ClusterFile.load(disk);
@@ -106,6 +118,39 @@ public final class Identity {
 
     public ClusterId cluster() {
         return present == null ? ClusterId.NONE : present.cluster();
+    }
+
+    @Override
+    public int current() {
+        return wanted.level();
+    }
+
+    @Override
+    public void reach(int level) {
+        if (level > levels.newest()) {
+            var tooOld = new IllegalStateException(levels.whyNot("the cluster", level));
+            // The caller may be a stage of a future, which would swallow it.
+            platform.loop().executeFirst(() -> {
+                throw tooOld;
+            });
+            throw tooOld;
+        }
+        if (level > current()) {
+            LOG.info("The cluster is at level {}", level);
+            wanted = wanted.at(level);
+            present = present == null ? null : present.at(level);
+            save();
+            levelListeners.forEach(Runnable::run);
+        }
+    }
+
+    /** The listener runs within {@link #reach}, perhaps in the middle of a log entry. */
+    public void onLevelRaised(Runnable listener) {
+        levelListeners.add(listener);
+    }
+
+    Levels levels() {
+        return levels;
     }
 
     public boolean isSealed() {
@@ -137,7 +182,7 @@ public final class Identity {
 
     /** The node takes the plan's ID once that is saved. */
     public void follow(RestorePlan plan) {
-        wanted = new ClusterFile(wanted.node(), plan.cluster(), wanted.seal(), plan);
+        wanted = new ClusterFile(wanted.node(), plan.cluster(), wanted.seal(), plan, current());
         save();
     }
 
@@ -149,7 +194,7 @@ public final class Identity {
     }
 
     public List<Problem> problems() {
-        return Greeting.of(wanted, 0).isEmpty() ? choice.problems() : List.of();
+        return Greeting.of(wanted, 0, levels).isEmpty() ? choice.problems() : List.of();
     }
 
     @Nullable
@@ -163,7 +208,7 @@ public final class Identity {
             LOG.info("Joining the cluster {}", theirs);
             Seal seal =
                     theirs.isSealed() ? Objects.requireNonNull(theirs.seal()).forStandIn(draw()) : null;
-            become(new ClusterFile(wanted.node(), theirs.cluster(), seal, null));
+            become(new ClusterFile(wanted.node(), theirs.cluster(), seal, null, Math.max(current(), theirs.provenLevel())));
             platform.network().disconnectAll();
         }
     }
@@ -175,6 +220,14 @@ public final class Identity {
                 && !cluster().with(other).equals(cluster())) {
             become(wanted.with(cluster().with(other)));
         }
+    }
+
+    private static int levelOf(ClusterFile file, Levels levels) throws IOException {
+        int level = file.cluster().isKnown() ? file.level() : levels.oldest();
+        if (!levels.contains(level)) {
+            throw new IOException(levels.whyNot("the data directory", level));
+        }
+        return level;
     }
 
     private static ClusterFile withoutFile(OptionalLong upgradeMark) {
@@ -226,10 +279,10 @@ public final class Identity {
     private void saved(ClusterFile written) {
         saved = written;
         if (present == null) {
-            present = written;
+            present = written.at(current());
         } else if (present.isSealed() && !written.isSealed()) {
             LOG.warn("The restore goes on as the cluster {}", written.cluster());
-            present = written;
+            present = written.at(current());
             platform.network().disconnectAll();
         }
     }

@@ -1,5 +1,9 @@
 package io.idgraph.control.identity;
 
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.PeerScreen;
@@ -8,8 +12,11 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps two identities, and two histories of one, from talking. Neither side stops or deletes anything. */
-public record IdentityScreen(Identity identity, Supplier<Catalog> directory) implements PeerScreen {
+/**
+ * Keeps two identities, and two histories of one, from talking, and keeps out a release that cannot run at the cluster's
+ * level. Neither side stops or deletes anything.
+ */
+public final class IdentityScreen implements PeerScreen {
     public static final String FORKED_HISTORY = "forked_history";
 
     public static final String FORK_REMEDY =
@@ -17,6 +24,25 @@ public record IdentityScreen(Identity identity, Supplier<Catalog> directory) imp
 
     private static final String START_EMPTY =
             "Stop the node that does not belong, or start it on an empty directory, without init";
+
+    private static final String WRONG_RELEASE = "wrong_release";
+
+    private final Identity identity;
+    private final Supplier<Catalog> directory;
+    private final Map<String, Levels> levelsOfPeers = new TreeMap<>();
+
+    public IdentityScreen(Identity identity, Supplier<Catalog> directory) {
+        this.identity = identity;
+        this.directory = directory;
+    }
+
+    /** Those that may have been let in at an earlier level, and cannot run at the present one. */
+    public List<String> outdatedPeers() {
+        return levelsOfPeers.entrySet().stream()
+                .filter(peer -> !peer.getValue().contains(identity.current()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
 
     @Override
     public byte @Nullable [] describeSelf() {
@@ -33,16 +59,31 @@ public record IdentityScreen(Identity identity, Supplier<Catalog> directory) imp
     public @Nullable Objection objectionTo(String peer, ByteReader description, boolean wasDialed) {
         Greeting own = greeting();
         Greeting theirs = Greeting.read(description);
-        if (own == null || theirs.isEmpty()) {
+        if (own == null) {
+            return Objection.LATER;
+        }
+        int level = Math.max(own.level(), theirs.provenLevel());
+        if (!theirs.levels().contains(level)) {
+            return new Objection(WRONG_RELEASE, "is refused: " + theirs.levels().whyNot("the cluster", level));
+        }
+        if (!own.levels().contains(level)) {
+            return new Objection(WRONG_RELEASE, "refuses this node: " + own.levels().whyNot("its cluster", level));
+        }
+        levelsOfPeers.put(peer, theirs.levels());
+        if (theirs.isEmpty()) {
             return Objection.LATER;
         }
         if (own.isEmpty()) {
             identity.consider(peer, theirs, wasDialed);
             return Objection.LATER;
         }
-        return own.isSealed() || theirs.isSealed()
+        Objection objection = own.isSealed() || theirs.isSealed()
                 ? objectionInRestore(peer, own, theirs)
                 : objectionToMember(own, theirs);
+        if (objection == null) {
+            identity.reach(level);
+        }
+        return objection;
     }
 
     private @Nullable Objection objectionInRestore(String peer, Greeting own, Greeting theirs) {
@@ -77,6 +118,6 @@ public record IdentityScreen(Identity identity, Supplier<Catalog> directory) imp
 
     private @Nullable Greeting greeting() {
         ClusterFile file = identity.file();
-        return file == null ? null : Greeting.of(file, directory.get().version());
+        return file == null ? null : Greeting.of(file, directory.get().version(), identity.levels());
     }
 }

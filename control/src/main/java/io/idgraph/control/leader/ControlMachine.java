@@ -1,5 +1,6 @@
 package io.idgraph.control.leader;
 
+import io.idgraph.control.api.ClusterLevel;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.CatalogImage;
@@ -27,6 +28,7 @@ public final class ControlMachine implements StateMachine {
 
     private final Loop loop;
     private final ControlSettings settings;
+    private final ClusterLevel level;
     private final Supplier<Catalog> nodesCopy;
     private final Supplier<@Nullable RestorePlan> plan;
     private final Consumer<Coordinator> onElected;
@@ -41,11 +43,13 @@ public final class ControlMachine implements StateMachine {
     public ControlMachine(
             Loop loop,
             ControlSettings settings,
+            ClusterLevel level,
             Supplier<Catalog> nodesCopy,
             Supplier<@Nullable RestorePlan> plan,
             Consumer<Coordinator> onElected) {
         this.loop = loop;
         this.settings = settings;
+        this.level = level;
         this.nodesCopy = nodesCopy;
         this.plan = plan;
         this.onElected = onElected;
@@ -63,6 +67,7 @@ public final class ControlMachine implements StateMachine {
         var in = new ByteReader(entry);
         in.requireVersion("an entry of the control log", ENTRY_FORMAT_VERSION);
         in.list(Change::read).forEach(catalog::apply);
+        level.reach(catalog.level());
         return null;
     }
 
@@ -105,6 +110,7 @@ public final class ControlMachine implements StateMachine {
             catalog.readPiece(new ByteReader(chunk));
         } else if (restored.size() == 0 && new ByteReader(chunk).u8() >= FIRST_FORMAT_IN_PIECES) {
             catalog = Catalog.read(new ByteReader(chunk));
+            level.reach(catalog.level());
             hasFirstPiece = true;
         } else {
             restored.raw(chunk);

@@ -260,6 +260,13 @@ public final class Coordinator {
             long derived = catalog.markOfFirstTenant();
             return List.of(new Change.Marked(derived == 0 ? loop.random().nextLong(1, Long.MAX_VALUE) : derived));
         }
+        if (catalog.groups().size() == 1 && catalog.activeNodeCount() >= ShardEntry.REPLICAS) {
+            // A new cluster has no release to go back to.
+            int level = catalog.members().mapToInt(member -> member.levels().newest()).min().orElseThrow();
+            if (level > catalog.level()) {
+                return List.of(new Change.LevelRaised(level));
+            }
+        }
         long now = loop.millis();
         if (reports.awaitsFirstLoads(now)) {
             return List.of();

@@ -26,6 +26,8 @@ public enum Ask {
     ACCEPT_LOSS,
     /** The same, after it has taken the word for its disk. */
     VOUCH,
+    /** To any node: it fails unless its release can run at the level named. */
+    SUPPORTS_LEVEL,
 
     /** To the control leader, like all below: an update that has everything committed before the call. */
     REFRESH,

@@ -1,5 +1,6 @@
 package io.idgraph.control.message;
 
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ClusterView.Node;
 import io.idgraph.control.api.ClusterView.NodeProblem;
@@ -23,7 +24,8 @@ public final class ClusterViews {
                         node.smallVarint(),
                         node.constant(State.values()),
                         node.constant(State.values()),
-                        node.varint())),
+                        node.varint(),
+Levels.read(node))),
                 in.list(shard -> new Shard(
                         shard.smallVarint(),
                         shard.optional(ByteReader::string),
@@ -43,7 +45,7 @@ public final class ClusterViews {
                         .varint(node.cell())
                         .constant(node.state())
                         .constant(node.health())
-                        .varint(node.bytes()));
+                        .varint(node.bytes()).add(node.levels()::writeTo));
         out.list(view.shards(), (shard, item) -> {
             item.varint(shard.id()).optionalString(shard.leader());
             item.strings(shard.replicas()).varint(shard.bytes());

@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import java.util.function.IntConsumer;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
@@ -34,6 +35,7 @@ public final class CatalogCopy {
 
     private volatile boolean outsider;
     private volatile long awaitedVersion;
+    private IntConsumer levelListener = _ -> {};
     private boolean isNewcomer;
     private boolean foundRetired;
     private boolean foundUnretired;
@@ -59,6 +61,12 @@ public final class CatalogCopy {
     /** May be called from any thread. */
     public Catalog catalog() {
         return catalog;
+    }
+
+    /** The listener gets the catalog's level after each update, before that is saved or passed on. */
+    public void reportLevelTo(IntConsumer listener) {
+        levelListener = listener;
+        listener.accept(catalog.level());
     }
 
     /** Whether this node has left the cluster, has yet to join or is far behind, so that it may lack news. Any thread. */
@@ -156,6 +164,7 @@ public final class CatalogCopy {
             }
         }
         if (catalog.version() != before) {
+            levelListener.accept(catalog.level());
 
             outsider = lacksSelf();
             edits++;

@@ -5,7 +5,6 @@ import io.idgraph.control.api.StallReport;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
-import io.idgraph.control.identity.ClusterId;
 import io.idgraph.control.identity.Identity;
 import io.idgraph.control.identity.RestorePlan;
 import io.idgraph.control.identity.RestorePlanner;
@@ -109,8 +108,8 @@ public final class Gathering {
                 && (plan == null || !plan.isAwaitedBy(copy.catalog()));
     }
 
-    ClusterId cluster() {
-        return identity.cluster();
+    Identity identity() {
+        return identity;
     }
 
     /** A node that answers is not given up, unless it is of another history. */

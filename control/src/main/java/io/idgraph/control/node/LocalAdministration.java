@@ -203,7 +203,17 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public String clusterId() {
-        return gathering.cluster().toString();
+        return gathering.identity().cluster().toString();
+    }
+
+    @Override
+    public int level() {
+        return gathering.identity().current();
+    }
+
+    @Override
+    public CompletableFuture<Integer> finalizeUpgrade() {
+        return new Finalization(loop, copy, link, deadline() - ANSWER_MILLIS).run();
     }
 
     private CompletableFuture<ClusterView> fetchView() {

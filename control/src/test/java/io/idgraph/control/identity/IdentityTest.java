@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.Platform;
@@ -197,7 +198,7 @@ class IdentityTest {
     }
 
     private Member open(String name, Platform platform, List<String> seeds, OptionalLong mark) throws IOException {
-        var identity = new Identity(platform, name, seeds, mark);
+        var identity = new Identity(platform, name, Levels.OF_THIS_RELEASE, seeds, mark);
         world.runFor(1_000);
         return new Member(name, identity, new IdentityScreen(identity, Catalog::new));
     }

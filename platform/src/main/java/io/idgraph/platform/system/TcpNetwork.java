@@ -197,6 +197,16 @@ public final class TcpNetwork implements Network {
         List.copyOf(connections).forEach(Connection::abort);
     }
 
+    @Override
+    public void disconnect(String node) {
+        for (Connection connection : List.copyOf(connections)) {
+            Hello peer = connection.claimed();
+            if (peer != null && peer.node().equals(node)) {
+                connection.abort();
+            }
+        }
+    }
+
     /** Why handshakes have failed lately. */
     public List<Problem> problems() {
         return gatekeeper.problems();

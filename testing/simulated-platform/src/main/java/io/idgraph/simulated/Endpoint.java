@@ -87,6 +87,12 @@ final class Endpoint implements Network {
         origin = new Origin(this, new Object());
     }
 
+    /** A session covers all peers. The others shake hands again, which takes no time. */
+    @Override
+    public void disconnect(String node) {
+        disconnectAll();
+    }
+
     boolean knows(String node) {
         return addressBook.contains(node);
     }

@@ -1,0 +1,36 @@
+package io.idgraph.control.api;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/** The cluster levels that a release can run at. journal/cluster-level.md has the steps for adding one. */
+public record Levels(int oldest, int newest) {
+    /** That of release 0.5.0, and of the data of all earlier ones. */
+    public static final int FIRST = 1;
+
+    public static final Levels OF_THIS_RELEASE = new Levels(1, 1);
+
+    public static Levels read(ByteReader in) {
+        return new Levels(in.smallVarint(), in.smallVarint());
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.varint(oldest).varint(newest);
+    }
+
+    public boolean contains(int level) {
+        return oldest <= level && level <= newest;
+    }
+
+    /** Why a release with these levels cannot run what is at that level, and what to do about it. */
+    public String whyNot(String what, int level) {
+        return "%s is at level %d, and the node's release runs only at level %s. %s"
+                .formatted(
+                        what,
+                        level,
+                        oldest == newest ? "" + newest : oldest + " or " + newest,
+                        level > newest
+                                ? "A finalized upgrade cannot be undone, so start the node with the newer release"
+                                : "Upgrade one release at a time, and run idgraph upgrade finalize after each");
+    }
+}
