@@ -5,6 +5,8 @@ import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Tag;
+import io.idgraph.platform.Network;
 import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.shard.Shard;
@@ -157,6 +159,59 @@ class ClusterLevelTest {
         assertWholeAt(AFTER);
     }
 
+    @Test
+    void anOldReleaseThatWasLetInEarlierHearsNothingOfTheNewLevel() {
+        found(1, 1, 4);
+        roll(NEW);
+        restart("n3", NEW);
+        cluster.world.machine("n3").kill();
+        // Without its heartbeats the catalog does not learn that it has gone back.
+        cluster.world.network().setFilter(message -> !message.from().equals("n3") || message.lane() != Network.Lane.CALLS);
+        releases.put("n3", OLD);
+        List<Integer> levelsOfSenders = new ArrayList<>();
+        cluster.world.network().watchDeliveries(message -> {
+            if (message.to().equals("n3")) {
+                levelsOfSenders.add(cluster.administration(message.from()).level());
+            }
+        });
+        cluster.start("n3");
+        write(100);
+
+        cluster.wish(new Change.LevelRaised(AFTER));
+        write(500);
+
+        assertThat(levelsOfSenders).containsOnly(BEFORE);
+        cluster.world.network().setFilter(_ -> true);
+        restart("n3", NEW);
+        assertWholeAt(AFTER);
+    }
+
+    /** As after a crash between a shard's entry and the saving of the node's level. */
+    @Test
+    void theOldReleaseStopsAtAShardOfTheNewLevel() {
+        found(1, 1, 4);
+        cluster.world.runFor(30_000);
+        restart("n3", NEW);
+        Machine machine = cluster.world.machine("n3");
+        Drive.Image earlier = machine.drive().copy();
+        upgrade();
+        write(200);
+        machine.kill();
+        machine.drive().undelete("cluster", earlier);
+        machine.drive().corrupt("directory", 0);
+        List<Throwable> failures = new ArrayList<>();
+        cluster.world.onTaskFailure((_, failure) -> failures.add(failure));
+
+        releases.put("n3", OLD);
+        cluster.start("n3");
+        write(200);
+
+        assertThat(failures).singleElement().asString().contains("the cluster is at level " + AFTER);
+        restart("n3", NEW);
+        assertWholeAt(AFTER);
+    }
+
+    @Tag("long")
     @ParameterizedTest
     @MethodSource("seeds")
     void aNodeThatGoesBackAsTheLevelRisesStopsOrIsKeptOut(int seed) {
