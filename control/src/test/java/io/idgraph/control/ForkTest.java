@@ -2,6 +2,7 @@ package io.idgraph.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.identity.RestoreMark;
@@ -126,9 +127,18 @@ class ForkTest {
 
     @Test
     void aNodeThatConnectedBeforeTheForkShowedIsKeptOutToo() {
+        List<BareCluster> forks = IntStream.rangeClosed(1, FORK_SEEDS).mapToObj(ForkTest::forkAfterConnecting).toList();
+
+        // In the others only handshakes show it, and the simulated network lists no problems for those.
+        assertThat(forks).anyMatch(forked -> ALL.stream().anyMatch(node -> forked.problemsOf(node).contains("forked_history")));
+    }
+
+    private static BareCluster forkAfterConnecting(int seed) {
+        BareCluster cluster = new BareCluster(seed).up(3);
+        World world = cluster.world;
         Set<List<String>> connected = new HashSet<>();
         Runnable restore = cluster.backUp(FOUNDERS, true);
-        growAndThen(() -> {
+        growAndThen(cluster, () -> {
             restore.run();
             world.network()
                     .setFilter(sent -> !concernsNewerNode(sent) || connected.add(List.of(sent.from(), sent.to())));
@@ -146,7 +156,8 @@ class ForkTest {
         world.runFor(30_000);
 
         assertThat(delivered).noneMatch(ForkTest::concernsNewerNode);
-        assertThat(ALL).anyMatch(node -> cluster.problemsOf(node).contains("forked_history"));
+        assertHandshakesFail(cluster, "forked_history");
+        return cluster;
     }
 
     private static boolean concernsNewerNode(Message message) {
@@ -184,6 +195,11 @@ class ForkTest {
     }
 
     private void growAndThen(Runnable mishap) {
+        growAndThen(cluster, mishap);
+    }
+
+    private static void growAndThen(BareCluster cluster, Runnable mishap) {
+        World world = cluster.world;
         cluster.up(4).ensureTenant("n0", "later", 1);
         world.runFor(5_000);
         world.machine("n3").kill();
@@ -199,14 +215,18 @@ class ForkTest {
         List<Integer> copies = cluster.replicas("n3").copies();
         world.runFor(60_000);
 
-        assertThat(FOUNDERS)
-                .allSatisfy(node -> assertThat(Stream.of(cluster.objection(node, "n3"), cluster.objection("n3", node)))
-                        .anyMatch(objection ->
-                                objection != null && objection.kind().equals(problem)));
+        assertHandshakesFail(cluster, problem);
         assertThat(cluster.replicas("n3").copies()).isNotEmpty().isEqualTo(copies);
         assertThat(cluster.control("n3").administration().cachedTenant("later")).isNotNull();
         cluster.awaitServing(FOUNDERS);
         assertThat(cluster.<List<TenantEntry>>ask("n0", Administration::tenants))
                 .isEmpty();
+    }
+
+    private static void assertHandshakesFail(BareCluster cluster, String problem) {
+        assertThat(FOUNDERS)
+                .allSatisfy(node -> assertThat(Stream.of(cluster.objection(node, "n3"), cluster.objection("n3", node)))
+                        .anyMatch(objection ->
+                                objection != null && objection.kind().equals(problem)));
     }
 }
