@@ -2,6 +2,7 @@ package io.idgraph.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.idgraph.cli.operations.UpgradeCommand;
 import io.idgraph.cli.data.ChangesAcrossCommand;
 import io.idgraph.cli.data.ExportCommand;
 import io.idgraph.cli.data.FeedCommands;
@@ -99,6 +100,7 @@ import picocli.CommandLine.ScopeType;
             UsageCommand.class,
             BackupCommand.class,
             DecommissionCommand.class,
+            UpgradeCommand.class,
             CompareCommand.class,
             VouchCommand.class,
             RestoreCommand.class,

@@ -33,6 +33,7 @@ record OperatorCalls(Api.Backend backend, Metrics metrics, Authenticator authent
                 Route.post("/v1/cluster/accept-loss", Access.CLUSTER_ADMIN, this::acceptLoss),
                 Route.post("/v1/cluster/vouch", Access.CLUSTER_ADMIN, this::vouch),
                 Route.post("/v1/cluster/compare", Access.CLUSTER_ADMIN, this::compare),
+                Route.post("/v1/cluster/upgrade/finalize", Access.CLUSTER_ADMIN, this::finalizeUpgrade),
                 Route.get("/v1/cluster/census", Access.CLUSTER_ADMIN, this::census),
                 Route.get("/v1/tenants", Access.READ_EVERY_TENANT, this::tenants),
                 Route.post("/v1/nodes/{id}/decommission", Access.CLUSTER_ADMIN, this::decommission),
@@ -43,17 +44,18 @@ record OperatorCalls(Api.Backend backend, Metrics metrics, Authenticator authent
                 Route.get("/readyz", Access.OPEN, this::readiness).as(Route.Kind.PROBE));
     }
 
-    private record Overview(String id, ClusterView view, List<String> unconfirmed) {}
+    private record Overview(String id, int level, ClusterView view, List<String> unconfirmed) {}
 
     private CompletableFuture<Response> cluster(Call call) {
         Administration administration = backend.administration();
         return call.onLoop(() -> administration
                         .cluster()
                         .thenApply(view -> new Overview(
-                                administration.clusterId(), view, administration.cachedUnconfirmedLeavers())))
+                                administration.clusterId(), administration.level(), view, administration.cachedUnconfirmedLeavers())))
                 .thenApply(overview -> Response.json(json -> {
                     ClusterView view = overview.view();
                     json.writeStringField("id", overview.id());
+json.writeNumberField("level", overview.level());
                     JsonParts.texts(json, "unconfirmed_nodes", overview.unconfirmed());
                     JsonParts.objects(json, "nodes", view.nodes(), node -> {
                         json.writeStringField("id", node.id());
@@ -62,6 +64,8 @@ record OperatorCalls(Api.Backend backend, Metrics metrics, Authenticator authent
                         json.writeStringField("zone", node.zone());
                         json.writeNumberField("cell", node.cell());
                         json.writeNumberField("bytes", node.bytes());
+json.writeNumberField("min_level", node.levels().oldest());
+json.writeNumberField("max_level", node.levels().newest());
                     });
                     JsonParts.objects(json, "shards", view.shards(), shard -> {
                         json.writeNumberField("id", shard.id());
@@ -79,6 +83,11 @@ record OperatorCalls(Api.Backend backend, Metrics metrics, Authenticator authent
                     JsonParts.texts(json, "replicas", view.controlReplicas());
                     json.writeEndObject();
                 }));
+    }
+
+    private CompletableFuture<Response> finalizeUpgrade(Call call) {
+        return call.inTime(limit -> backend.administration().within(limit).finalizeUpgrade())
+                .thenApply(level -> Response.json(json -> json.writeNumberField("level", level)));
     }
 
     private CompletableFuture<Response> stalls(Call call) {
