@@ -52,13 +52,13 @@ record ClusterFile(
     }
 
     private static ClusterFile read(ByteReader in) {
-        boolean hasRestores = in.requireVersion("the file " + NAME, FORMAT) > 1;
+        boolean isSecondVersion = in.requireVersion("the file " + NAME, FORMAT) > 1;
         return new ClusterFile(
                 in.string(),
                 ClusterId.read(in),
-                hasRestores ? in.optional(Seal::read) : null,
-                hasRestores ? in.optional(RestorePlan::read) : null,
-                in.hasMore() ? in.smallVarint() : Levels.FIRST);
+                isSecondVersion ? in.optional(Seal::read) : null,
+                isSecondVersion ? in.optional(RestorePlan::read) : null,
+                isSecondVersion ? in.smallVarint() : Levels.FIRST);
     }
 
     CompletableFuture<Void> save(Disk disk) {

@@ -136,8 +136,8 @@ class RollingUpgradeTest {
         tenant.put(Map.of("partitions", partitions));
         for (int i = 0; !isOver; i++) {
             tenant.send(List.of(Event.link(System.currentTimeMillis(), "login:person" + i, "cookie:browser" + i)));
-            assertThat(tenant.resolve("cookie:browser" + i).orElseThrow().id())
-                    .isEqualTo(tenant.resolve("login:person" + i).orElseThrow().id());
+            assertThat(tenant.resolve("cookie:browser" + i).orElseThrow().profileId())
+                    .isEqualTo(tenant.resolve("login:person" + i).orElseThrow().profileId());
             LockSupport.parkNanos(REST.toNanos() / 10);
         }
     }
