@@ -2,7 +2,6 @@ package io.idgraph.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.idgraph.cli.operations.UpgradeCommand;
 import io.idgraph.cli.data.ChangesAcrossCommand;
 import io.idgraph.cli.data.ExportCommand;
 import io.idgraph.cli.data.FeedCommands;
@@ -34,6 +33,7 @@ import io.idgraph.cli.operations.NodeCommand;
 import io.idgraph.cli.operations.RestoreCommand;
 import io.idgraph.cli.operations.RotateCommand;
 import io.idgraph.cli.operations.StatusCommand;
+import io.idgraph.cli.operations.UpgradeCommand;
 import io.idgraph.cli.operations.UsageCommand;
 import io.idgraph.cli.operations.VouchCommand;
 import io.idgraph.cli.terminal.Exit;

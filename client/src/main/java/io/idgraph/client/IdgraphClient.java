@@ -110,7 +110,9 @@ public final class IdgraphClient {
      * with 409 while a node is down or runs an older release.
      */
     public int finalizeUpgrade() {
-        return call(Request.of("POST", "v1", "cluster", "upgrade", "finalize")).path("level").asInt();
+        return call(Request.of("POST", "v1", "cluster", "upgrade", "finalize"))
+                .path("level")
+                .asInt();
     }
 
     /** Begins the comparison of replicas with this ID, or says how far it has got. */

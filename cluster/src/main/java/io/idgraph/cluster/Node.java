@@ -117,7 +117,14 @@ public final class Node {
                 new WorkScheduler(loop, scratch, memory, settings.shards().workPerTurn());
 
         var context = new ShardContext(
-                loop, platform.beat(), settings.shards(), memory, scratch, scheduler, new RecentResults(), control.identity());
+                loop,
+                platform.beat(),
+                settings.shards(),
+                memory,
+                scratch,
+                scheduler,
+                new RecentResults(),
+                control.identity());
         shards = new Shards(context, siblings);
         control.identity().onLevelRaised(shards::raiseLevels);
         replicas = new ReplicaHost(

@@ -5,8 +5,6 @@ import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.Tag;
-import io.idgraph.platform.Network;
 import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.shard.Shard;
@@ -19,6 +17,7 @@ import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.control.node.CatalogFile;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.platform.LoopIds;
+import io.idgraph.platform.Network;
 import io.idgraph.rpc.Futures;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
@@ -31,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -65,7 +65,9 @@ class ClusterLevelTest {
 
         for (Levels release : List.of(NEW, OLD, NEW)) {
             roll(release);
-            assertThat(await(cluster.administration("n0").cluster()).nodes()).map(ClusterView.Node::levels).containsOnly(release);
+            assertThat(await(cluster.administration("n0").cluster()).nodes())
+                    .map(ClusterView.Node::levels)
+                    .containsOnly(release);
             assertWholeAt(BEFORE);
         }
 
@@ -122,7 +124,8 @@ class ClusterLevelTest {
         assertRefusesItsDirectory(OLD, "A finalized upgrade cannot be undone");
         Machine machine = cluster.world.machine("n2");
         List<String> files = filesOf(machine.drive());
-        assertThatThrownBy(() -> await(Control.markRestored(machine.start().disk(), null, 1))).hasMessageContaining("is at level " + AFTER);
+        assertThatThrownBy(() -> await(Control.markRestored(machine.start().disk(), null, 1)))
+                .hasMessageContaining("is at level " + AFTER);
         assertThat(filesOf(machine.drive())).isEqualTo(files);
 
         restart("n2", NEW);
@@ -166,7 +169,9 @@ class ClusterLevelTest {
         restart("n3", NEW);
         cluster.world.machine("n3").kill();
         // Without its heartbeats the catalog does not learn that it has gone back.
-        cluster.world.network().setFilter(message -> !message.from().equals("n3") || message.lane() != Network.Lane.CALLS);
+        cluster.world
+                .network()
+                .setFilter(message -> !message.from().equals("n3") || message.lane() != Network.Lane.CALLS);
         releases.put("n3", OLD);
         List<Integer> levelsOfSenders = new ArrayList<>();
         cluster.world.network().watchDeliveries(message -> {
@@ -243,7 +248,8 @@ class ClusterLevelTest {
 
         int level = cluster.administration("n0").level();
         assertThat(await(finalizing.exceptionally(_ -> level))).isEqualTo(level);
-        assertThat(cluster.world.machine("n2").isRunning() && cluster.node("n2").isReady()).isEqualTo(level == BEFORE);
+        assertThat(cluster.world.machine("n2").isRunning() && cluster.node("n2").isReady())
+                .isEqualTo(level == BEFORE);
         cluster.world.network().setConditions(NetworkConditions.HEALTHY);
         restart("n2", NEW);
         assertThat(finalizeUpgrade()).isEqualTo(AFTER);
@@ -280,7 +286,9 @@ class ClusterLevelTest {
     void theOldReleaseRestoresCopiesThatWereMadeBeforeFinalizing() {
         found(1, 1);
         roll(NEW);
-        List<Drive.Image> copies = cluster.nodeMachines().stream().map(machine -> machine.drive().copy()).toList();
+        List<Drive.Image> copies = cluster.nodeMachines().stream()
+                .map(machine -> machine.drive().copy())
+                .toList();
         assertThat(finalizeUpgrade()).isEqualTo(AFTER);
 
         cluster.nodeMachines().forEach(Machine::kill);
@@ -304,7 +312,8 @@ class ClusterLevelTest {
     private void found(long seed, int loopsOfEach, int nodes) {
         loops = loopsOfEach;
         acknowledged.clear();
-        cluster = new TestCluster(seed, TestCluster.TINY, _ -> 4L << 30, nodes, _ -> loops, node -> releases.getOrDefault(node, OLD));
+        cluster = new TestCluster(
+                seed, TestCluster.TINY, _ -> 4L << 30, nodes, _ -> loops, node -> releases.getOrDefault(node, OLD));
         tenant = cluster.put("t", 2);
         write(20);
     }
@@ -354,21 +363,28 @@ class ClusterLevelTest {
     }
 
     private static List<String> filesOf(Drive drive) {
-        return drive.fileNames().stream().map(name -> name + " " + HexFormat.of().formatHex(drive.contentOf(name))).toList();
+        return drive.fileNames().stream()
+                .map(name -> name + " " + HexFormat.of().formatHex(drive.contentOf(name)))
+                .toList();
     }
 
     /** Every loop and replica is at the level, nothing acknowledged is lost, and the replicas are equal. */
     private void assertWholeAt(int level) {
         cluster.world.runFor(15_000);
         assertThat(running().map(loop -> loop.administration().level())).containsOnly(level);
-        assertThat(running().flatMap(loop -> loop.shards().all().stream()).map(Shard::level)).containsOnly(level);
+        assertThat(running().flatMap(loop -> loop.shards().all().stream()).map(Shard::level))
+                .containsOnly(level);
         assertThat(acknowledged).isNotEmpty();
-        assertThat(cluster.resolve("n1", tenant, IdentityService.LATEST, acknowledged.toArray(String[]::new)).profiles()).doesNotContainNull();
+        assertThat(cluster.resolve("n1", tenant, IdentityService.LATEST, acknowledged.toArray(String[]::new))
+                        .profiles())
+                .doesNotContainNull();
         long id = cluster.world.millis();
         List<Comparison.State> states;
         do {
             cluster.world.runFor(50);
-            states = cluster.call("n0", service -> service.compareReplicas(id)).stream().map(Comparison::state).toList();
+            states = cluster.call("n0", service -> service.compareReplicas(id)).stream()
+                    .map(Comparison::state)
+                    .toList();
         } while (states.contains(Comparison.State.RUNNING));
         assertThat(states).containsOnly(Comparison.State.EQUAL);
     }
@@ -376,7 +392,8 @@ class ClusterLevelTest {
     private Stream<Node> running() {
         return cluster.nodeMachines().stream()
                 .filter(Machine::isRunning)
-                .flatMap(machine -> IntStream.range(0, loops).mapToObj(i -> cluster.node(LoopIds.of(machine.name(), i))));
+                .flatMap(machine ->
+                        IntStream.range(0, loops).mapToObj(i -> cluster.node(LoopIds.of(machine.name(), i))));
     }
 
     private <T> T await(CompletableFuture<T> call) {

@@ -2,7 +2,6 @@ package io.idgraph.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.control.api.Levels;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryProgress;
@@ -13,6 +12,7 @@ import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.TenantEntry;
@@ -85,7 +85,13 @@ public final class TestCluster {
         this(1, settings, memoryOf, nodeCount, loopsOf, _ -> Levels.OF_THIS_RELEASE);
     }
 
-    TestCluster(long seed, NodeSettings settings, ToLongFunction<String> memoryOf, int nodeCount, ToIntFunction<String> loopsOf, Function<String, Levels> levelsOf) {
+    TestCluster(
+            long seed,
+            NodeSettings settings,
+            ToLongFunction<String> memoryOf,
+            int nodeCount,
+            ToIntFunction<String> loopsOf,
+            Function<String, Levels> levelsOf) {
         world = new World(seed);
         this.levelsOf = levelsOf;
         this.loopsOf = loopsOf;
@@ -150,7 +156,8 @@ public final class TestCluster {
 
     void start(String node) {
         Machine machine = world.machine(node);
-        var self = new NodeInfo(node, machine.address(), "http://" + node, "", 1, memoryOf.applyAsLong(node), 1, levelsOf.apply(node));
+        var self = new NodeInfo(
+                node, machine.address(), "http://" + node, "", 1, memoryOf.applyAsLong(node), 1, levelsOf.apply(node));
         var siblings = new Siblings();
         int loops = loopsOf.applyAsInt(node);
         try {

@@ -1,6 +1,5 @@
 package io.idgraph.control;
 
-import io.idgraph.rpc.Failure;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.Directory;
@@ -48,6 +47,7 @@ import io.idgraph.replication.Replicas;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
@@ -170,7 +170,8 @@ public final class Control {
 
     /** An empty state machine for the control group. */
     public StateMachine newMachine() {
-        return new ControlMachine(loop, settings, identity, copy::catalog, identity::plan, elected -> coordinator = elected);
+        return new ControlMachine(
+                loop, settings, identity, copy::catalog, identity::plan, elected -> coordinator = elected);
     }
 
     public void start(Replicas replicas, GroupCalls groupCalls, ShardLoad.Source loads) {

@@ -2,7 +2,6 @@ package io.idgraph.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.identity.RestoreMark;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,10 +127,14 @@ class ForkTest {
 
     @Test
     void aNodeThatConnectedBeforeTheForkShowedIsKeptOutToo() {
-        List<BareCluster> forks = IntStream.rangeClosed(1, FORK_SEEDS).mapToObj(ForkTest::forkAfterConnecting).toList();
+        List<BareCluster> forks = IntStream.rangeClosed(1, FORK_SEEDS)
+                .mapToObj(ForkTest::forkAfterConnecting)
+                .toList();
 
         // In the others only handshakes show it, and the simulated network lists no problems for those.
-        assertThat(forks).anyMatch(forked -> ALL.stream().anyMatch(node -> forked.problemsOf(node).contains("forked_history")));
+        assertThat(forks)
+                .anyMatch(forked ->
+                        ALL.stream().anyMatch(node -> forked.problemsOf(node).contains("forked_history")));
     }
 
     private static BareCluster forkAfterConnecting(int seed) {

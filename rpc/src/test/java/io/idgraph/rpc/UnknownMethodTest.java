@@ -24,7 +24,10 @@ class UnknownMethodTest {
         });
 
         ServiceException refusal = world.await(
-                new Calls(a).call("b", Method.PING, new ByteWriter(), 5_000).handle((_, thrown) -> ServiceException.of(thrown)), 100);
+                new Calls(a)
+                        .call("b", Method.PING, new ByteWriter(), 5_000)
+                        .handle((_, thrown) -> ServiceException.of(thrown)),
+                100);
 
         assertThat(refusal.failure()).isEqualTo(Failure.INVALID);
         assertThat(refusal).hasMessageContaining("b runs a release that does not know the method");

@@ -50,7 +50,11 @@ public final class StatusCommand implements Callable<Integer> {
                 .toList();
         terminal.say(shards.size() + " shards, "
                 + (leaderless.isEmpty() ? "each with a leader" : "with no leader for " + leaderless));
-        boolean canRise = cluster.nodes().stream().mapToInt(ClusterInfo.Node::maxLevel).min().orElse(0) > cluster.level();
+        boolean canRise = cluster.nodes().stream()
+                        .mapToInt(ClusterInfo.Node::maxLevel)
+                        .min()
+                        .orElse(0)
+                > cluster.level();
         terminal.say("The cluster is at level " + cluster.level()
                 + (canRise ? ". Every node supports a later one; see idgraph upgrade finalize" : ""));
         cluster.problems()

@@ -25,7 +25,8 @@ public final class UpgradeCommand {
 
         @Override
         public Integer call() throws IOException {
-            terminal.say("The cluster is at level " + connection.client().finalizeUpgrade() + ", the newest that its nodes support.");
+            terminal.say("The cluster is at level " + connection.client().finalizeUpgrade()
+                    + ", the newest that its nodes support.");
             return Exit.OK;
         }
     }

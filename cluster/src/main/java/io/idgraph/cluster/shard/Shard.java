@@ -413,12 +413,11 @@ public final class Shard implements StateMachine {
             case REWRITES -> rewrites = in.varint();
             case CLOSURE -> losses.restoreClosure(in.i64());
             case LEAP -> losses.restoreLeap(Leap.read(in));
-            case FRAGMENT -> restoreFragment(in.bool(), in.raw(in.remaining()));
+            case FRAGMENT -> {
+                boolean last = in.bool();
+                Optional.ofNullable(fragments.add(in.raw(in.remaining()), last)).ifPresent(this::restore);
+            }
         }
-    }
-
-    private void restoreFragment(boolean last, byte[] fragment) {
-        Optional.ofNullable(fragments.add(fragment, last)).ifPresent(this::restore);
     }
 
     @Override

@@ -1,8 +1,8 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.control.api.ClusterLevel;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.request.RecentResults;
+import io.idgraph.control.api.ClusterLevel;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;

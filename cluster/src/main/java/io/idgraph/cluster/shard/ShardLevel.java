@@ -30,7 +30,8 @@ final class ShardLevel {
         if (wanted > level && !isRising) {
             isRising = true;
             Futures.whenDone(
-                    proposer.propose(1 + Integer.BYTES, out -> out.u8(Command.SET_LEVEL).i32(wanted)),
+                    proposer.propose(
+                            1 + Integer.BYTES, out -> out.u8(Command.SET_LEVEL).i32(wanted)),
                     (_, _) -> isRising = false);
         }
     }
@@ -43,6 +44,8 @@ final class ShardLevel {
 
     /** What a checkpoint begins with. */
     List<Snapshot> firstParts() {
-        return level == Levels.FIRST ? List.of() : List.of(Snapshots.of(Section.LEVEL.label().i32(level)));
+        return level == Levels.FIRST
+                ? List.of()
+                : List.of(Snapshots.of(Section.LEVEL.label().i32(level)));
     }
 }

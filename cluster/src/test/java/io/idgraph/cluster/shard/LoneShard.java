@@ -52,7 +52,14 @@ final class LoneShard {
             var scratch = new ScratchFile(platform.disk());
             var scheduler = new WorkScheduler(new TurnLoop(), scratch, memory, settings.workPerTurn());
             shards = new Shards(new ShardContext(
-                    platform.loop(), platform.beat(), settings, memory, scratch, scheduler, new RecentResults(), new AnyLevel()));
+                    platform.loop(),
+                    platform.beat(),
+                    settings,
+                    memory,
+                    scratch,
+                    scheduler,
+                    new RecentResults(),
+                    new AnyLevel()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -337,7 +337,8 @@ class ReplicaFuzzTest {
                     memory,
                     scratch,
                     new WorkScheduler(loop, scratch, memory, 1),
-                    new RecentResults(), new AnyLevel());
+                    new RecentResults(),
+                    new AnyLevel());
         } catch (IOException e) {
             throw new AssertionError(e);
         }

@@ -28,7 +28,8 @@ class TenantSizesTest {
                 new Memory(),
                 scratch,
                 scheduler,
-                new RecentResults(), new AnyLevel());
+                new RecentResults(),
+                new AnyLevel());
         sizes.setLargeAbove(100);
     }
 

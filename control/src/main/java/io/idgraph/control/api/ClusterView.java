@@ -44,7 +44,8 @@ public record ClusterView(
     public record NodeProblem(String node, Problem problem) {}
 
     /** One node. {@code bytes} is what its replicas hold, and {@code health} its state if it were not draining. */
-    public record Node(String id, String url, String zone, int cell, State state, State health, long bytes, Levels levels) {
+    public record Node(
+            String id, String url, String zone, int cell, State state, State health, long bytes, Levels levels) {
         public boolean isDown() {
             return health == State.DOWN;
         }
@@ -52,7 +53,8 @@ public record ClusterView(
         /** A node whose loops differ is on its way up or down. */
         private Node with(Node loop) {
             State both = health == loop.health ? health : State.RECOVERING;
-            return new Node(id, url, zone, cell, state == State.DRAINING ? state : both, both, bytes + loop.bytes, levels);
+            return new Node(
+                    id, url, zone, cell, state == State.DRAINING ? state : both, both, bytes + loop.bytes, levels);
         }
     }
 

@@ -15,7 +15,8 @@ import io.idgraph.wire.ByteWriter;
  * @param loops how many the node runs
  * @param levels those of its release
  */
-public record NodeInfo(String id, String address, String url, String zone, int cores, long memoryBytes, int loops, Levels levels) {
+public record NodeInfo(
+        String id, String address, String url, String zone, int cores, long memoryBytes, int loops, Levels levels) {
     /** The number of further loops is stored above the cores, where releases up to 0.4.0 have zeros. */
     private static final int CORE_BITS = 16;
 
@@ -48,6 +49,7 @@ public record NodeInfo(String id, String address, String url, String zone, int c
 
     /** One of the loops of this whole node. */
     public NodeInfo loop(int index, int count) {
-        return new NodeInfo(LoopIds.of(id, index), address, url, zone, Math.max(1, cores / count), memoryBytes, count, levels);
+        return new NodeInfo(
+                LoopIds.of(id, index), address, url, zone, Math.max(1, cores / count), memoryBytes, count, levels);
     }
 }

@@ -1,8 +1,8 @@
 package io.idgraph.control.catalog;
 
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.NodeEntry.Standing;

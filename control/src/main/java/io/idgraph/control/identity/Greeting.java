@@ -11,16 +11,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seal that of its last restore, also once that is over, so that nodes which have yet to hear the plan let it in
  */
-record Greeting(ClusterId cluster, @Nullable Seal seal, boolean isSealed, long directoryVersion, int level, Levels levels) {
+record Greeting(
+        ClusterId cluster, @Nullable Seal seal, boolean isSealed, long directoryVersion, int level, Levels levels) {
     static Greeting of(ClusterFile file, long directoryVersion, Levels levels) {
         Seal seal = file.seal();
         return new Greeting(
-                file.cluster(), seal == null ? null : seal.withGone(List.of()), file.isSealed(), directoryVersion, file.level(), levels);
+                file.cluster(),
+                seal == null ? null : seal.withGone(List.of()),
+                file.isSealed(),
+                directoryVersion,
+                file.level(),
+                levels);
     }
 
     /** A later release may append to it, and must change nothing else. */
     static Greeting read(ByteReader in) {
-        return new Greeting(ClusterId.read(in), in.optional(Seal::read), in.bool(), in.varint(), in.smallVarint(), Levels.read(in));
+        return new Greeting(
+                ClusterId.read(in), in.optional(Seal::read), in.bool(), in.varint(), in.smallVarint(), Levels.read(in));
     }
 
     byte[] toBytes() {
@@ -28,7 +35,9 @@ record Greeting(ClusterId cluster, @Nullable Seal seal, boolean isSealed, long d
                 .add(cluster::writeTo)
                 .optional(seal, Seal::writeTo)
                 .bool(isSealed)
-                .varint(directoryVersion).varint(level).add(levels::writeTo)
+                .varint(directoryVersion)
+                .varint(level)
+                .add(levels::writeTo)
                 .toBytes();
     }
 

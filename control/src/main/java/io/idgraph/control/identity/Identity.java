@@ -1,6 +1,5 @@
 package io.idgraph.control.identity;
 
-import java.util.ArrayList;
 import io.idgraph.control.api.ClusterLevel;
 import io.idgraph.control.api.Levels;
 import io.idgraph.platform.Disk;
@@ -9,6 +8,7 @@ import io.idgraph.platform.Platform;
 import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Futures;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -208,7 +208,8 @@ public final class Identity implements ClusterLevel {
             LOG.info("Joining the cluster {}", theirs);
             Seal seal =
                     theirs.isSealed() ? Objects.requireNonNull(theirs.seal()).forStandIn(draw()) : null;
-            become(new ClusterFile(wanted.node(), theirs.cluster(), seal, null, Math.max(current(), theirs.provenLevel())));
+            become(new ClusterFile(
+                    wanted.node(), theirs.cluster(), seal, null, Math.max(current(), theirs.provenLevel())));
             platform.network().disconnectAll();
         }
     }

@@ -1,14 +1,14 @@
 package io.idgraph.control.identity;
 
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.PeerScreen;
 import io.idgraph.wire.ByteReader;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +67,8 @@ public final class IdentityScreen implements PeerScreen {
             return new Objection(WRONG_RELEASE, "is refused: " + theirs.levels().whyNot("the cluster", level));
         }
         if (!own.levels().contains(level)) {
-            return new Objection(WRONG_RELEASE, "refuses this node: " + own.levels().whyNot("its cluster", level));
+            return new Objection(
+                    WRONG_RELEASE, "refuses this node: " + own.levels().whyNot("its cluster", level));
         }
         levelsOfPeers.put(peer, theirs.levels());
         if (theirs.isEmpty()) {

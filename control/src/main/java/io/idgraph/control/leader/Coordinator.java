@@ -262,7 +262,10 @@ public final class Coordinator {
         }
         if (catalog.groups().size() == 1 && catalog.activeNodeCount() >= ShardEntry.REPLICAS) {
             // A new cluster has no release to go back to.
-            int level = catalog.members().mapToInt(member -> member.levels().newest()).min().orElseThrow();
+            int level = catalog.members()
+                    .mapToInt(member -> member.levels().newest())
+                    .min()
+                    .orElseThrow();
             if (level > catalog.level()) {
                 return List.of(new Change.LevelRaised(level));
             }

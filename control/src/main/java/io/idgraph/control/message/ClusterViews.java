@@ -1,11 +1,11 @@
 package io.idgraph.control.message;
 
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ClusterView.Node;
 import io.idgraph.control.api.ClusterView.NodeProblem;
 import io.idgraph.control.api.ClusterView.Shard;
 import io.idgraph.control.api.ClusterView.State;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.catalog.Lists;
 import io.idgraph.platform.Problem;
 import io.idgraph.wire.ByteReader;
@@ -25,7 +25,7 @@ public final class ClusterViews {
                         node.constant(State.values()),
                         node.constant(State.values()),
                         node.varint(),
-Levels.read(node))),
+                        Levels.read(node))),
                 in.list(shard -> new Shard(
                         shard.smallVarint(),
                         shard.optional(ByteReader::string),
@@ -45,7 +45,8 @@ Levels.read(node))),
                         .varint(node.cell())
                         .constant(node.state())
                         .constant(node.health())
-                        .varint(node.bytes()).add(node.levels()::writeTo));
+                        .varint(node.bytes())
+                        .add(node.levels()::writeTo));
         out.list(view.shards(), (shard, item) -> {
             item.varint(shard.id()).optionalString(shard.leader());
             item.strings(shard.replicas()).varint(shard.bytes());

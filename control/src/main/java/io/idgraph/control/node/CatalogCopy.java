@@ -1,6 +1,5 @@
 package io.idgraph.control.node;
 
-import java.util.function.IntConsumer;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
@@ -16,6 +15,7 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -15,7 +15,10 @@ record Finalization(Loop loop, CatalogCopy copy, ControlLink link, long deadline
     CompletableFuture<Integer> run() {
         return link.refresh(deadline).thenCompose(_ -> {
             int present = copy.catalog().level();
-            int newest = copy.catalog().members().mapToInt(member -> member.levels().newest()).reduce(present, Math::max);
+            int newest = copy.catalog()
+                    .members()
+                    .mapToInt(member -> member.levels().newest())
+                    .reduce(present, Math::max);
             return newest == present ? CompletableFuture.completedFuture(present) : raiseTo(newest);
         });
     }
@@ -25,7 +28,10 @@ record Finalization(Loop loop, CatalogCopy copy, ControlLink link, long deadline
         requireNoOlderRelease(level);
         return link.spread(link.members(), Ask.SUPPORTS_LEVEL, out -> out.varint(level), endOfSpread())
                 .thenCompose(silent -> {
-                    requireNone(silent, level, "have not confirmed that they can follow: %s. Start them with the new release");
+                    requireNone(
+                            silent,
+                            level,
+                            "have not confirmed that they can follow: %s. Start them with the new release");
                     return link.commit(deadline, new Change.LevelRaised(level));
                 })
                 .thenCompose(_ -> {
@@ -43,7 +49,11 @@ record Finalization(Loop loop, CatalogCopy copy, ControlLink link, long deadline
     }
 
     private void requireNoOlderRelease(int level) {
-        List<String> loops = copy.catalog().members().filter(member -> !member.levels().contains(level)).map(NodeInfo::id).toList();
+        List<String> loops = copy.catalog()
+                .members()
+                .filter(member -> !member.levels().contains(level))
+                .map(NodeInfo::id)
+                .toList();
         requireNone(LoopIds.nodesOf(loops), level, "run an older release: %s. Upgrade them");
     }
 
@@ -51,8 +61,8 @@ record Finalization(Loop loop, CatalogCopy copy, ControlLink link, long deadline
         if (!nodes.isEmpty()) {
             throw new ServiceException(
                     Failure.CONFLICT,
-                    "the cluster cannot go to level " + level + ", since some nodes " + trouble.formatted(String.join(", ", nodes))
-                            + ", or decommission them");
+                    "the cluster cannot go to level " + level + ", since some nodes "
+                            + trouble.formatted(String.join(", ", nodes)) + ", or decommission them");
         }
     }
 }

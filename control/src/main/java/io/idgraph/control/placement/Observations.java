@@ -97,7 +97,8 @@ public record Observations(
                         catalog.cells().ofNode(node.id()),
                         node.isActive() ? stateOf(node) : State.DRAINING,
                         stateOf(node),
-                        nodeBytes.getOrDefault(node.id(), 0L), node.info().levels()))
+                        nodeBytes.getOrDefault(node.id(), 0L),
+                        node.info().levels()))
                 .toList();
         ShardEntry control = catalog.group(ShardEntry.CONTROL_GROUP);
         return new ClusterView(

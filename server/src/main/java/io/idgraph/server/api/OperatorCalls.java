@@ -51,11 +51,14 @@ record OperatorCalls(Api.Backend backend, Metrics metrics, Authenticator authent
         return call.onLoop(() -> administration
                         .cluster()
                         .thenApply(view -> new Overview(
-                                administration.clusterId(), administration.level(), view, administration.cachedUnconfirmedLeavers())))
+                                administration.clusterId(),
+                                administration.level(),
+                                view,
+                                administration.cachedUnconfirmedLeavers())))
                 .thenApply(overview -> Response.json(json -> {
                     ClusterView view = overview.view();
                     json.writeStringField("id", overview.id());
-json.writeNumberField("level", overview.level());
+                    json.writeNumberField("level", overview.level());
                     JsonParts.texts(json, "unconfirmed_nodes", overview.unconfirmed());
                     JsonParts.objects(json, "nodes", view.nodes(), node -> {
                         json.writeStringField("id", node.id());
@@ -64,8 +67,8 @@ json.writeNumberField("level", overview.level());
                         json.writeStringField("zone", node.zone());
                         json.writeNumberField("cell", node.cell());
                         json.writeNumberField("bytes", node.bytes());
-json.writeNumberField("min_level", node.levels().oldest());
-json.writeNumberField("max_level", node.levels().newest());
+                        json.writeNumberField("min_level", node.levels().oldest());
+                        json.writeNumberField("max_level", node.levels().newest());
                     });
                     JsonParts.objects(json, "shards", view.shards(), shard -> {
                         json.writeNumberField("id", shard.id());

@@ -42,7 +42,11 @@ final class NextRelease {
         javac.add(edit(
                 directory,
                 SHARD + "Shard.java",
-                Map.of("proposer = new Proposer[^;]*;", "$0 proposer.shard = this;", "in.requireVersion[^;]*Command.FORMAT_VERSION.", "readFormat(in)"),
+                Map.of(
+                        "proposer = new Proposer[^;]*;",
+                        "$0 proposer.shard = this;",
+                        "in.requireVersion[^;]*Command.FORMAT_VERSION.",
+                        "readFormat(in)"),
                 """
                 boolean metNewFormat;
 
@@ -59,18 +63,23 @@ final class NextRelease {
                     return version;
                 }
                 """.formatted(LEVEL, NEW_FORMAT_APPLIED)));
-        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new))).isZero();
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new)))
+                .isZero();
         // In a file, since a local cluster cannot find a process whose command line is long.
-        return List.of("@" + Files.writeString(directory.resolve("options"), "-cp \"" + directory + File.pathSeparator + classPath + "\""));
+        return List.of("@"
+                + Files.writeString(
+                        directory.resolve("options"), "-cp \"" + directory + File.pathSeparator + classPath + "\""));
     }
 
-    private static String edit(Path directory, String file, Map<String, String> replacements, String members) throws IOException {
+    private static String edit(Path directory, String file, Map<String, String> replacements, String members)
+            throws IOException {
         String source = Files.readString(PROJECT.resolve(file));
         for (var replacement : replacements.entrySet()) {
             assertThat(source).containsPattern(replacement.getKey());
             source = source.replaceAll(replacement.getKey(), replacement.getValue());
         }
         String edited = source.substring(0, source.lastIndexOf('}')) + members + "}";
-        return Files.writeString(directory.resolve(Path.of(file).getFileName()), edited).toString();
+        return Files.writeString(directory.resolve(Path.of(file).getFileName()), edited)
+                .toString();
     }
 }

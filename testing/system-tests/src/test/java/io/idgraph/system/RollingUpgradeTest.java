@@ -72,7 +72,8 @@ class RollingUpgradeTest {
     @Test
     void aClusterGoesForwardBackAndForwardForGoodWithNoFailedCall() throws Exception {
         String id = run("status", "--json").json().path("id").asText();
-        List<Subject> subjects = Subject.usual("check-", 1, new Subject.Shoppers(5_000, 25, Long.MAX_VALUE), Long.MAX_VALUE);
+        List<Subject> subjects =
+                Subject.usual("check-", 1, new Subject.Shoppers(5_000, 25, Long.MAX_VALUE), Long.MAX_VALUE);
         try (var api = new Api(cluster.urls(), cluster.adminKey(), null);
                 Trial trial = Trial.start(api, subjects, new Exercise.Crowd(1, REST))) {
             var applications = new Workers();
@@ -100,7 +101,9 @@ class RollingUpgradeTest {
             isOver = true;
             applications.join();
             trial.stop();
-            assertThat(trial.finish()).allSatisfy((_, verdict) -> assertThat(verdict.passed()).as("%s", verdict).isTrue());
+            assertThat(trial.finish())
+                    .allSatisfy((_, verdict) ->
+                            assertThat(verdict.passed()).as("%s", verdict).isTrue());
             assertThat(Replicas.differences(api)).isEmpty();
         }
         assertThat(client.cluster().level()).isEqualTo(AFTER);
@@ -113,7 +116,10 @@ class RollingUpgradeTest {
         Map<Path, Integer> files = hashesOfFiles(node);
 
         assertThatThrownBy(() -> restart(node, OLD))
-                .hasMessageContainingAll("has stopped", "the data directory is at level " + AFTER, "start the node with the newer release");
+                .hasMessageContainingAll(
+                        "has stopped",
+                        "the data directory is at level " + AFTER,
+                        "start the node with the newer release");
 
         assertThat(hashesOfFiles(node)).isEqualTo(files);
         restart(node, next);
@@ -155,12 +161,16 @@ class RollingUpgradeTest {
         cluster.awaitServing(List.of(node));
         await(() -> {
             List<ClusterInfo.Node> nodes = client.cluster().nodes();
-            return nodes.stream().allMatch(ClusterInfo.Node::isUp) && nodes.get(node).maxLevel() == (release.equals(OLD) ? BEFORE : AFTER);
+            return nodes.stream().allMatch(ClusterInfo.Node::isUp)
+                    && nodes.get(node).maxLevel() == (release.equals(OLD) ? BEFORE : AFTER);
         });
     }
 
     private Run run(String... command) {
-        return Run.of(Stream.concat(Stream.of(command), Stream.of("--dir", directory.resolve("cluster").toString())).toArray(String[]::new));
+        return Run.of(Stream.concat(
+                        Stream.of(command),
+                        Stream.of("--dir", directory.resolve("cluster").toString()))
+                .toArray(String[]::new));
     }
 
     private String logOf(int node) throws IOException {
