@@ -47,3 +47,10 @@ cause of the difference between those columns. Much of what remains is `http.cli
 
 A sender reached 90,000 to 115,000 events a second for one tenant, and 71,000 to 84,000 for 200, on about half to two
 thirds of a core.
+
+## A wrong test
+
+The fault test holds the first copy of each event in the log against the order of sending. It failed in about one run
+of five: when a saved batch was sent again, the log showed the repeats with `#erased:…` in place of the login that the
+first copy had erased, and the test took them for new events. It now skips those entries. Its workload and faults are
+the same, and every event must still be in the log, unconcealed and in order.

@@ -39,6 +39,9 @@ def first_copies_in_log(client: Client, tenant: Tenant) -> list[object]:
     after = 0
     while entries := client.call("GET", f"/v1/tenants/{tenant.name}/log", query={"after": after})["events"]:
         sent = [entry for entry in entries if entry["op"] in ("link", "unlink", "erase")]
+        # The log conceals a repeat that comes after its person's erasure. A first copy that late would be missed here,
+        # and so fail the comparison.
+        sent = [entry for entry in sent if not any(each.startswith("#erased:") for each in entry["identifiers"])]
         found += [entry.get("id") or frozenset(entry["identifiers"]) for entry in sent]
         after = entries[-1]["position"]
     return list(dict.fromkeys(found))
