@@ -86,6 +86,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [restart-and-failover](restart-and-failover.md): serving sooner after a restart.
 - [waits-under-faults](waits-under-faults.md): latencies while machines fail, in 0.3.0.
 - [failover-under-load](failover-under-load.md): the same in 0.5.0.
+- [cluster-level](cluster-level.md): upgrading without a stop, and the steps for adding a level.
 - [rolling-restart](rolling-restart.md): warming a node up before it joins.
 - [containers](containers.md): founding a cluster, and rolling it, under Kubernetes.
 - [warm-up](warm-up.md): the JIT compiler's share of the cost.
