@@ -35,7 +35,8 @@ Not tried: a full disk, NFS, AWS itself, and pruning of logs, which takes hours.
 ## Left as it is
 
 - A `--free-first` that is interrupted needs `--yes`, and then says that later positions are lost even if none is.
-- `lost-ID` tenants make `backup verify` and `restore --all` exit with 1 until they are discarded.
+- `lost-ID` tenants make `backup verify` and `restore --all` exit with 1 until they are discarded. Since mended: backups leave out the copy that a recovery keeps, as no snapshot can be taken of it (`KeptCopyTest`).
+  A tenant that has only lost its name is backed up like any other.
 - For a moment after the control group's leader changes, `backup status` shows no snapshots.
 - A restore is not paced. A neighbour's p99 went from 16 to 167 ms during one.
 

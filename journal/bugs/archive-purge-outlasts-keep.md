@@ -24,3 +24,5 @@ that much. It commits that moment, with the archive's folder, and the purge late
 
 `PurgeTest.withTheUsualHoursItTakesNoLonger` covers it. The first test, with 0 hours, still fails. At `--keep` after such a purge, a restore to the window's start needs a snapshot of every tenant from the seconds between
 the erasure and the purge. Only the second option, or rewriting a day of log objects for each purge, would give that.
+
+A last look before 0.5.0 found no cheaper way, so it stays open for short hours.

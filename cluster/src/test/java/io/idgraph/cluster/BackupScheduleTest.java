@@ -271,7 +271,7 @@ class BackupScheduleTest extends BackupFixture {
         long first = set(Duration.ofHours(1));
         write(tenant, 3);
         now(null, null);
-        cluster.wish(new Change.BackupSet(status().setting().readOnly()));
+        cluster.wish(new Change.BackupSet(status().setting(), status().setting().readOnly()));
         cluster.world.runFor(3_000);
         List<String> before = store.names();
 

@@ -8,13 +8,20 @@ import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.platform.InternalErrors;
+import io.idgraph.replication.Group;
+import io.idgraph.replication.Member;
+import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
+import io.idgraph.wire.ByteWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -261,6 +268,60 @@ class PurgeTest extends PurgeFixture {
         cluster.call("n0", service -> service.deleteTenant(kept));
 
         awaitPurge(shop, erasure);
+    }
+
+    /** A node keeps a damaged file until all of its replicas have caught up. */
+    @Test
+    void aShardThatNeverOpensDoesNotHoldItBack() {
+        cluster.world.addMachine("n3");
+        cluster.start("n3");
+        cluster.world.runFor(700);
+        cluster.world.machine("n3").kill();
+        List<Member> founders = Stream.of("n0", "n1", "n3")
+                .map(node -> cluster.node(node).replicas().self())
+                .toList();
+        cluster.wish(new Change.ShardCreated(ShardEntry.foundedBy(50, founders)));
+        cluster.world.runFor(30_000);
+        assertThat(cluster.node("n1").replicas().copies()).contains(50);
+        TenantEntry shop = tenantWithAda(1);
+        Machine victim = cluster.world.machine("n1");
+        victim.kill();
+        cluster.start("n1"); // That begins a segment, which will be set aside for following the damage.
+        cluster.world.runFor(5_000);
+        victim.kill();
+        String segment = "log-000000000001";
+        victim.drive().corrupt(segment, victim.drive().lastNonZeroByte(segment) - 50_000);
+        cluster.start("n1");
+        assertThat(cluster.world.runUntil(
+                        () -> victim.drive().fileNames().toString().contains("damaged-"), 5_000))
+                .isTrue();
+        cluster.world.runFor(120_000);
+
+        awaitPurge(shop, erase(shop, 0));
+
+        cluster.start("n3");
+        cluster.world.runFor(10_000);
+        assertThat(founders)
+                .noneMatch(founder ->
+                        cluster.node(founder.node()).replicas().copies().contains(50));
+        assertThat(view().shards()).noneMatch(shard -> shard.id() == 50);
+    }
+
+    @Test
+    void aReplicaMayCloseWhileItsPartWaitsForTheDirectory() {
+        TenantEntry shop = tenantWithAda(1);
+        Group home = cluster.node(cluster.leaderOfHome(shop)).replicas().group(shop.home());
+        long errors = InternalErrors.count();
+        cluster.starve(_ -> true, group -> group == ShardEntry.CONTROL_GROUP);
+        new FaultyPeer(cluster.world)
+                .send(Method.PURGE_SHARD, new ByteWriter().varint(shop.home()).varint(0));
+        home.reloadState();
+        cluster.world.runFor(50);
+        cluster.world.network().setFilter(_ -> true);
+        cluster.world.runFor(5_000);
+
+        assertThat(InternalErrors.count()).isEqualTo(errors);
+        awaitPurge(shop, erase(shop, 0));
     }
 
     /** In the middle of a batch. Gives its position. */

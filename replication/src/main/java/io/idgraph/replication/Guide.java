@@ -14,6 +14,11 @@ public interface Guide {
         return Hint.NONE;
     }
 
+    /** Whether the group has ended for good without ever serving, so that its replicas may go. */
+    default boolean hasGivenUp(int group) {
+        return false;
+    }
+
     /** False at a start, until peers have had a fair chance to bring the hints up to date. No roll call ends before. */
     default boolean hasAskedAround() {
         return true;

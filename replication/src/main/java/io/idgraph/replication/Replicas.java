@@ -53,6 +53,9 @@ public interface Replicas {
     /** The groups of whose logs this disk has any. None until it has been read. */
     List<Integer> copies();
 
+    /** See {@link Guide#hasGivenUp}. */
+    boolean hasGivenUp(int id);
+
     /** Another process has spoken in this node's name, so every replica holds a roll call, as after a reboot. */
     void giveUpProof();
 

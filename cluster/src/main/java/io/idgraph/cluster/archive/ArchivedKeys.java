@@ -50,6 +50,8 @@ public record ArchivedKeys(Loop loop, Archives archives, BackupCatalog catalog) 
         return catalog.revoke(revoked, loop.millis() + COMMIT_MILLIS)
                 .thenCompose(_ -> catalog.setting().hasArchive()
                         ? CompletableFuture.completedFuture(null)
-                        : catalog.set(new BackupSetting(url, 0, 0), loop.millis() + COMMIT_MILLIS));
+                        : catalog.replace(
+                                        BackupSetting.NONE, new BackupSetting(url, 0, 0), loop.millis() + COMMIT_MILLIS)
+                                .thenAccept(_ -> {}));
     }
 }

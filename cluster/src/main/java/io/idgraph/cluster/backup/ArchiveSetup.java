@@ -41,6 +41,7 @@ final class ArchiveSetup {
                                                 : ServiceException.of(thrown).getMessage())));
     }
 
+    /** It begins again if another call came first, or the cluster could go back to a folder that it claimed earlier. */
     CompletableFuture<BackupSetting> set(String url, OptionalLong keepMillis, long deadline) {
         return context.directory().refresh(deadline).thenCompose(_ -> {
             BackupSetting old = context.catalog().setting();
@@ -55,7 +56,9 @@ final class ArchiveSetup {
                                 keep,
                                 cluster.orElseThrow(() -> new ServiceException(
                                         Failure.UNAVAILABLE, "the archive " + url + " did not answer in time")));
-                        return change(old, setting, deadline).thenApply(_ -> setting);
+                        return change(old, setting, deadline)
+                                .thenCompose(
+                                        isSet -> isSet ? completedFuture(setting) : set(url, keepMillis, deadline));
                     });
         });
     }
@@ -63,14 +66,15 @@ final class ArchiveSetup {
     CompletableFuture<Void> turnOff(long deadline) {
         return context.directory()
                 .refresh(deadline)
-                .thenCompose(_ -> change(context.catalog().setting(), BackupSetting.NONE, deadline));
+                .thenCompose(_ -> change(context.catalog().setting(), BackupSetting.NONE, deadline))
+                .thenCompose(isOff -> isOff ? completedFuture(null) : turnOff(deadline));
     }
 
     /**
      * Copies of the nodes' directories still name the old archive, so it is told that it will miss later revocations. One
      * that is failing must not keep the cluster from leaving it.
      */
-    private CompletableFuture<Void> change(BackupSetting old, BackupSetting next, long deadline) {
+    private CompletableFuture<Boolean> change(BackupSetting old, BackupSetting next, long deadline) {
         CompletableFuture<Boolean> closing = old.writes() && old.cluster() != next.cluster()
                 ? context.archives().open(old.url()).create(Layout.closed(old.cluster()), new ByteWriter())
                 : completedFuture(false);
@@ -78,7 +82,7 @@ final class ArchiveSetup {
                         context.loop(),
                         context.loop().millis() + CHECK_MILLIS,
                         closing.exceptionally(Futures.fallingBackTo(() -> false)))
-                .thenCompose(_ -> context.catalog().set(next, deadline));
+                .thenCompose(_ -> context.catalog().replace(old, next, deadline));
     }
 
     /** The cluster keeps its ID only where it has been writing all along. A refusal is final, so clients show it at once. */

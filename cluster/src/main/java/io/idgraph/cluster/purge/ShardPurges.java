@@ -25,9 +25,15 @@ public record ShardPurges(Shards shards, Calls calls, LeaderContext context) {
 
     /** A shard without any of the tenants takes part too, since its nodes' logs may have entries of replicas that have left. */
     private CompletableFuture<ByteWriter> purge(Shard shard, List<Wave.Order> orders) {
+        // The replica may have been loaded anew by then.
         return context.directory()
                 .refresh(context.deadline())
-                .thenCompose(_ -> shard.group().readBarrier())
+                .thenCompose(_ -> purgeNow(shards.leader(shard.id()), orders));
+    }
+
+    private CompletableFuture<ByteWriter> purgeNow(Shard shard, List<Wave.Order> orders) {
+        return shard.group()
+                .readBarrier()
                 .thenRun(() -> requireAllFreed(shard))
                 .thenCompose(_ -> Futures.all(
                         orders.stream().map(order -> purge(shard, order)).toList()))

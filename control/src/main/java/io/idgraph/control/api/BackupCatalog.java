@@ -11,10 +11,10 @@ public interface BackupCatalog {
     /** The IDs under which the archive has this cluster's own history: the present one, and the one before a restore. */
     List<Long> ownClusters();
 
-    /** Completes once every reachable node knows. */
-    CompletableFuture<Void> set(BackupSetting setting, long deadline);
+    /** Gives false if another change came first. Completes once every reachable node knows. */
+    CompletableFuture<Boolean> replace(BackupSetting before, BackupSetting setting, long deadline);
 
-    /** In order of ID, without stand-ins. */
+    /** In order of ID, without stand-ins and the copies that recoveries have kept, which cannot be read. */
     List<TenantEntry> tenants();
 
     /** Of all tenants. */

@@ -48,6 +48,7 @@ public final class Catalog {
 
     final Map<String, Long> retiredAt = new TreeMap<>();
     final NavigableSet<String> unconfirmedLeavers = new TreeSet<>();
+    final NavigableSet<Integer> shardsGivenUp = new TreeSet<>();
     final SkippedVersions skipped = new SkippedVersions();
     private final RecentChanges recent = new RecentChanges();
     BackupSetting backup = BackupSetting.NONE;
@@ -201,7 +202,12 @@ public final class Catalog {
     /** Whether it is a shard that has never had a leader. */
     public boolean isUnborn(int group) {
         ShardEntry entry = groups.get(group);
-        return group != ShardEntry.CONTROL_GROUP && entry != null && !entry.open();
+        return entry == null ? hasGivenUp(group) : group != ShardEntry.CONTROL_GROUP && !entry.open();
+    }
+
+    /** Such a shard is never listed again, whatever its founders report. */
+    public boolean hasGivenUp(int shard) {
+        return shardsGivenUp.contains(shard);
     }
 
     /** The shards that may be given tenants. */
@@ -287,7 +293,7 @@ public final class Catalog {
         return replaced;
     }
 
-    /** Only for {@link OldSuccessions}. */
+    /** Those whose names a stand-in has taken. */
     EndedTenants formerTenants() {
         return former;
     }
@@ -332,11 +338,18 @@ public final class Catalog {
             }
             case Change.NodeLeft(var id) -> unconfirmedLeavers.remove(id);
             case Change.ShardCreated(var shard) -> {
-                if (groups.putIfAbsent(shard.id(), shard) == null
+                if (!hasGivenUp(shard.id())
+                        && groups.putIfAbsent(shard.id(), shard) == null
                         && !shard.wanted().isEmpty()) {
                     cells.assign(cells.ofNode(shard.wanted().getFirst()), List.of(), List.of(shard.id()));
                 }
                 skipUsedShardIds();
+            }
+            case Change.ShardGivenUp(int shard) -> {
+                if (isUnborn(shard)) {
+                    groups.remove(shard);
+                    shardsGivenUp.add(shard);
+                }
             }
             case Change.CellAssigned(int cell, var members, var shards) -> cells.assign(cell, members, shards);
             case Change.ReplicasSeen seen -> groups.computeIfPresent(seen.shard(), (_, old) -> old.with(seen));
@@ -382,7 +395,7 @@ public final class Catalog {
                     level = Math.max(level, next);
                 }
             }
-            case Change.BackupSet(var setting) -> backup = setting;
+            case Change.BackupSet(var before, var setting) -> backup = backup.equals(before) ? setting : backup;
             case Change.KeyCreated(var key) -> keys.add(key);
             case Change.OldKeyCreated(var key) -> keys.add(key, ApiKeys.OLD_TOTAL_MAX);
             case Change.KeyRevoked(var hash) -> keys.revoke(hash);
@@ -412,7 +425,7 @@ public final class Catalog {
     }
 
     private void skipUsedShardIds() {
-        while (groups.containsKey(nextShardId)) {
+        while (groups.containsKey(nextShardId) || hasGivenUp(nextShardId)) {
             nextShardId++;
         }
     }

@@ -3,6 +3,7 @@ package io.idgraph.control.catalog;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** How a {@link Catalog} is stored, and how earlier releases stored it. */
@@ -58,6 +59,7 @@ final class CatalogFormat {
         if (catalog.storedFormat > 3) {
             catalog.losses().restore(in);
             catalog.unconfirmedLeavers.addAll(Lists.readNodes(in));
+            catalog.shardsGivenUp.addAll(Lists.readShards(in));
             catalog.deleted().restore(in);
             catalog.level = in.smallVarint();
         }
@@ -85,6 +87,7 @@ final class CatalogFormat {
                 .writeTo(out)
                 .add(catalog.losses()::writeTo)
                 .strings(catalog.unconfirmedLeavers)
+                .add(item -> Lists.writeShards(List.copyOf(catalog.shardsGivenUp), item))
                 .add(catalog.deleted()::writeTo)
                 .varint(catalog.level)
                 .add(catalog.backup::writeTo);

@@ -37,6 +37,9 @@ public sealed interface Change {
 
     record ShardCreated(ShardEntry shard) implements Change {}
 
+    /** Ends a shard for good, unless it has opened. */
+    record ShardGivenUp(int shard) implements Change {}
+
     /** A shard's leader has reported these voters. */
     record ReplicasSeen(int shard, List<String> nodes, long generation, long seenAt) implements Change {
         public ReplicasSeen(int shard, List<String> nodes) {
@@ -132,10 +135,12 @@ public sealed interface Change {
     /** Moves the version forward, and the counters of IDs elsewhere. A number that is 0 changes nothing. */
     record Leapt(long version, int nextTenantId, int nextShardId, int lossSeconds) implements Change {}
 
-    record BackupSet(BackupSetting setting) implements Change {}
-
     /** Does nothing unless every member supports the level. It is the last change of its entry. */
     record LevelRaised(int level) implements Change {}
+
+    /** Does nothing unless the setting is still {@code before}. */
+    record BackupSet(BackupSetting before, BackupSetting setting) implements Change {}
+
     /** The first of these gives its ID to a cluster from before there were IDs, if it had no tenant to derive one from. */
     record Marked(long mark) implements Change {}
 
@@ -187,7 +192,8 @@ public sealed interface Change {
             case 43 -> new TenantDeleted(Deletion.read(in));
             case 44 -> new PartitionsAsked(in.smallVarint(), in.smallVarint());
             case 45 -> new QuotaSet(in.smallVarint(), Quota.read(in));
-            case 60 -> new BackupSet(BackupSetting.read(in));
+            case 57 -> new ShardGivenUp(in.smallVarint());
+            case 60 -> new BackupSet(BackupSetting.read(in), BackupSetting.read(in));
             case 70 -> new Marked(in.i64());
             case 71 -> new LevelRaised(in.smallVarint());
             case 50 -> new ClusterRestored(in.bool(), Lists.readShards(in));
@@ -266,7 +272,9 @@ public sealed interface Change {
             case PartitionsAsked(int tenant, int partitions) ->
                 out.u8(44).varint(tenant).varint(partitions);
             case QuotaSet(int tenant, var change) -> change.writeTo(out.u8(45).varint(tenant));
-            case BackupSet(var setting) -> setting.writeTo(out.u8(60));
+            case ShardGivenUp(int shard) -> out.u8(57).varint(shard);
+            case BackupSet(var before, var setting) ->
+                out.u8(60).add(before::writeTo).add(setting::writeTo);
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
         }
     }

@@ -10,17 +10,26 @@ import java.util.stream.Stream;
 
 /** What a deletion takes out of the catalog. */
 public record DeletionChanges(Catalog catalog) {
-    /** One that a census has found sound serves, and is a tenant like any other. */
     public List<TenantEntry> keptCopiesOf(TenantLineage lineage) {
         return catalog.losses().listedAsLost().stream()
                 .flatMap(id -> Stream.ofNullable(catalog.tenant(id)))
                 .map(TenantRecord::entry)
                 .filter(entry -> entry.lineage().ancestors().indexOf(lineage.id()) == 0)
-                .filter(entry -> {
-                    Verdict verdict = catalog.losses().verdictOn(entry.id());
-                    return verdict == null || !verdict.isSound();
-                })
+                .filter(entry -> !serves(entry))
                 .toList();
+    }
+
+    /** False for a tenant that has only lost its name, since no other goes on in its place. */
+    public boolean isKeptCopy(TenantEntry entry) {
+        return catalog.losses().listedAsLost().contains(entry.id())
+                && catalog.formerTenants().contains(entry.id(), entry.seed())
+                && !serves(entry);
+    }
+
+    /** One that a census has found sound serves, and is a tenant like any other. */
+    private boolean serves(TenantEntry lost) {
+        Verdict verdict = catalog.losses().verdictOn(lost.id());
+        return verdict != null && verdict.isSound();
     }
 
     /** A stand-in for a recovery has the lineage too. */

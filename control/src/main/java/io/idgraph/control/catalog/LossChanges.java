@@ -13,7 +13,7 @@ record LossChanges(Catalog catalog) {
 
     /** Of several heirs that began from one generation, the first wins. */
     void accept(Change.LossAccepted loss) {
-        if (catalog.generationOf(loss.shard()) == loss.generationBefore()) {
+        if (catalog.generationOf(loss.shard()) == loss.generationBefore() && !catalog.hasGivenUp(loss.shard())) {
             ShardEntry listed = Objects.requireNonNullElse(
                     catalog.group(loss.shard()),
                     new ShardEntry(loss.shard(), List.of(), true, loss.voters(), loss.voters(), 0, 0));

@@ -34,7 +34,9 @@ public final class RestorePlanner {
         catalog.openShards().forEach(shard -> holdersOf(shard.id()));
         // A stand-in has logs only if it lost the file that says whose they are.
         reports.forEach((node, report) -> report.logs()
-                .filter(log -> log.index() > 0 && !report.seal().isStandIn())
+                .filter(log -> log.index() > 0
+                        && !catalog.hasGivenUp(log.group())
+                        && !report.seal().isStandIn())
                 .forEach(log -> holdersOf(log.group()).put(node, log)));
     }
 

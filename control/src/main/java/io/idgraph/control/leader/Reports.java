@@ -235,9 +235,11 @@ final class Reports {
         return leadsOf(report).map(Report.Lead::group).filter(group -> group != ShardEntry.CONTROL_GROUP);
     }
 
-    /** Without those of groups that have since been reopened elsewhere. */
+    /** Without those of groups that have since been reopened elsewhere, or given up. */
     private Stream<Report.Lead> leadsOf(Report report) {
-        return report.leads().stream().filter(lead -> lead.generation() >= catalog.generationOf(lead.group()));
+        return report.leads().stream()
+                .filter(lead ->
+                        lead.generation() >= catalog.generationOf(lead.group()) && !catalog.hasGivenUp(lead.group()));
     }
 
     /** A move passes through two or four voters, which is not worth recording. An unknown shard was lost from the catalog. */

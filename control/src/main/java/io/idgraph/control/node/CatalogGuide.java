@@ -65,6 +65,11 @@ public final class CatalogGuide implements Guide {
     }
 
     @Override
+    public boolean hasGivenUp(int group) {
+        return copy.catalog().hasGivenUp(group) && restartOf(group) == null;
+    }
+
+    @Override
     public boolean hasAskedAround() {
         // A restore's plan is the newest word there is, and its control group must start before any other can come.
         RestorePlan plan = identity.plan();

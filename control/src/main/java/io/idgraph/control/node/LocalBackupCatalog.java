@@ -6,6 +6,7 @@ import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.DeletionChanges;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Ask;
 import io.idgraph.platform.Loop;
@@ -32,15 +33,18 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link) impleme
     }
 
     @Override
-    public CompletableFuture<Void> set(BackupSetting setting, long deadline) {
-        return link.commit(deadline, new Change.BackupSet(setting)).thenCompose(_ -> spread(deadline));
+    public CompletableFuture<Boolean> replace(BackupSetting before, BackupSetting setting, long deadline) {
+        return link.commit(deadline, new Change.BackupSet(before, setting)).thenCompose(_ -> {
+            boolean isSet = setting().equals(setting);
+            return spread(deadline).thenApply(_ -> isSet);
+        });
     }
 
     @Override
     public List<TenantEntry> tenants() {
         return copy.catalog().tenants().stream()
                 .map(TenantRecord::entry)
-                .filter(tenant -> !tenant.isStandIn())
+                .filter(tenant -> !tenant.isStandIn() && !new DeletionChanges(copy.catalog()).isKeptCopy(tenant))
                 .sorted(Comparator.comparingInt(TenantEntry::id))
                 .toList();
     }

@@ -30,6 +30,9 @@ final class ShardSupply {
                     .mapToInt(tenant -> Math.max(tenant.partitions, tenant.slices.size()))
                     .max()
                     .orElse(0);
+            cell.shards.stream()
+                    .filter(shard -> !counts(shard))
+                    .forEach(shard -> layout.changes.add(new Change.ShardGivenUp(shard.id())));
             List<PlannedShard> supply =
                     cell.shards.stream().filter(this::counts).toList();
             long missing = Math.max(
@@ -66,8 +69,8 @@ final class ShardSupply {
     }
 
     /**
-     * A shard that has lost founders before opening may never open. Its ID is not used again, since those founders
-     * may yet return; another shard is made in its stead.
+     * A shard that has lost founders before opening may never open, so another is made in its stead. It is given up,
+     * since a replica that waits for ever would keep its node's damaged files, and so hold back every purge.
      */
     private boolean counts(PlannedShard shard) {
         return shard.entry.open() || !mayNeverOpen(shard.entry.founders());

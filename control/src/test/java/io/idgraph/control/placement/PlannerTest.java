@@ -4,8 +4,10 @@ import static io.idgraph.control.placement.PaperCluster.GIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -119,7 +121,32 @@ class PlannerTest {
 
         cluster.health.put("n3", Health.GONE);
 
-        assertThat(cluster.repair()).hasSize(3).allMatch(Change.ShardCreated.class::isInstance);
+        List<Change> changes = cluster.repair();
+        assertThat(changes.subList(0, 3))
+                .containsExactly(new Change.ShardGivenUp(2), new Change.ShardGivenUp(3), new Change.ShardGivenUp(4));
+        assertThat(changes.subList(3, changes.size())).hasSize(3).allMatch(Change.ShardCreated.class::isInstance);
+    }
+
+    @Test
+    void aShardEitherOpensOrIsGivenUpWhicheverComesFirst() {
+        cluster.addNodes(4, 1).repair().forEach(cluster.catalog::apply);
+        var early = cluster.catalog.group(2);
+        var late = cluster.catalog.group(3);
+
+        List.of(
+                        new Change.ReplicasSeen(2, early.replicas()),
+                        new Change.ShardGivenUp(2),
+                        new Change.ShardGivenUp(3),
+                        new Change.ReplicasSeen(3, late.replicas()),
+                        new Change.ShardCreated(late),
+                        new Change.LossAccepted(3, 0, 1, "n0", late.replicas()))
+                .forEach(cluster.catalog::apply);
+
+        var stored = Catalog.read(cluster.catalog.writeTo(new ByteWriter()).reader());
+        assertThat(stored.hasGivenUp(2)).isFalse();
+        assertThat(stored.group(2).open()).isTrue();
+        assertThat(stored.hasGivenUp(3)).isTrue();
+        assertThat(stored.group(3)).isNull();
     }
 
     @Test

@@ -111,6 +111,10 @@ public final class Admission {
     }
 
     public void heartbeat() {
+        if (isWanted() && context.guide().hasGivenUp(store.id())) {
+            LOG.info("Group {} never opened, and has been given up", store.id());
+            giveUpLog();
+        }
         parting.heartbeat();
         boolean wasWanted = isWanted();
         contact.heartbeat(owner.isRaftLeader());

@@ -154,6 +154,11 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public boolean hasGivenUp(int id) {
+        return context.guide().hasGivenUp(id);
+    }
+
+    @Override
     public void giveUpProof() {
         if (self == null) {
             startsWithoutProof = true;

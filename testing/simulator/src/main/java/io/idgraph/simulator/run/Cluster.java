@@ -8,6 +8,7 @@ import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -197,12 +198,17 @@ public final class Cluster {
     }
 
     public boolean hasEveryLeader() {
-        return nodes().stream()
+        return lacksNoGroup(nodes().stream()
                 .flatMap(node -> node.groups().stream())
                 .filter(Group::isLeader)
                 .map(Group::id)
-                .toList()
-                .containsAll(groupsSeen);
+                .toList());
+    }
+
+    /** A new shard may elect a leader just as it is given up. */
+    private boolean lacksNoGroup(Collection<Integer> present) {
+        return groupsSeen.stream()
+                .allMatch(id -> present.contains(id) || nodes().stream().anyMatch(node -> node.hasGivenUpEmpty(id)));
     }
 
     /** Whether every group has a leader and at least three voters, all answering. Replicas may be moving. */
@@ -246,7 +252,7 @@ public final class Cluster {
             }
         }
 
-        return !groups.isEmpty() && groups.keySet().containsAll(groupsSeen)
+        return !groups.isEmpty() && lacksNoGroup(groups.keySet())
                 ? null
                 : "a group answers nowhere: of " + groupsSeen + " only " + groups.keySet() + " do";
     }

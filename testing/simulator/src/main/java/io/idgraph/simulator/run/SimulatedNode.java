@@ -116,6 +116,17 @@ public final class SimulatedNode {
         return groups;
     }
 
+    /** Whether its directory has given the shard up, and has no tenant there. */
+    boolean hasGivenUpEmpty(int shard) {
+        return running.stream()
+                .map(loop -> loop.node())
+                .anyMatch(node -> node.replicas().hasGivenUp(shard)
+                        && node.administration().cachedTenants().stream()
+                                .noneMatch(tenant -> tenant.home() == shard
+                                        || tenant.wantedHome() == shard
+                                        || tenant.wantedShards().contains(shard)));
+    }
+
     /** How many it runs, or last ran. */
     public int loops() {
         return loops;
