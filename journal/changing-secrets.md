@@ -81,3 +81,10 @@ The simulator has no TLS, handshake or HTTP, so the tests make the polls and tic
 
 The last one also found that the Java client sent a `timeout` above the nodes' limit if `hedgeAfter` was over 7 seconds.
 `DeploymentTest` now shares its cluster setup, and asserts what it did before.
+
+`ChangingCredentialsTest` passed 20 runs of 20 on a busy machine. Its load is light: four callers wrote 7,680 to 15,250
+events in a run, with a lookup for every ten. `PeerCredentialsTest` also passed 20 of 20, and fails if `RETIRE` is not sent.
+
+One trial on a local cluster changed both secrets between two backups. An earlier cursor and a tenant's key still worked,
+and an erased person stayed away when her event came again. A new cluster with other secrets restored the same profiles.
+Directories copied before the change came back under the new secrets, by `mark-restored` and `tenant recover`.
