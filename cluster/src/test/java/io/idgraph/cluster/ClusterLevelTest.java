@@ -5,6 +5,11 @@ import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.control.api.BackupSetting;
+import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.shard.Shard;
@@ -303,6 +308,30 @@ class ClusterLevelTest {
         cluster.startStopped();
 
         assertWholeAt(BEFORE);
+    }
+
+    @Test
+    void anArchiveSpansAnUpgradeAndALaterFormatInItIsNotTakenForDamage() {
+        found(1, 1);
+        var restores = new RestoreFixture(cluster);
+        restores.archive();
+        upgrade();
+        write(20);
+        assertWholeAt(AFTER);
+
+        TenantEntry copy = restores.restore(RestoreFixture.one("t", "copy", 1));
+        assertThat(restores.export(copy)).isEqualTo(restores.export(tenant));
+
+        Archive archive = new Archives(cluster.world.addMachine("later").start(), () -> BackupSetting.NONE).open(RestoreFixture.URL);
+        for (String name : restores.store().names()) {
+            if (name.contains("/log/")) {
+                ByteReader object = await(archive.get(name));
+                await(archive.delete(name));
+                await(archive.put(name, new ByteWriter().u8(object.u8() + 1).raw(object.raw(object.remaining()))));
+            }
+        }
+        assertThat(restores.failureOf(RestoreFixture.one("t", "other", 1))).contains("but this release reads only");
+        assertThat(restores.exists("other")).isFalse();
     }
 
     private void found(long seed, int loopsOfEach) {
