@@ -88,4 +88,5 @@ the checker the cluster rolls forward, back and forward, and is finalized. The o
 directory and on an empty one. Java clients with default retries must see no failed call. The checker's own clients make
 single attempts, also at stopped nodes, so only their answers are judged.
 
-No test has a level that changes a message, a rule or the archive, since there is none yet.
+A restore from an archive that spans the upgrade is exact, and one from log objects of a later format is refused. No test
+has a level that changes a message, a rule or a checkpoint's format, since there is none yet.

@@ -5,15 +5,13 @@ import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.idgraph.wire.ByteWriter;
-import io.idgraph.wire.ByteReader;
-import io.idgraph.control.api.BackupSetting;
-import io.idgraph.cluster.archive.Archives;
-import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.control.Control;
+import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
@@ -27,6 +25,8 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.NetworkConditions;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -322,7 +322,8 @@ class ClusterLevelTest {
         TenantEntry copy = restores.restore(RestoreFixture.one("t", "copy", 1));
         assertThat(restores.export(copy)).isEqualTo(restores.export(tenant));
 
-        Archive archive = new Archives(cluster.world.addMachine("later").start(), () -> BackupSetting.NONE).open(RestoreFixture.URL);
+        Archive archive = new Archives(cluster.world.addMachine("later").start(), () -> BackupSetting.NONE)
+                .open(RestoreFixture.URL);
         for (String name : restores.store().names()) {
             if (name.contains("/log/")) {
                 ByteReader object = await(archive.get(name));
