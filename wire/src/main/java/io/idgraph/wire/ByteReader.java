@@ -102,7 +102,14 @@ public final class ByteReader {
         return (int) value;
     }
 
-    public long zigzag() {
+    /** Passes over this many varints, and returns true, if they are fewer than eight and take a byte each. */
+public boolean skipIfShortVarints(int count) {
+ boolean areShort = count < Long.BYTES && bytes.length - position >= Long.BYTES && VarintWords.startsWithShort(LittleEndian.getLong(bytes, position), count);
+ skip(areShort ? count : 0);
+ return areShort;
+}
+
+public long zigzag() {
         long value = varint();
         return (value >>> 1) ^ -(value & 1);
     }

@@ -55,6 +55,21 @@ public final class ByteWriter {
         return this;
     }
 
+    /** The first {@code count} bytes of what {@link #i64} writes. */
+    public ByteWriter lowBytes(long value, int count) {
+        reserve(Long.BYTES);
+        LittleEndian.putLong(bytes, size, value);
+        size += count;
+        return this;
+    }
+
+    /** Like {@link #raw}, and quicker for up to eight bytes. */
+    public ByteWriter fewBytes(byte[] source, int offset, int length) {
+        return length <= Long.BYTES && source.length - offset >= Long.BYTES
+                ? lowBytes(LittleEndian.getLong(source, offset), length)
+                : raw(source, offset, length);
+    }
+
     /** Seven bits a byte, low bits first. A negative value takes ten bytes. */
     public ByteWriter varint(long value) {
         reserve(10);

@@ -21,7 +21,12 @@ public final class VarintWords {
         return (bits & 0x0FFFFFFFL) | (bits & 0x0FFFFFFF00000000L) >>> 4;
     }
 
-    static boolean fits(long value) {
+    /** Whether each of the word's first few bytes is a whole varint. */
+static boolean startsWithShort(long word, int count) {
+return (word & MORE & ((1L << (count * Byte.SIZE)) - 1)) == 0;
+}
+
+static boolean fits(long value) {
         return value >>> (BITS_PER_BYTE * Long.BYTES) == 0;
     }
 

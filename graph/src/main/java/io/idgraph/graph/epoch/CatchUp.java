@@ -1,5 +1,6 @@
 package io.idgraph.graph.epoch;
 
+import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.slice.Mutations;
@@ -42,11 +43,11 @@ final class CatchUp {
 
     EpochPlan run() {
         EpochPlan plan = draft.plan();
-        plan.readSet.forEach(part -> Mutations.forEach(part, (meaning, key, _) -> {
-            if (meaning == Mutations.Meaning.RESHAPES_PROFILE) {
-                profilesRead.add(key);
-            }
-        }));
+        for (ByteReader part : plan.readSet) {
+for (var mutation = new MutationCursor(part); mutation.next(); ) {
+if (mutation.meaning() == MutationCursor.Meaning.RESHAPES_PROFILE) {
+profilesRead.add(mutation.key());
+}}}
         ByteReader repeats = repeatsStillSettled();
         since.forEach(this::addIndexAndPairs);
         addProfiles();

@@ -1,5 +1,6 @@
 package io.idgraph.graph.epoch;
 
+import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
@@ -316,7 +317,8 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
         long key = keyOf(identifier);
         List<Long> found = new ArrayList<>(1);
         if (candidates.putIfAbsent(key, found) == null) {
-            copy(Table.INDEX, key, entries -> Mutations.forEach(entries, (_, _, handle) -> found.add(handle)));
+            copy(Table.INDEX, key, entries -> {
+for (var entry = new MutationCursor(entries); entry.next(); ) { found.add(entry.handle()); } });
         }
     }
 
@@ -325,7 +327,7 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
             copy(
                     Table.PROFILES,
                     keys.profile(handle),
-                    put -> taker.accept(Mutations.recordAt(put.array(), put.position())));
+                    put -> taker.accept(MutationCursor.at(put.array(), put.position()).record()));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.idgraph.graph.epoch;
 
+import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.profile.Roster;
@@ -113,20 +114,15 @@ public final class Footprint {
     /** Returns whether an index entry leads to a giant. */
     private static boolean forEachMember(Keys keys, ByteReader readSetPart, LongConsumer action) {
         Roster profile = new Roster(keys);
-        boolean[] giants = {false};
-        Mutations.forEach(readSetPart, (meaning, _, value) -> {
-            if (meaning == Mutations.Meaning.POINTS_AT_HANDLE) {
-                giants[0] |= Slice.isGiant(value);
-            } else if (meaning == Mutations.Meaning.RESHAPES_PROFILE || meaning == Mutations.Meaning.REPLACES_MARKS) {
-                ByteReader record = Mutations.recordAt(readSetPart.array(), (int) value);
-                if (record.hasMore()) {
-                    profile.read(record);
-                    for (int member = 0; member < profile.size(); member++) {
-                        action.accept(profile.members().hash(member));
-                    }
-                }
-            }
-        });
-        return giants[0];
+        boolean giants = false;
+for (var mutation = new MutationCursor(readSetPart); mutation.next(); ) {
+if (mutation.meaning() == MutationCursor.Meaning.POINTS_AT_HANDLE) {
+giants |= Slice.isGiant(mutation.handle());
+} else if (mutation.replacesProfile() && mutation.record().hasMore()) {
+profile.read(mutation.record());
+for (int member = 0; member < profile.size(); member++) {
+action.accept(profile.members().hash(member));
+}}}
+return giants;
     }
 }

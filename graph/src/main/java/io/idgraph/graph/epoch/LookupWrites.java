@@ -1,5 +1,6 @@
 package io.idgraph.graph.epoch;
 
+import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
@@ -205,11 +206,8 @@ final class LookupWrites {
     private static Long2ObjectMap<ByteReader> profilesIn(List<ByteReader> readSet) {
         Long2ObjectMap<ByteReader> records = new Long2ObjectLinkedOpenHashMap<>();
         for (ByteReader part : readSet) {
-            Mutations.forEach(part, (meaning, key, start) -> {
-                if (meaning == Mutations.Meaning.RESHAPES_PROFILE || meaning == Mutations.Meaning.REPLACES_MARKS) {
-                    records.put(key, Mutations.recordAt(part.array(), (int) start));
-                }
-            });
+            for (var mutation = new MutationCursor(part); mutation.next(); ) {
+if (mutation.replacesProfile()) { records.put(mutation.key(), mutation.record()); } }
         }
         return records;
     }

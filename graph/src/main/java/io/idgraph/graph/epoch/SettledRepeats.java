@@ -23,7 +23,7 @@ final class SettledRepeats {
     static void write(long handle, ByteReader members, ByteWriter out) {
         int from = members.position();
         Marks.skipMembers(members);
-        out.varint(handle).raw(members.array(), from, members.position() - from);
+        out.varint(handle).fewBytes(members.array(), from, members.position() - from);
     }
 
     /** Moves to the next repeat, and returns its handle. */
@@ -36,7 +36,7 @@ final class SettledRepeats {
     }
 
     void copyTo(ByteWriter out) {
-        out.raw(in.array(), start, in.position() - start);
+        out.fewBytes(in.array(), start, in.position() - start);
     }
 
     /** Writes the repeat's effect, if it has any. {@code leftOut} has a bit for each identifier below its horizon. */
@@ -51,7 +51,7 @@ final class SettledRepeats {
 
     private void copyMembers(int leftOut, ByteWriter out) {
         if (leftOut == 0) {
-            out.raw(in.array(), membersStart, in.position() - membersStart);
+            out.fewBytes(in.array(), membersStart, in.position() - membersStart);
         } else {
             Marks.copyMembers(new ByteReader(in.array(), membersStart, in.position() - membersStart), leftOut, out);
         }

@@ -1,5 +1,6 @@
 package io.idgraph.graph.epoch;
 
+import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Stash;
@@ -41,18 +42,21 @@ public final class WriteSetIndex {
                 writeSets.stream().mapToInt(ByteReader::remaining).sum() / BYTES_PER_PROFILE, 0.5f);
         records.defaultReturnValue(NOWHERE);
         for (int i = 0; i < parts.size(); i++) {
-            long writeSet = (long) i << Integer.SIZE;
-            Mutations.forEach(parts.get(i).get(), (meaning, key, value) -> {
-                switch (meaning) {
-                    case POINTS_AT_HANDLE -> additions.add(key, value);
-                    case SETS_ENTRY -> entries.add(key, writeSet | value);
-                    case RAISES_MARKS -> marks.add(key, writeSet | value);
-                    case RESHAPES_PROFILE -> records.put(key, writeSet | value | RESHAPED);
-                    case REPLACES_MARKS -> records.put(key, writeSet | value);
-                }
-            });
-        }
-    }
+            add(parts.get(i).get(), (long) i << Integer.SIZE);
+}}
+
+private void add(ByteReader writeSet, long firstPlace) {
+for (var mutation = new MutationCursor(writeSet); mutation.next(); ) {
+long key = mutation.key();
+long place = firstPlace | mutation.start();
+switch (mutation.meaning()) {
+case POINTS_AT_HANDLE -> additions.add(key, mutation.handle());
+case SETS_ENTRY -> entries.add(key, place);
+case RAISES_MARKS -> marks.add(key, place);
+case RESHAPES_PROFILE -> records.put(key, place | RESHAPED);
+case REPLACES_MARKS -> records.put(key, place);
+case NOTHING -> {}
+}}}
 
     /** The place of the mutation that replaces or deletes the profile's whole record, or {@link #NOWHERE}. */
     long recordOf(long profileKey) {
@@ -71,6 +75,6 @@ public final class WriteSetIndex {
             lastPartRead = part;
             lastArrayRead = parts.get(part).get().array();
         }
-        Mutations.copy(lastArrayRead, (int) place, out);
+        MutationCursor.at(lastArrayRead, (int) place).copyTo(out);
     }
 }

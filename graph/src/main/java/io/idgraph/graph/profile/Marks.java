@@ -63,7 +63,7 @@ public final class Marks {
     /** Passes over what {@link #writeMembers} wrote, and returns the count. */
     public static int skipMembers(ByteReader in) {
         int count = in.u8() % VOUCHED;
-        for (int i = 0; i < count; i++) {
+        for (int i = in.skipIfShortVarints(count) ? count : 0; i < count; i++) {
             in.varint();
         }
         return count;

@@ -15,44 +15,41 @@ public final class Mutations {
     public static final int LOOKUP_NAME_BYTES = 6;
 
     private static final int KEY_BYTES = 6;
-    private static final int TABLE_BITS = 3;
-    private static final Kind[] KINDS = Kind.values();
+    static final int START_BYTES = 1 + KEY_BYTES;
+static final int TABLE_BITS = 3;
     private static final Table[] TABLES = Table.values();
 
     /** The order is part of the stored format. */
     enum Kind {
-        ADD_TO_INDEX,
-        REMOVE_FROM_INDEX,
-        PUT,
-        DELETE,
-        PUT_ENTRY,
-        DELETE_ENTRY,
-        DROP_RANGE,
-        RAISE_MARKS,
-        EXPECT,
-        MOVE_IN_INDEX,
+        ADD_TO_INDEX(1, false),
+        REMOVE_FROM_INDEX(1, false),
+        PUT(1, true),
+        DELETE(0, false),
+        PUT_ENTRY(2, true),
+        DELETE_ENTRY(1, true),
+        DROP_RANGE(1, false),
+        RAISE_MARKS(1, true),
+        EXPECT(2, false),
+        MOVE_IN_INDEX(2, false),
         /** A {@link #PUT} of a profile in which only marks have changed. */
-        PUT_MARKED
-    }
+        PUT_MARKED(1, true);
 
-    /** What a mutation can mean to an epoch that was planned without it. */
-    public enum Meaning {
-        POINTS_AT_HANDLE,
-        SETS_ENTRY,
-        RAISES_MARKS,
-        REPLACES_MARKS,
-        RESHAPES_PROFILE
-    }
+        /** How many follow the key. */
+        final int fields;
 
-    /** The value is the handle if the meaning has one, and else where in its array the mutation starts. */
-    public interface Visitor {
-        void visit(Meaning meaning, long key, long value);
+        /** Otherwise the fields are varints. */
+        final boolean hasBlobs;
+
+        Kind(int fields, boolean hasBlobs) {
+            this.fields = fields;
+            this.hasBlobs = hasBlobs;
+        }
     }
 
     private Mutations() {}
 
     public static void writeKey(ByteWriter out, long key) {
-        out.i64(key).resize(out.size() - (Long.BYTES - KEY_BYTES));
+        out.lowBytes(key, KEY_BYTES);
     }
 
     public static long readKey(ByteReader in) {
@@ -95,10 +92,10 @@ public final class Mutations {
         }
     }
 
-    /** The name has the size of a key. */
+    /** The name has the size of a key, and the value fewer than 128 bytes. */
     public static void putLookupEntry(ByteWriter out, long key, long name, ByteWriter value) {
-        writeKey(start(out, Kind.PUT_ENTRY, Table.LOOKUP, key).u8(LOOKUP_NAME_BYTES), name);
-        out.varint(value.size()).raw(value.array(), 0, value.size());
+        long valueLength = (long) value.size() << (Long.SIZE - Byte.SIZE);
+start(out, Kind.PUT_ENTRY, Table.LOOKUP, key).i64(valueLength | name << Byte.SIZE | LOOKUP_NAME_BYTES).fewBytes(value.array(), 0, value.size());
     }
 
     public static void deleteLookupEntry(ByteWriter out, long key, byte[] name) {
@@ -122,25 +119,13 @@ public final class Mutations {
 
     /** Throws a {@link MalformedException} unless this is a write set in form. It does not look inside records. */
     public static void checkWriteSet(ByteReader in) {
-        while (in.hasMore()) {
-            int head = in.u8();
-            Kind kind = kindOf(head);
-            Table table = tableOf(head);
-            long key = readKey(in);
-            boolean sound = switch (kind) {
-                case ADD_TO_INDEX, REMOVE_FROM_INDEX -> SlotTable.isValue(in.varint());
-                case MOVE_IN_INDEX -> {
-                    long from = in.varint();
-                    yield SlotTable.isValue(in.varint()) && SlotTable.isValue(from);
-                }
-                case DROP_RANGE -> {
-                    long end = in.varint();
-                    yield end >= key && end <= 1L << (KEY_BYTES * Byte.SIZE);
-                }
-                case PUT, PUT_MARKED, DELETE, PUT_ENTRY, DELETE_ENTRY, RAISE_MARKS -> {
-                    skipBody(kind, in);
-                    yield table != Table.INDEX;
-                }
+        for (var mutation = new MutationCursor(in); mutation.next(); ) {
+            Table table = mutation.table();
+            boolean sound = switch (mutation.kind()) {
+                case ADD_TO_INDEX, REMOVE_FROM_INDEX -> SlotTable.isValue(mutation.first);
+                case MOVE_IN_INDEX -> SlotTable.isValue(mutation.first) && SlotTable.isValue(mutation.second);
+                case DROP_RANGE -> mutation.first >= mutation.key() && mutation.first <= 1L << (KEY_BYTES * Byte.SIZE);
+                case PUT, PUT_MARKED, DELETE, PUT_ENTRY, DELETE_ENTRY, RAISE_MARKS -> table != Table.INDEX;
                 case EXPECT -> false;
             };
             if (!sound) {
@@ -149,86 +134,16 @@ public final class Mutations {
         }
     }
 
-    /** Visits the mutations that have a {@link Meaning}, and leaves the reader where it is. */
-    public static void forEach(ByteReader mutations, Visitor visitor) {
-        ByteReader in = mutations.fork();
-        while (in.hasMore()) {
-            int start = in.position();
-            int head = in.u8();
-            long key = readKey(in);
-            Kind kind = kindOf(head);
-            if (kind == Kind.MOVE_IN_INDEX) {
-                in.varint(); // The old handle.
-            }
-            if (kind == Kind.ADD_TO_INDEX || kind == Kind.MOVE_IN_INDEX) {
-                visitor.visit(Meaning.POINTS_AT_HANDLE, key, in.varint());
-                continue;
-            }
-            skipBody(kind, in);
-            Meaning meaning = switch (kind) {
-                case PUT, DELETE -> tableOf(head) == Table.PROFILES ? Meaning.RESHAPES_PROFILE : null;
-                case PUT_MARKED -> Meaning.REPLACES_MARKS;
-                case PUT_ENTRY, DELETE_ENTRY ->
-                    tableOf(head) == Table.PAIRS || tableOf(head) == Table.OPS ? Meaning.SETS_ENTRY : null;
-                case RAISE_MARKS -> Meaning.RAISES_MARKS;
-                case ADD_TO_INDEX, MOVE_IN_INDEX, REMOVE_FROM_INDEX, DROP_RANGE, EXPECT -> null;
-            };
-            if (meaning != null) {
-                visitor.visit(meaning, key, start);
-            }
-        }
-    }
-
-    /** Copies the one mutation that starts here. */
-    public static void copy(byte[] mutations, int start, ByteWriter out) {
-        ByteReader in = new ByteReader(mutations, start, mutations.length - start);
-        Kind kind = kindOf(in.u8());
-        in.skip(KEY_BYTES);
-        skipBody(kind, in);
-        out.raw(mutations, start, in.position() - start);
-    }
-
-    /** The record of the profile whose replacement starts here. It is empty if the profile is deleted. */
-    public static ByteReader recordAt(byte[] mutations, int start) {
-        ByteReader in = new ByteReader(mutations, start, mutations.length - start);
-        Kind kind = kindOf(in.u8());
-        in.skip(KEY_BYTES);
-        return kind == Kind.DELETE ? new ByteReader(mutations, start, 0) : in.nested();
-    }
-
-    static void skipBody(Kind kind, ByteReader in) {
-        switch (kind) {
-            case ADD_TO_INDEX, REMOVE_FROM_INDEX, DROP_RANGE -> in.varint();
-            case PUT, PUT_MARKED, DELETE_ENTRY, RAISE_MARKS -> in.skip(in.count());
-            case PUT_ENTRY -> {
-                in.skip(in.count());
-                in.skip(in.count());
-            }
-            case EXPECT, MOVE_IN_INDEX -> {
-                in.varint();
-                in.varint();
-            }
-            case DELETE -> {}
-        }
-    }
-
-    static Kind kindOf(int head) {
-        return constant(KINDS, head >>> TABLE_BITS);
-    }
-
     static Table tableOf(int head) {
-        return constant(TABLES, head & ((1 << TABLE_BITS) - 1));
-    }
-
-    private static <E> E constant(E[] constants, int code) {
-        if (code >= constants.length) {
+        int code = head & ((1 << TABLE_BITS) - 1);
+        if (code >= TABLES.length) {
             throw new MalformedException("unknown kind of mutation");
         }
-        return constants[code];
+        return TABLES[code];
     }
 
     private static ByteWriter start(ByteWriter out, Kind kind, Table table, long key) {
-        writeKey(out.u8(kind.ordinal() << TABLE_BITS | table.ordinal()), key);
-        return out;
+        int head = kind.ordinal() << TABLE_BITS | table.ordinal();
+        return out.lowBytes(key << Byte.SIZE | head, START_BYTES);
     }
 }

@@ -55,12 +55,8 @@ public final class RangeDigest {
     public void add(Slice slice, long from, long to) {
         records.resize(0);
         slice.copyRangeTo(records, from, to, Integer.MAX_VALUE);
-        for (ByteReader in = records.reader(); in.hasMore(); ) {
-            int start = in.position();
-            Mutations.Kind kind = Mutations.kindOf(in.u8());
-            Mutations.readKey(in);
-            Mutations.skipBody(kind, in);
-            add(in.array(), start, in.position() - start);
+        for (var mutation = new MutationCursor(records.reader()); mutation.next(); ) {
+add(records.array(), mutation.start(), mutation.end() - mutation.start());
         }
     }
 

@@ -15,14 +15,9 @@ public final class ScanFilter {
     /** Gives them as the mutations of a write set. */
     public static ByteWriter keep(ByteReader scanned, Wanted wanted) {
         var kept = new ByteWriter(scanned.remaining());
-        while (scanned.hasMore()) {
-            int start = scanned.position();
-            int head = scanned.u8();
-            Mutations.Kind kind = Mutations.kindOf(head);
-            long key = Mutations.readKey(scanned);
-            Mutations.skipBody(kind, scanned);
-            if (kind != Mutations.Kind.EXPECT && wanted.test(Mutations.tableOf(head), key)) {
-                kept.raw(scanned.array(), start, scanned.position() - start);
+        for (var mutation = new MutationCursor(scanned); mutation.next(); ) {
+if (mutation.kind() != Mutations.Kind.EXPECT && wanted.test(mutation.table(), mutation.key())) {
+mutation.copyTo(kept);
             }
         }
         return kept;
