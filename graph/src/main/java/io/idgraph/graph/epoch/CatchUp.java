@@ -30,6 +30,7 @@ final class CatchUp {
     private final ByteWriter news = new ByteWriter();
     private final Footprint footprint;
     private final LongOpenHashSet profilesRead;
+private final KeyFilter everRead;
 
     /** The epochs come oldest first. */
     CatchUp(Keys keys, EpochDraft draft, List<WriteSetIndex> since) {
@@ -39,6 +40,7 @@ final class CatchUp {
         settled = (BitSet) draft.plan().settled.clone();
         footprint = draft.footprint();
         profilesRead = new LongOpenHashSet(draft.plan().unsettledEvents(), 0.5f);
+everRead = new KeyFilter(2 * draft.plan().unsettledEvents());
     }
 
     EpochPlan run() {
@@ -46,7 +48,7 @@ final class CatchUp {
         for (ByteReader part : plan.readSet) {
 for (var mutation = new MutationCursor(part); mutation.next(); ) {
 if (mutation.meaning() == MutationCursor.Meaning.RESHAPES_PROFILE) {
-profilesRead.add(mutation.key());
+noteRead(mutation.key());
 }}}
         ByteReader repeats = repeatsStillSettled();
         since.forEach(this::addIndexAndPairs);
@@ -114,14 +116,15 @@ profilesRead.add(mutation.key());
 
     private void addHint(long key, long handle) {
         Mutations.addToIndex(news, key, handle);
-        profilesRead.add(keys.profile(handle));
-    }
+        noteRead(keys.profile(handle)); }
+
+private void noteRead(long profileKey) { profilesRead.add(profileKey); everRead.add(profileKey); }
 
     /** Marks name members by number, so those from before a profile's newest record do not fit it. */
     private void addProfiles() {
-        List<ByteWriter> marks = new ArrayList<>();
+        var marks = new ByteWriter();
         for (WriteSetIndex epoch : since.reversed()) {
-            marks.add(marksOfProfilesRead(epoch));
+            epoch.copyMarks(everRead, profilesRead, marks);
             profilesRead.removeIf((long key) -> {
                 long place = epoch.recordOf(key);
                 if (place != WriteSetIndex.NOWHERE) {
@@ -130,16 +133,5 @@ profilesRead.add(mutation.key());
                 return place != WriteSetIndex.NOWHERE;
             });
         }
-        marks.forEach(raised -> news.raw(raised.array(), 0, raised.size()));
-    }
-
-    private ByteWriter marksOfProfilesRead(WriteSetIndex epoch) {
-        ByteWriter raised = new ByteWriter();
-        for (int i = 0; i < epoch.marks.size(); i++) {
-            if (profilesRead.contains(epoch.marks.key(i))) {
-                epoch.copy(epoch.marks.value(i), raised);
-            }
-        }
-        return raised;
-    }
+        news.raw(marks.array(), 0, marks.size()); }
 }

@@ -65,7 +65,8 @@ final class ProfileReply {
     private byte[] reply(int profileBytesMax) {
         ByteWriter profiles = new ByteWriter(Math.min(profileBytesMax, 256 * keysToSend.size()));
         long[] keys = keysToSend.toLongArray();
-        for (int i = 0; i < keys.length; i++) {
+        var sent = new KeyFilter(keys.length);
+for (int i = 0; i < keys.length; i++) { sent.add(keys[i]);
             slice.comeToProfile(keys, i);
             slice.copyTo(profiles, Table.PROFILES, keys[i]);
             if (profiles.size() > profileBytesMax) {
@@ -75,11 +76,11 @@ final class ProfileReply {
         ByteWriter unsettledGaps = new ByteWriter();
         ByteWriter settledMarks = new ByteWriter(marks.size());
         for (int i = 0, lastUnsettled = 0; i < profileKeys.length; i++) {
-            if (keysToSend.contains(profileKeys[i])) {
+            if (sent.mayContain(profileKeys[i]) && keysToSend.contains(profileKeys[i])) {
                 unsettledGaps.varint(i - lastUnsettled);
                 lastUnsettled = i;
             } else {
-                settledMarks.raw(marks.array(), marksStarts[i], marksStarts[i + 1] - marksStarts[i]);
+                settledMarks.fewBytes(marks.array(), marksStarts[i], marksStarts[i + 1] - marksStarts[i]);
             }
         }
         return new ByteWriter(profiles.size() + unsettledGaps.size() + settledMarks.size() + 32)

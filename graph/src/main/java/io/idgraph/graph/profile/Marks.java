@@ -44,7 +44,7 @@ public final class Marks {
     public static void writeMembers(int[] members, int count, boolean vouched, ByteWriter out) {
         out.u8(count + (vouched ? VOUCHED : 0));
         for (int i = 0; i < count; i++) {
-            out.varint(members[i]);
+            out.smallVarint(members[i]);
         }
     }
 

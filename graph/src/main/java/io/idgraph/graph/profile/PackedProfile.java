@@ -207,7 +207,13 @@ public final class PackedProfile {
         return risen != 0;
     }
 
-    /** Passes over the seen times, and returns where they start, for {@link #seen}. */
+    /** Whether the member has a seen time, and {@link #raiseMarks} would raise it. */
+public static boolean isSeenBefore(RecordView record, int member, long ts) {
+ int form = form(record);
+ return hasSeen(form) && record.word(seenWordAt(seenStart(form), member)) >> MARK_SHIFT < ts;
+}
+
+/** Passes over the seen times, and returns where they start, for {@link #seen}. */
     static int skipSeen(ByteReader in, int members) {
         return in.skip(SEEN_BYTES * members);
     }

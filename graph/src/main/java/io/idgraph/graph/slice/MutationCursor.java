@@ -123,7 +123,7 @@ public final class MutationCursor {
         out.raw(bytes, start, end - start);
     }
 
-    int end() {
+    public int end() {
         return end;
     }
 

@@ -29,10 +29,11 @@ public final class PagedTable implements Records {
     private final RecordTable pages;
     private final RecordTable singles;
     private final ByteWriter page = new ByteWriter(0);
-    private long[] pageKeys = {};
+    private final RecordView found = new RecordView();
+private long[] pageKeys = {};
     private long paged;
 
-    // What the last search found in the loaded page. A record is mostly read just before it is replaced.
+    // What the last search found. A record is mostly read just before it is replaced.
     private long foundKey = ABSENT;
     private int foundAt;
 
@@ -76,8 +77,8 @@ public final class PagedTable implements Records {
         if (at == ABSENT) {
             return singles.size() > 0 && singles.read(key, out);
         }
-        out.raw(page.array(), at + HEADER_BYTES, end(at) - at - HEADER_BYTES);
-        return true;
+        found.copyTo(at + HEADER_BYTES, lengthIn(found.word(at)), out);
+return true;
     }
 
     /** {@link #read} for any thread. */
@@ -97,9 +98,7 @@ public final class PagedTable implements Records {
     public void put(long key, byte[] source, int offset, int length) {
         lock.beforeWrite();
         int at = find(key);
-        if (at != ABSENT && end(at) == at + HEADER_BYTES + length) {
-            pages.patch(pageKey(key), at + HEADER_BYTES, source, offset, length);
-            foundKey = ABSENT;
+        if (at != ABSENT && lengthIn(found.word(at)) == length && length >= Long.BYTES) { found.overwrite(at + HEADER_BYTES, source, offset, length);
             return;
         }
         takeOut(key);
@@ -220,8 +219,7 @@ public final class PagedTable implements Records {
 
     /** Leaves the key's page loaded, without the key's record and not yet stored. */
     private void takeOut(long key) {
-        int at = find(key);
-        foundKey = ABSENT;
+        int at = find(key); load(pageKey(key));
         if (at != ABSENT) {
             int end = end(at);
             System.arraycopy(page.array(), end, page.array(), at, page.size() - end);
@@ -232,15 +230,26 @@ public final class PagedTable implements Records {
         }
     }
 
-    /** Loads the key's page, and gives where its record starts there. */
-    private int find(long key) {
-        if (key != foundKey) {
-            load(pageKey(key));
-            foundAt = find(key, page.array(), page.size());
-            foundKey = key;
-        }
-        return foundAt;
-    }
+    /** Points {@link #found} at the key's page, and gives where its record starts there. */
+private int find(long key) {
+ if (key != foundKey) {
+   foundAt = pages.view(pageKey(key), found) ? find(key, found) : ABSENT;
+   foundKey = key;
+ }
+ return foundAt;
+}
+
+private static int find(long key, RecordView page) {
+ for (int at = 0; at < page.length(); ) {
+   long header = page.word(at);
+   if ((int) header == (int) key) { return at; }
+   at += HEADER_BYTES + lengthIn(header);
+ }
+ return ABSENT;
+}
+
+private static int lengthIn(long header) { return (int) (header >>> Integer.SIZE) & RECORD_BYTES_MAX; }
+
 
     private static int find(long key, byte[] page, int pageBytes) {
         for (int at = 0; at < pageBytes; at = end(page, at)) {

@@ -1,5 +1,6 @@
 package io.idgraph.graph.table;
 
+import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;
 import java.util.Arrays;
 import java.util.Objects;
@@ -56,7 +57,21 @@ public final class RecordView {
         return difference == 0;
     }
 
-    public byte[] toBytes() {
+    int length() { return length; }
+
+/** For a few bytes, which words move faster than a call does. */
+void copyTo(int at, int count, ByteWriter out) {
+ for (int i = 0; i < count; i += Long.BYTES) { out.lowBytes(word(at + i), Math.min(Long.BYTES, count - i)); }
+}
+
+/** With at least eight bytes. The caller must have voided the table's stamps. */
+void overwrite(int at, byte[] source, int offset, int count) {
+ int last = count - Long.BYTES;
+ for (int i = 0; i < last; i += Long.BYTES) { setWord(at + i, LittleEndian.getLong(source, offset + i)); }
+ setWord(at + last, LittleEndian.getLong(source, offset + last));
+}
+
+public byte[] toBytes() {
         if (array != null) {
             return Arrays.copyOfRange(array, (int) start, (int) start + length);
         }
