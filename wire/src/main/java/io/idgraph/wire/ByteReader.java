@@ -103,13 +103,15 @@ public final class ByteReader {
     }
 
     /** Passes over this many varints, and returns true, if they are fewer than eight and take a byte each. */
-public boolean skipIfShortVarints(int count) {
- boolean areShort = count < Long.BYTES && bytes.length - position >= Long.BYTES && VarintWords.startsWithShort(LittleEndian.getLong(bytes, position), count);
- skip(areShort ? count : 0);
- return areShort;
-}
+    public boolean skipIfShortVarints(int count) {
+        boolean areShort = count < Long.BYTES
+                && bytes.length - position >= Long.BYTES
+                && VarintWords.startsWithShort(LittleEndian.getLong(bytes, position), count);
+        skip(areShort ? count : 0);
+        return areShort;
+    }
 
-public long zigzag() {
+    public long zigzag() {
         long value = varint();
         return (value >>> 1) ^ -(value & 1);
     }

@@ -83,11 +83,11 @@ public final class ByteWriter {
     }
 
     /** Like {@link #varint}, and quicker if nearly all values are below 128. */
-public ByteWriter smallVarint(int value) {
- return value >>> (Byte.SIZE - 1) == 0 ? u8(value) : varint(value);
-}
+    public ByteWriter smallVarint(int value) {
+        return value >>> (Byte.SIZE - 1) == 0 ? u8(value) : varint(value);
+    }
 
-private ByteWriter varintByBytes(long value) {
+    private ByteWriter varintByBytes(long value) {
         long rest = value;
         while ((rest & ~0x7FL) != 0) {
             bytes[size++] = (byte) (rest | 0x80);

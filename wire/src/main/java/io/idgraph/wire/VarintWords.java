@@ -22,11 +22,11 @@ public final class VarintWords {
     }
 
     /** Whether each of the word's first few bytes is a whole varint. */
-static boolean startsWithShort(long word, int count) {
-return (word & MORE & ((1L << (count * Byte.SIZE)) - 1)) == 0;
-}
+    static boolean startsWithShort(long word, int count) {
+        return (word & MORE & ((1L << (count * Byte.SIZE)) - 1)) == 0;
+    }
 
-static boolean fits(long value) {
+    static boolean fits(long value) {
         return value >>> (BITS_PER_BYTE * Long.BYTES) == 0;
     }
 

@@ -108,4 +108,28 @@ class ByteReaderTest {
     private static void assertMalformed(byte[] bytes, Consumer<ByteReader> read) {
         assertThatExceptionOfType(MalformedException.class).isThrownBy(() -> read.accept(new ByteReader(bytes)));
     }
+
+    @Test
+    void skipsShortVarintsOnlyIfAllAreShort() {
+        ByteReader in = new ByteWriter()
+                .smallVarint(0)
+                .smallVarint(127)
+                .smallVarint(128)
+                .reader();
+
+        assertThat(in.skipIfShortVarints(3)).isFalse();
+        assertThat(in.skipIfShortVarints(2)).isTrue();
+        assertThat(in.varint()).isEqualTo(128);
+    }
+
+    @Test
+    void copiesAFewBytesFromAnyPartOfAnArray() {
+        byte[] source = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};
+        for (int from = 0; from <= source.length; from++) {
+            for (int length = 0; from + length <= source.length; length++) {
+                assertThat(new ByteWriter(0).fewBytes(source, from, length).toBytes())
+                        .isEqualTo(new ByteWriter().raw(source, from, length).toBytes());
+            }
+        }
+    }
 }

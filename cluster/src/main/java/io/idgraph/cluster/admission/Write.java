@@ -13,7 +13,6 @@ import io.idgraph.rpc.TimeLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** One request's events on their way into the log. A large request takes several epochs, in order. */
 public final class Write {
@@ -25,7 +24,7 @@ public final class Write {
     private final long weight;
     private final long growth;
     private final int blockedIdentifiers;
-    private @Nullable Boolean erases;
+    private final boolean erases;
     private final List<Outcomes> outcomes = new ArrayList<>();
     private final CompletableFuture<Outcomes> result = new CompletableFuture<>();
     private int taken;
@@ -43,10 +42,13 @@ public final class Write {
         this.arrivedAt = arrivedAt;
         long sum = 0;
         int blocked = 0;
+        boolean anyErasure = false;
         for (EventCursor event = batch.cursor(); event.next(); ) {
             sum += EventWeight.of(event);
             blocked += event.op() == Op.BLOCK ? event.identifierCount() : 0;
+            anyErasure |= event.op() == Op.ERASE;
         }
+        erases = anyErasure;
         weight = sum;
         blockedIdentifiers = blocked;
         growth = weight == 0 ? 0 : EventWeight.withoutRepeats(batch);
@@ -70,7 +72,11 @@ public final class Write {
     }
 
     public static List<RequestPart> requests(List<Part> parts) {
-        return parts.stream().map(Part::request).toList();
+        List<RequestPart> requests = new ArrayList<>(parts.size());
+        for (Part part : parts) {
+            requests.add(part.request());
+        }
+        return requests;
     }
 
     public EventBatch batch() {
@@ -98,11 +104,7 @@ public final class Write {
                 new ServiceException(taken == 0 ? Failure.TRY_OTHER_NODE : Failure.UNAVAILABLE, ""));
     }
 
-    /** Only a spread tenant asks. */
     public boolean erases() {
-        if (erases == null) {
-            erases = batch.hasErasures();
-        }
         return erases;
     }
 

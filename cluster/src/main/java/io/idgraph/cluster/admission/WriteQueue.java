@@ -229,9 +229,12 @@ public final class WriteQueue {
         }
 
         boolean hasErasures() {
-            return head() != null
-                    && writes.stream()
-                            .anyMatch(write -> write.erases() && !write.result().isDone());
+            for (Write write : writes) {
+                if (write.erases() && !write.result().isDone()) {
+                    return true;
+                }
+            }
+            return false;
         }
 
         /** Returns all that it had. */

@@ -195,9 +195,12 @@ public final class Epochs {
 
     /** Not if a draft is already waiting for its turn: another would only grow stale behind it. */
     private boolean mayOverlap() {
-        return failure == null
-                && drafts.size() < DRAFTS_MAX
-                && drafts.stream().noneMatch(draft -> draft.result().isDone());
+        for (Draft draft : drafts) {
+            if (draft.result().isDone()) {
+                return false;
+            }
+        }
+        return failure == null && drafts.size() < DRAFTS_MAX;
     }
 
     private void advance(HomeReplica home) {

@@ -5,7 +5,6 @@ import io.idgraph.wire.ByteWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -42,17 +41,21 @@ public final class RequestLedger<R> {
     /** How many of the request's first items are in the log, or {@link #CLOSED}. */
     public int saved(RequestId id) {
         Life life = lives.get(id.life());
-        if (life != null && id.number() < life.oldestOpen) {
+        if (life == null) {
+            return 0;
+        }
+        if (id.number() < life.oldestOpen) {
             return CLOSED;
         }
-        Receipt receipt = receiptOf(id);
-        return receipt == null ? 0 : receipt.saved;
+        int index = life.receipts.indexOf(id.number());
+        return index < 0 ? 0 : life.receipts.saved(index);
     }
 
     /** The result of those items, if this replica still has it. */
     public @Nullable R result(RequestId id) {
-        Receipt receipt = receiptOf(id);
-        return receipt == null ? null : recent.find(receipt.resultKey, readResult);
+        Life life = lives.get(id.life());
+        int index = life == null ? -1 : life.receipts.indexOf(id.number());
+        return life == null || index < 0 ? null : recent.find(life.receipts.resultKey(index), readResult);
     }
 
     public void file(RequestId id, int saved, @Nullable R result) {
@@ -62,15 +65,15 @@ public final class RequestLedger<R> {
             makeRoomFor(id.node());
         }
         lives.putLast(id.life(), life);
-        life.add(id, new Receipt(saved, recent.keep(result, writeResult)));
+        life.add(id, saved, recent.keep(result, writeResult));
     }
 
     /** Replicas do this at different points of their logs, so it changes nothing that they must agree on. */
     public void addResult(RequestId id, R result) {
         Life life = lives.get(id.life());
-        if (life != null) {
-            life.receipts.computeIfPresent(
-                    id.number(), (_, filed) -> new Receipt(filed.saved, recent.keep(result, writeResult)));
+        int index = life == null ? -1 : life.receipts.indexOf(id.number());
+        if (life != null && index >= 0) {
+            life.receipts.setResultKey(index, recent.keep(result, writeResult));
         }
     }
 
@@ -80,24 +83,25 @@ public final class RequestLedger<R> {
     }
 
     void dropResults(Predicate<R> isUnwanted) {
-        lives.values()
-                .forEach(life -> life.receipts.replaceAll((_, receipt) -> {
-                    R result = recent.find(receipt.resultKey, readResult);
-                    return result != null && isUnwanted.test(result)
-                            ? new Receipt(receipt.saved, RecentResults.NONE)
-                            : receipt;
-                }));
+        for (Life life : lives.values()) {
+            for (int i = 0; i < life.receipts.size(); i++) {
+                R result = recent.find(life.receipts.resultKey(i), readResult);
+                if (result != null && isUnwanted.test(result)) {
+                    life.receipts.setResultKey(i, RecentResults.NONE);
+                }
+            }
+        }
     }
 
     public void writeTo(ByteWriter out) {
         out.varint(lives.size());
         lives.forEach((id, life) -> {
             out.i64(id).i32(life.node).varint(life.oldestOpen).varint(life.receipts.size());
-            life.receipts.forEach((number, receipt) -> out.varint(number)
-                    .varint(receipt.saved)
-                    .optional(
-                            receipt.resultKey < firstKeySaved ? null : recent.find(receipt.resultKey, readResult),
-                            writeResult));
+            for (int i = 0; i < life.receipts.size(); i++) {
+                long resultKey = life.receipts.resultKey(i);
+                out.varint(life.receipts.number(i)).varint(life.receipts.saved(i));
+                out.optional(resultKey < firstKeySaved ? null : recent.find(resultKey, readResult), writeResult);
+            }
         });
     }
 
@@ -108,8 +112,7 @@ public final class RequestLedger<R> {
             lives.put(id, life);
             life.oldestOpen = in.varint();
             for (int left = in.count(); left > 0; left--) {
-                life.receipts.put(
-                        in.varint(), new Receipt(in.smallVarint(), recent.keep(in.optional(readResult), writeResult)));
+                life.receipts.put(in.varint(), in.smallVarint(), recent.keep(in.optional(readResult), writeResult));
             }
         }
     }
@@ -125,32 +128,23 @@ public final class RequestLedger<R> {
         }
     }
 
-    private @Nullable Receipt receiptOf(RequestId id) {
-        Life life = lives.get(id.life());
-        return life == null ? null : life.receipts.get(id.number());
-    }
-
-    private record Receipt(int saved, long resultKey) {}
-
     /** The requests of one gateway between its start and its end. */
     private static final class Life {
         final int node;
-        final TreeMap<Long, Receipt> receipts = new TreeMap<>();
+        final OpenRequests receipts = new OpenRequests();
         long oldestOpen;
 
         Life(int node) {
             this.node = node;
         }
 
-        void add(RequestId id, Receipt receipt) {
-            receipts.put(id.number(), receipt);
+        void add(RequestId id, int saved, long resultKey) {
+            receipts.put(id.number(), saved, resultKey);
             oldestOpen = Math.max(oldestOpen, id.oldestOpen());
             if (receipts.size() > RECEIPTS_PER_LIFE_MAX) {
-                oldestOpen = Math.max(oldestOpen, receipts.firstKey() + 1);
+                oldestOpen = Math.max(oldestOpen, receipts.number(0) + 1);
             }
-            while (!receipts.isEmpty() && receipts.firstKey() < oldestOpen) {
-                receipts.pollFirstEntry();
-            }
+            receipts.dropBelow(oldestOpen);
         }
     }
 }

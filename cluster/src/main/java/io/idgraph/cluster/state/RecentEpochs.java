@@ -119,12 +119,14 @@ public final class RecentEpochs {
 
     /** Oldest first. */
     public List<WriteSetIndex> last(int epochs) {
-        return outboxes.subList(outboxes.size() - epochs, outboxes.size()).stream()
-                .map(outbox -> writtenByEpoch.computeIfAbsent(
-                        outbox.epoch(),
-                        _ -> new WriteSetIndex(
-                                outbox.mutations(), outbox.overflows().values())))
-                .toList();
+        List<WriteSetIndex> last = new ArrayList<>(epochs);
+        for (Outbox outbox : outboxes.subList(outboxes.size() - epochs, outboxes.size())) {
+            last.add(writtenByEpoch.computeIfAbsent(
+                    outbox.epoch(),
+                    _ -> new WriteSetIndex(
+                            outbox.mutations(), outbox.overflows().values())));
+        }
+        return last;
     }
 
     void began(View before, long endPosition, Footprint footprint, long freshAt) {

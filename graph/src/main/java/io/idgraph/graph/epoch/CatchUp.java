@@ -1,8 +1,8 @@
 package io.idgraph.graph.epoch;
 
-import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Keys;
@@ -30,7 +30,7 @@ final class CatchUp {
     private final ByteWriter news = new ByteWriter();
     private final Footprint footprint;
     private final LongOpenHashSet profilesRead;
-private final KeyFilter everRead;
+    private final KeyFilter everRead;
 
     /** The epochs come oldest first. */
     CatchUp(Keys keys, EpochDraft draft, List<WriteSetIndex> since) {
@@ -40,16 +40,18 @@ private final KeyFilter everRead;
         settled = (BitSet) draft.plan().settled.clone();
         footprint = draft.footprint();
         profilesRead = new LongOpenHashSet(draft.plan().unsettledEvents(), 0.5f);
-everRead = new KeyFilter(2 * draft.plan().unsettledEvents());
+        everRead = new KeyFilter(2 * draft.plan().unsettledEvents());
     }
 
     EpochPlan run() {
         EpochPlan plan = draft.plan();
         for (ByteReader part : plan.readSet) {
-for (var mutation = new MutationCursor(part); mutation.next(); ) {
-if (mutation.meaning() == MutationCursor.Meaning.RESHAPES_PROFILE) {
-noteRead(mutation.key());
-}}}
+            for (var mutation = new MutationCursor(part); mutation.next(); ) {
+                if (mutation.meaning() == MutationCursor.Meaning.RESHAPES_PROFILE) {
+                    noteRead(mutation.key());
+                }
+            }
+        }
         ByteReader repeats = repeatsStillSettled();
         since.forEach(this::addIndexAndPairs);
         addProfiles();
@@ -116,9 +118,13 @@ noteRead(mutation.key());
 
     private void addHint(long key, long handle) {
         Mutations.addToIndex(news, key, handle);
-        noteRead(keys.profile(handle)); }
+        noteRead(keys.profile(handle));
+    }
 
-private void noteRead(long profileKey) { profilesRead.add(profileKey); everRead.add(profileKey); }
+    private void noteRead(long profileKey) {
+        profilesRead.add(profileKey);
+        everRead.add(profileKey);
+    }
 
     /** Marks name members by number, so those from before a profile's newest record do not fit it. */
     private void addProfiles() {
@@ -133,5 +139,6 @@ private void noteRead(long profileKey) { profilesRead.add(profileKey); everRead.
                 return place != WriteSetIndex.NOWHERE;
             });
         }
-        news.raw(marks.array(), 0, marks.size()); }
+        news.raw(marks.array(), 0, marks.size());
+    }
 }

@@ -1,6 +1,5 @@
 package io.idgraph.graph.epoch;
 
-import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
@@ -19,6 +18,7 @@ import io.idgraph.graph.query.ReadOp;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.query.Rounds;
 import io.idgraph.graph.rules.Rules;
+import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.PartnerPage;
 import io.idgraph.graph.slice.ProfileReader;
@@ -318,7 +318,10 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
         List<Long> found = new ArrayList<>(1);
         if (candidates.putIfAbsent(key, found) == null) {
             copy(Table.INDEX, key, entries -> {
-for (var entry = new MutationCursor(entries); entry.next(); ) { found.add(entry.handle()); } });
+                for (var entry = new MutationCursor(entries); entry.next(); ) {
+                    found.add(entry.handle());
+                }
+            });
         }
     }
 
@@ -327,7 +330,8 @@ for (var entry = new MutationCursor(entries); entry.next(); ) { found.add(entry.
             copy(
                     Table.PROFILES,
                     keys.profile(handle),
-                    put -> taker.accept(MutationCursor.at(put.array(), put.position()).record()));
+                    put -> taker.accept(
+                            MutationCursor.at(put.array(), put.position()).record()));
         }
     }
 

@@ -1,10 +1,9 @@
 package io.idgraph.graph.epoch;
 
-import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.profile.Roster;
-import io.idgraph.graph.slice.Mutations;
+import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
@@ -115,14 +114,16 @@ public final class Footprint {
     private static boolean forEachMember(Keys keys, ByteReader readSetPart, LongConsumer action) {
         Roster profile = new Roster(keys);
         boolean giants = false;
-for (var mutation = new MutationCursor(readSetPart); mutation.next(); ) {
-if (mutation.meaning() == MutationCursor.Meaning.POINTS_AT_HANDLE) {
-giants |= Slice.isGiant(mutation.handle());
-} else if (mutation.replacesProfile() && mutation.record().hasMore()) {
-profile.read(mutation.record());
-for (int member = 0; member < profile.size(); member++) {
-action.accept(profile.members().hash(member));
-}}}
-return giants;
+        for (var mutation = new MutationCursor(readSetPart); mutation.next(); ) {
+            if (mutation.meaning() == MutationCursor.Meaning.POINTS_AT_HANDLE) {
+                giants |= Slice.isGiant(mutation.handle());
+            } else if (mutation.replacesProfile() && mutation.record().hasMore()) {
+                profile.read(mutation.record());
+                for (int member = 0; member < profile.size(); member++) {
+                    action.accept(profile.members().hash(member));
+                }
+            }
+        }
+        return giants;
     }
 }

@@ -1,6 +1,5 @@
 package io.idgraph.graph.epoch;
 
-import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
@@ -14,7 +13,7 @@ import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileRecord;
 import io.idgraph.graph.profile.Roster;
-import io.idgraph.graph.slice.Mutations;
+import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.ScratchSlice;
 import io.idgraph.graph.slice.Slice;
@@ -207,7 +206,10 @@ final class LookupWrites {
         Long2ObjectMap<ByteReader> records = new Long2ObjectLinkedOpenHashMap<>();
         for (ByteReader part : readSet) {
             for (var mutation = new MutationCursor(part); mutation.next(); ) {
-if (mutation.replacesProfile()) { records.put(mutation.key(), mutation.record()); } }
+                if (mutation.replacesProfile()) {
+                    records.put(mutation.key(), mutation.record());
+                }
+            }
         }
         return records;
     }

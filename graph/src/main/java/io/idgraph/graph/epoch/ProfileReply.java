@@ -66,7 +66,8 @@ final class ProfileReply {
         ByteWriter profiles = new ByteWriter(Math.min(profileBytesMax, 256 * keysToSend.size()));
         long[] keys = keysToSend.toLongArray();
         var sent = new KeyFilter(keys.length);
-for (int i = 0; i < keys.length; i++) { sent.add(keys[i]);
+        for (int i = 0; i < keys.length; i++) {
+            sent.add(keys[i]);
             slice.comeToProfile(keys, i);
             slice.copyTo(profiles, Table.PROFILES, keys[i]);
             if (profiles.size() > profileBytesMax) {

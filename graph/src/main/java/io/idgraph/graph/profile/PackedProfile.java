@@ -208,12 +208,12 @@ public final class PackedProfile {
     }
 
     /** Whether the member has a seen time, and {@link #raiseMarks} would raise it. */
-public static boolean isSeenBefore(RecordView record, int member, long ts) {
- int form = form(record);
- return hasSeen(form) && record.word(seenWordAt(seenStart(form), member)) >> MARK_SHIFT < ts;
-}
+    public static boolean isSeenBefore(RecordView record, int member, long ts) {
+        int form = form(record);
+        return hasSeen(form) && record.word(seenWordAt(seenStart(form), member)) >> MARK_SHIFT < ts;
+    }
 
-/** Passes over the seen times, and returns where they start, for {@link #seen}. */
+    /** Passes over the seen times, and returns where they start, for {@link #seen}. */
     static int skipSeen(ByteReader in, int members) {
         return in.skip(SEEN_BYTES * members);
     }

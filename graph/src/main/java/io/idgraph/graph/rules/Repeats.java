@@ -46,13 +46,15 @@ public final class Repeats {
      */
     public boolean check(Slice slice, long handle, EventCursor link, ByteWriter marks) {
         if (viewIfPacked(slice, slice.keys().profile(handle))) {
- if (!isRepeatInRecord(link, Edition.CURRENT)) { return false; }
- if (PackedProfile.isSeenBefore(record, members[0], link.ts())) {
-   Marks.writeMembers(members, link.identifierCount(), link.is(Flags.CONFIRMED), marks);
-   return true;
- }
-}
-boolean repeat = reader.look(slice, handle) && isRepeat(link, Edition.CURRENT);
+            if (!isRepeatInRecord(link, Edition.CURRENT)) {
+                return false;
+            }
+            if (PackedProfile.isSeenBefore(record, members[0], link.ts())) {
+                Marks.writeMembers(members, link.identifierCount(), link.is(Flags.CONFIRMED), marks);
+                return true;
+            }
+        }
+        boolean repeat = reader.look(slice, handle) && isRepeat(link, Edition.CURRENT);
         if (repeat) {
             boolean anyRises =
                     reader.live() == null ? raiseInRecord(link, Edition.CURRENT) : marksRise; // The record is a copy.

@@ -16,7 +16,7 @@ public final class Mutations {
 
     private static final int KEY_BYTES = 6;
     static final int START_BYTES = 1 + KEY_BYTES;
-static final int TABLE_BITS = 3;
+    static final int TABLE_BITS = 3;
     private static final Table[] TABLES = Table.values();
 
     /** The order is part of the stored format. */
@@ -95,7 +95,9 @@ static final int TABLE_BITS = 3;
     /** The name has the size of a key, and the value fewer than 128 bytes. */
     public static void putLookupEntry(ByteWriter out, long key, long name, ByteWriter value) {
         long valueLength = (long) value.size() << (Long.SIZE - Byte.SIZE);
-start(out, Kind.PUT_ENTRY, Table.LOOKUP, key).i64(valueLength | name << Byte.SIZE | LOOKUP_NAME_BYTES).fewBytes(value.array(), 0, value.size());
+        start(out, Kind.PUT_ENTRY, Table.LOOKUP, key)
+                .i64(valueLength | name << Byte.SIZE | LOOKUP_NAME_BYTES)
+                .fewBytes(value.array(), 0, value.size());
     }
 
     public static void deleteLookupEntry(ByteWriter out, long key, byte[] name) {

@@ -4,7 +4,6 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Keys;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.EnumSet;
 import java.util.Set;
@@ -56,7 +55,7 @@ public final class RangeDigest {
         records.resize(0);
         slice.copyRangeTo(records, from, to, Integer.MAX_VALUE);
         for (var mutation = new MutationCursor(records.reader()); mutation.next(); ) {
-add(records.array(), mutation.start(), mutation.end() - mutation.start());
+            add(records.array(), mutation.start(), mutation.end() - mutation.start());
         }
     }
 

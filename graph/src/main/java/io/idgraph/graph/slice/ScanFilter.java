@@ -16,8 +16,8 @@ public final class ScanFilter {
     public static ByteWriter keep(ByteReader scanned, Wanted wanted) {
         var kept = new ByteWriter(scanned.remaining());
         for (var mutation = new MutationCursor(scanned); mutation.next(); ) {
-if (mutation.kind() != Mutations.Kind.EXPECT && wanted.test(mutation.table(), mutation.key())) {
-mutation.copyTo(kept);
+            if (mutation.kind() != Mutations.Kind.EXPECT && wanted.test(mutation.table(), mutation.key())) {
+                mutation.copyTo(kept);
             }
         }
         return kept;

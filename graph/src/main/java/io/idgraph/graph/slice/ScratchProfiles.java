@@ -32,7 +32,7 @@ final class ScratchProfiles {
     private final Keys keys;
     private final ScratchBytes stashed;
     private final Long2ObjectOpenHashMap<Slot> slots;
-    private final LongArrayList changedKeys = new LongArrayList();
+    private final LongArrayList changedKeys;
     /** Where each stashed record lies. Such a profile has no slot until it is used again. */
     private final RecordTable places;
 
@@ -47,6 +47,7 @@ final class ScratchProfiles {
         stashed = new ScratchBytes(partBytes);
         roomForNew = (long) partBytes * Stash.PARTS_ON_HEAP;
         slots = new Long2ObjectOpenHashMap<>(expected, 0.5f);
+        changedKeys = new LongArrayList(expected);
     }
 
     boolean read(long key, ByteWriter into) {

@@ -30,7 +30,7 @@ public final class PagedTable implements Records {
     private final RecordTable singles;
     private final ByteWriter page = new ByteWriter(0);
     private final RecordView found = new RecordView();
-private long[] pageKeys = {};
+    private long[] pageKeys = {};
     private long paged;
 
     // What the last search found. A record is mostly read just before it is replaced.
@@ -78,7 +78,7 @@ private long[] pageKeys = {};
             return singles.size() > 0 && singles.read(key, out);
         }
         found.copyTo(at + HEADER_BYTES, lengthIn(found.word(at)), out);
-return true;
+        return true;
     }
 
     /** {@link #read} for any thread. */
@@ -98,7 +98,8 @@ return true;
     public void put(long key, byte[] source, int offset, int length) {
         lock.beforeWrite();
         int at = find(key);
-        if (at != ABSENT && lengthIn(found.word(at)) == length && length >= Long.BYTES) { found.overwrite(at + HEADER_BYTES, source, offset, length);
+        if (at != ABSENT && lengthIn(found.word(at)) == length && length >= Long.BYTES) {
+            found.overwrite(at + HEADER_BYTES, source, offset, length);
             return;
         }
         takeOut(key);
@@ -219,7 +220,8 @@ return true;
 
     /** Leaves the key's page loaded, without the key's record and not yet stored. */
     private void takeOut(long key) {
-        int at = find(key); load(pageKey(key));
+        int at = find(key);
+        load(pageKey(key));
         if (at != ABSENT) {
             int end = end(at);
             System.arraycopy(page.array(), end, page.array(), at, page.size() - end);
@@ -231,25 +233,28 @@ return true;
     }
 
     /** Points {@link #found} at the key's page, and gives where its record starts there. */
-private int find(long key) {
- if (key != foundKey) {
-   foundAt = pages.view(pageKey(key), found) ? find(key, found) : ABSENT;
-   foundKey = key;
- }
- return foundAt;
-}
+    private int find(long key) {
+        if (key != foundKey) {
+            foundAt = pages.view(pageKey(key), found) ? find(key, found) : ABSENT;
+            foundKey = key;
+        }
+        return foundAt;
+    }
 
-private static int find(long key, RecordView page) {
- for (int at = 0; at < page.length(); ) {
-   long header = page.word(at);
-   if ((int) header == (int) key) { return at; }
-   at += HEADER_BYTES + lengthIn(header);
- }
- return ABSENT;
-}
+    private static int find(long key, RecordView page) {
+        for (int at = 0; at < page.length(); ) {
+            long header = page.word(at);
+            if ((int) header == (int) key) {
+                return at;
+            }
+            at += HEADER_BYTES + lengthIn(header);
+        }
+        return ABSENT;
+    }
 
-private static int lengthIn(long header) { return (int) (header >>> Integer.SIZE) & RECORD_BYTES_MAX; }
-
+    private static int lengthIn(long header) {
+        return (int) (header >>> Integer.SIZE) & RECORD_BYTES_MAX;
+    }
 
     private static int find(long key, byte[] page, int pageBytes) {
         for (int at = 0; at < pageBytes; at = end(page, at)) {

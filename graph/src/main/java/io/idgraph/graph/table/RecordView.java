@@ -57,21 +57,27 @@ public final class RecordView {
         return difference == 0;
     }
 
-    int length() { return length; }
+    int length() {
+        return length;
+    }
 
-/** For a few bytes, which words move faster than a call does. */
-void copyTo(int at, int count, ByteWriter out) {
- for (int i = 0; i < count; i += Long.BYTES) { out.lowBytes(word(at + i), Math.min(Long.BYTES, count - i)); }
-}
+    /** For a few bytes, which words move faster than a call does. */
+    void copyTo(int at, int count, ByteWriter out) {
+        for (int i = 0; i < count; i += Long.BYTES) {
+            out.lowBytes(word(at + i), Math.min(Long.BYTES, count - i));
+        }
+    }
 
-/** With at least eight bytes. The caller must have voided the table's stamps. */
-void overwrite(int at, byte[] source, int offset, int count) {
- int last = count - Long.BYTES;
- for (int i = 0; i < last; i += Long.BYTES) { setWord(at + i, LittleEndian.getLong(source, offset + i)); }
- setWord(at + last, LittleEndian.getLong(source, offset + last));
-}
+    /** With at least eight bytes. The caller must have voided the table's stamps. */
+    void overwrite(int at, byte[] source, int offset, int count) {
+        int last = count - Long.BYTES;
+        for (int i = 0; i < last; i += Long.BYTES) {
+            setWord(at + i, LittleEndian.getLong(source, offset + i));
+        }
+        setWord(at + last, LittleEndian.getLong(source, offset + last));
+    }
 
-public byte[] toBytes() {
+    public byte[] toBytes() {
         if (array != null) {
             return Arrays.copyOfRange(array, (int) start, (int) start + length);
         }
