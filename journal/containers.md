@@ -77,3 +77,5 @@ the pod's address forwards to ports of their own.
 It does not cover the Dockerfile's `RUN` line, the user and the read-only root, cgroup limits, scheduling, the disruption
 budget or the PodMonitor. Neither Debian nor the conda-forge mirror had hadolint, and the mirror had no kubeconform. So
 the Dockerfile is not linted, and the manifests are not checked against the API's schema.
+
+It passed all of 13 runs on 16 cores that other builds shared, at load averages of up to 97. A run took 2 to 5 minutes.
