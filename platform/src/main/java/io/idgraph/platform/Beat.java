@@ -18,7 +18,8 @@ public final class Beat {
     private static final long MILLIS_FOR_SYNC = 3;
 
     private static final int BEATS_PER_TICK = 6;
-    private static final int COLLECTORS_TICK_MILLIS = 48;
+    private static final int TICKS_PER_COLLECTORS_TICK = 4;
+private static final int COLLECTORS_TICK_MILLIS = 96;
 
     /** Such a message has been gathered already. Holding it again saved no CPU, and cost a write 10 ms. */
     private static final int LARGE_MESSAGE_BYTES = 512;
@@ -97,10 +98,10 @@ public final class Beat {
         return BEATS_PER_TICK * Long.highestOneBit(periodMillis());
     }
 
-    /** A small cluster's ticks are short, which is good for its epochs. Collectors' writes take every second one of those. */
+    /** Collectors' writes wait for several ticks, since each entry costs a sync, and a visit to every tenant in it. */
     public long collectorsTickMillis() {
         long tick = tickMillis();
-        return 2 * tick <= COLLECTORS_TICK_MILLIS ? 2 * tick : tick;
+        return Math.max(tick, Math.min(TICKS_PER_COLLECTORS_TICK * tick, COLLECTORS_TICK_MILLIS));
     }
 
     /** Ticks go by the wall clock, so that a follower gets its leaders' entries together, and syncs them once. */
