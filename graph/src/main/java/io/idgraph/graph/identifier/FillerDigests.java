@@ -9,7 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.BitSet;
+
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -55,19 +55,38 @@ final class FillerDigests {
     /** Eight bytes tell a digest from any other. */
     private static final LongSet STARTS = digestStarts();
 
-    private static final int FILTER_MASK = (1 << 19) - 1;
-    /** Every hashed login is looked up. This stays in the cache, and the set does not. */
-    private static final BitSet FILTER = new BitSet(FILTER_MASK + 1);
+    private static final int FILTER_WORDS = 1 << 13;
+    private static final int WORDS_PER_CACHE_LINE = 8;
+
+    /** A Bloom filter, with each digest's bits in one word. Every hashed login is looked up, and the set is far larger. */
+    private static final long[] FILTER = new long[FILTER_WORDS];
 
     static {
-        STARTS.forEach(start -> FILTER.set((int) start & FILTER_MASK));
+        STARTS.forEach(start -> FILTER[wordOf(start)] |= bitsOf(start));
     }
 
     private FillerDigests() {}
 
     static boolean contains(byte[] digest, int offset) {
         long start = LittleEndian.getLong(digest, offset);
-        return FILTER.get((int) start & FILTER_MASK) && STARTS.contains(start);
+        return (bitsOf(start) & ~FILTER[wordOf(start)]) == 0 && STARTS.contains(start);
+    }
+
+    /** Reads the filter in order, which takes as long as about thirty cache misses. The sum means nothing. */
+    static long prefetch() {
+        long sum = 0;
+        for (int word = 0; word < FILTER_WORDS; word += WORDS_PER_CACHE_LINE) {
+            sum += FILTER[word];
+        }
+        return sum;
+    }
+
+    private static int wordOf(long start) {
+        return (int) (start >>> Integer.SIZE) & (FILTER_WORDS - 1);
+    }
+
+    private static long bitsOf(long start) {
+        return 1L << start | 1L << (start >>> Byte.SIZE) | 1L << (start >>> Short.SIZE);
     }
 
     private static LongSet digestStarts() {

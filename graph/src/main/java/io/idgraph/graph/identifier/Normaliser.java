@@ -20,6 +20,11 @@ public final class Normaliser {
     /** By first letter, which no two built-in types share. */
     private static final @Nullable Prefix[] PREFIXES = new Prefix[256];
 
+    private static final int SHORTEST_DIGEST_LENGTH = 32;
+
+    /** A request with so many digests is likely to have hundreds. */
+    private static final int MANY_DIGESTS = 32;
+
     private static final int UUID_LENGTH = 36;
     /** NFC makes no text less than a third of its size, so anything longer is refused without being decoded. */
     private static final int LONGEST_INPUT = 8 * PackedText.BYTES_MAX;
@@ -49,6 +54,10 @@ public final class Normaliser {
     private int typeLength;
 
     private boolean isUsualUuid;
+    private int digests;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+    private long prefetched;
 
     // The last value, trimmed, unless it was a usual UUID.
     private byte[] value = new byte[0];
@@ -157,12 +166,18 @@ public final class Normaliser {
             return null;
         }
         if (kind != Kind.PHONE) {
-            return LinkScreen.flawOf(kind, packed(), value, valueStart, valueEnd);
+            countDigest();
+ return LinkScreen.flawOf(kind, packed(), value, valueStart, valueEnd);
         }
         if (Phones.isE164(value, valueStart, valueEnd)) {
             return PhoneScreen.flawOfNumber(value, valueStart, valueEnd);
         }
-        return PhoneScreen.flawOfSpelling(value, valueStart, valueEnd, convertedPhone, phoneRegion);
+        return PhoneScreen.flawOfSpelling(value, valueStart, valueEnd, convertedPhone, phoneRegion); }
+
+    private void countDigest() {
+        if (valueEnd - valueStart >= SHORTEST_DIGEST_LENGTH && digests < MANY_DIGESTS && PackedIdentifier.hexDigitsAt(packed()) > 0 && ++digests == MANY_DIGESTS) {
+            prefetched = FillerDigests.prefetch();
+        }
     }
 
     /** An address in the lower-case alphabet has no odd character, which spares a pass over its domain. */

@@ -31,6 +31,10 @@ public final class TenantTable {
     private static final int LAST_PART = 6;
     private static final int ROW_INTS = 8;
     private static final int FIRST_SLOTS = 16;
+    private static final int CACHE_LINE_BYTES = 64;
+
+    /** Reading a tenant's share of the table in order is about this much cheaper than an event's cache misses. */
+    private static final int TENANTS_PER_EVENT_MAX = 8;
 
     private final Source source;
     private final ByteWriter names = new ByteWriter();
@@ -44,6 +48,9 @@ public final class TenantTable {
     private Recipient[] recipients = {};
     private int size;
     private long version;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+    private int prefetched;
 
     /** What the node knows of tenants. */
     public interface Source {
@@ -72,6 +79,18 @@ public final class TenantTable {
             spellings.clear();
             Arrays.fill(slots, 0);
         }
+    }
+
+    /** The table leaves the processor's cache between requests. A large one does best to fetch it whole. */
+    void prefetchFor(int events) {
+        if (size > TENANTS_PER_EVENT_MAX * events) {
+            return;
+        }
+        int sum = sumOfLines(slots, Math.min(slots.length, 4 * size)) + sumOfLines(rows, size * ROW_INTS);
+        for (int at = 0; at < names.size(); at += CACHE_LINE_BYTES) {
+            sum += names.array()[at];
+        }
+        prefetched = sum;
     }
 
     /** A row, or {@link #ABSENT}. */
@@ -169,6 +188,14 @@ public final class TenantTable {
             slot++;
         }
         slots[slot & (slots.length - 1)] = row + 1;
+    }
+
+    private static int sumOfLines(int[] ints, int length) {
+        int sum = 0;
+        for (int at = 0; at < length; at += CACHE_LINE_BYTES / Integer.BYTES) {
+            sum += ints[at];
+        }
+        return sum;
     }
 
     /** Only operators choose the names that are stored. */
