@@ -26,7 +26,7 @@ record TenantChunks(SliceReplica slice, HomeOwnership ownership, CommandRunner r
         List<Snapshot> parts = new ArrayList<>(List.of(
                 Part.PROGRESS.label(Snapshots.of(progress)),
                 Part.ARRIVED.label(slice.arrivedParts().snapshot()),
-                Part.UNAPPLIED.label(slice.unappliedParts().snapshot()),
+                Part.UNAPPLIED.label(slice.snapshotOfUnappliedParts()),
                 Part.SLICE.label(Snapshots.of(slice.records().scan())),
                 Part.HOME.label(ownership.snapshotHome()),
                 Part.RUNNING.label(Snapshots.of(running))));
@@ -58,7 +58,7 @@ record TenantChunks(SliceReplica slice, HomeOwnership ownership, CommandRunner r
             }
             case SLICE -> slice.records().apply(in);
             case ARRIVED -> slice.arrivedParts().add(in.raw(in.remaining()));
-            case UNAPPLIED -> slice.unappliedParts().add(in.raw(in.remaining()));
+            case UNAPPLIED -> slice.restoreUnappliedPart(in.raw(in.remaining()));
             case HOME -> ownership.restoreHome(in.raw(in.remaining()));
             case RUNNING -> runner.readProgress(in);
             case COMMAND -> jobs.add(new Job.Single(Command.read(in), Long.MIN_VALUE));

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.state;
 
+import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.cluster.transfer.ChunkReceiver;
 import io.idgraph.cluster.transfer.Fragments;
@@ -29,6 +30,9 @@ public final class SliceReplica {
     private final WriteSetParts unappliedParts = new WriteSetParts();
     private final BitSet soundParts = new BitSet(0);
     private ByteReader unapplied = NOTHING;
+    /** Asked after every batch, and a cache miss away in the parts. */
+    private boolean hasUnappliedParts;
+
     private long position;
     private long lostRangeEpoch;
     private long leapFromEpoch;
@@ -52,8 +56,13 @@ public final class SliceReplica {
         return arrivedParts;
     }
 
-    public WriteSetParts unappliedParts() {
-        return unappliedParts;
+    public Snapshot snapshotOfUnappliedParts() {
+        return unappliedParts.snapshot();
+    }
+
+    public void restoreUnappliedPart(byte[] part) {
+        unappliedParts.add(part);
+        hasUnappliedParts = true;
     }
 
     /** The last epoch applied. */
@@ -103,7 +112,7 @@ public final class SliceReplica {
                 writeSets.skipTo(epochBefore);
                 take(chunk.serial(), writeSet);
                 if (parts != null) {
-                    unappliedParts.startOn(parts, 1);
+                    startOn(parts, 1);
                 }
             } finally {
                 arrivedParts.clear();
@@ -113,7 +122,12 @@ public final class SliceReplica {
 
     /** For the overflow of the write set that it has just taken. */
     void goOnWith(Stash overflow) {
-        unappliedParts.startOn(overflow, 0);
+        startOn(overflow, 0);
+    }
+
+    private void startOn(Stash parts, int first) {
+        unappliedParts.startOn(parts, first);
+        hasUnappliedParts = true;
     }
 
     /** The same for a whole write set that this replica made itself. */
@@ -149,7 +163,7 @@ public final class SliceReplica {
 
     /** While this holds, the records are between two epochs and must not be read. */
     public boolean isMidWriteSet() {
-        return unapplied.hasMore() || unappliedParts.stash() != null;
+        return unapplied.hasMore() || hasUnappliedParts;
     }
 
     /** Returns how many bytes of the write set were applied. */
@@ -157,6 +171,7 @@ public final class SliceReplica {
         byte[] part = unapplied.hasMore() ? null : unappliedParts.poll();
         if (part != null) {
             unapplied = new ByteReader(part);
+ hasUnappliedParts = unappliedParts.stash() != null;
         }
         int before = unapplied.remaining();
         records.applySome(unapplied, aboutBytes);

@@ -132,7 +132,7 @@ public final class Hints {
                 && ((RecordTable.keyIn(header) ^ Native.getLong(hint)) & KEY_MASK) == 0;
     }
 
-    int generationOf(long address) {
+    private int generationOf(long address) {
         return generations[generationIndex(address)];
     }
 

@@ -70,16 +70,9 @@ public final class Prefetch {
         sum += loaded;
     }
 
-    static int twoLines(long address) {
+    private static int twoLines(long address) {
         return Native.getInt(address) + Native.getInt(address + Native.CACHE_LINE_BYTES);
     }
 
-    /** What follows {@link #twoLines} in a record of up to seven. A shorter one has its last line loaded again. */
-    static int laterLines(long address, long lastByte) {
-        return Native.getByte(Math.min(address + 2 * Native.CACHE_LINE_BYTES, lastByte))
-                + Native.getByte(Math.min(address + 3 * Native.CACHE_LINE_BYTES, lastByte))
-                + Native.getByte(Math.min(address + 4 * Native.CACHE_LINE_BYTES, lastByte))
-                + Native.getByte(Math.min(address + 5 * Native.CACHE_LINE_BYTES, lastByte))
-                + Native.getByte(lastByte);
-    }
+    
 }

@@ -7,13 +7,21 @@ import java.util.Arrays;
  * loop follows only a pointer or two, so that the misses of all the keys overlap. See {@link Prefetch}.
  */
 public final class Probes {
+    private static final int LINE_BYTES = Native.CACHE_LINE_BYTES;
+
+    /** Of a record, before its length is known. Nearly every profile reaches into a third. */
+    private static final int FIRST_LINES = 3;
+
+    private static final int LATER_LINES_MAX = 4;
+
     private final SlotTable[] tables;
     private final RecordTable[] recordTables;
     private final long[] keys;
     private final long[] values;
     private final long[] addresses;
     private final long[] cells;
-    private int count;
+    private final long[] lines;
+ private int count;
     private int mostUsed;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
@@ -26,6 +34,7 @@ public final class Probes {
         values = new long[capacity];
         addresses = new long[capacity];
         cells = new long[capacity];
+ lines = new long[capacity * LATER_LINES_MAX];
     }
 
     public int count() {
@@ -69,7 +78,7 @@ public final class Probes {
             cells[found] = RecordTable.cellOf(values[i]);
             found += isPositive(values[i]);
         }
-        loadStarts(cells, found);
+        loadStarts(found);
         loadRests(found);
     }
 
@@ -79,10 +88,7 @@ public final class Probes {
         for (int i = 0; i < probes; i++) {
             addresses[i] = hints.lineOf(recordTables[i].hintNumber, keys[i]);
         }
-        int loaded = 0;
-        for (int i = 0; i < probes; i++) {
-            loaded += Native.getInt(addresses[i]);
-        }
+        loadLines(addresses, probes);
         int found = 0;
         for (int i = 0; i < probes; i++) {
             addresses[i] = Hints.placeIn(addresses[i], keys[i]);
@@ -90,10 +96,7 @@ public final class Probes {
             cells[found] = values[i];
             found += isPositive(values[i]);
         }
-        for (int i = 0; i < found; i++) {
-            loaded += hints.generationOf(cells[i]) + Prefetch.twoLines(cells[i]);
-        }
-        sum = loaded;
+        loadStarts(found);
         loadRests(keepCurrent(hints, probes));
     }
 
@@ -136,24 +139,43 @@ public final class Probes {
             addresses[homes] = values[i];
             homes += isPositive(values[i]);
         }
-        loadStarts(addresses, homes);
+        loadLines(addresses, homes);
         for (int i = 0; i < probes; i++) {
             values[i] = values[i] == 0 ? SlotTable.ABSENT : tables[i].getFrom(values[i], keys[i]);
         }
     }
 
-    private void loadStarts(long[] starts, int found) {
-        int loaded = 0;
+    private void loadStarts(int found) {
         for (int i = 0; i < found; i++) {
-            loaded += Prefetch.twoLines(starts[i]);
+            listLines(cells[i], FIRST_LINES * i);
         }
-        sum = loaded;
+        loadLines(lines, FIRST_LINES * found);
     }
 
     private void loadRests(int found) {
-        int loaded = 0;
+        int listed = 0;
         for (int i = 0; i < found; i++) {
-            loaded += Prefetch.laterLines(cells[i], RecordTable.lastByteOf(cells[i]));
+            long line = (cells[i] & -LINE_BYTES) + FIRST_LINES * LINE_BYTES;
+            listLines(line, listed);
+            int needed = (int) (RecordTable.lastByteOf(cells[i]) - line + LINE_BYTES) / LINE_BYTES;
+            listed += Math.max(0, Math.min(LATER_LINES_MAX, needed));
+        }
+        loadLines(lines, listed);
+    }
+
+    /** Lists {@link #LATER_LINES_MAX} lines. The next call overwrites those that are not wanted. */
+    private void listLines(long first, int at) {
+        lines[at] = first;
+        lines[at + 1] = first + LINE_BYTES;
+        lines[at + 2] = first + 2 * LINE_BYTES;
+        lines[at + 3] = first + 3 * LINE_BYTES;
+    }
+
+    /** With several loads in one loop, the compiler ran out of room to inline them. */
+    private void loadLines(long[] listed, int size) {
+        int loaded = 0;
+        for (int i = 0; i < size; i++) {
+            loaded += Native.getInt(listed[i]);
         }
         sum = loaded;
     }
