@@ -19,7 +19,7 @@ public final class Beat {
 
     private static final int BEATS_PER_TICK = 6;
     private static final int TICKS_PER_COLLECTORS_TICK = 4;
-private static final int COLLECTORS_TICK_MILLIS = 96;
+    private static final int COLLECTORS_TICK_MILLIS = 96;
 
     /** Such a message has been gathered already. Holding it again saved no CPU, and cost a write 10 ms. */
     private static final int LARGE_MESSAGE_BYTES = 512;

@@ -26,6 +26,12 @@ public interface Disk {
      */
     DiskFile openUncached(String name) throws IOException;
 
+    /**
+     * Creates or empties a large file that will seldom be read, and keeps it out of the kernel's cache. The handle only appends
+     * and syncs. Other handles see what it wrote, followed by some zeros until it is synced.
+     */
+    DiskFile openStreamed(String name) throws IOException;
+
     /** Writes on from this position of a file whose bytes up to there are synced. Open handles see what it wrote. */
     Appender appendTo(String name, long position) throws IOException;
 

@@ -31,6 +31,7 @@ import java.util.regex.Pattern;
 final class ColdFile {
     private static final int FORMAT_VERSION = 1;
     private static final int FRAME_BYTES = 2 * Integer.BYTES;
+    private static final int WRITE_BYTES = 256 << 10;
 
     final Name name;
     final long filedMillis;
@@ -111,7 +112,7 @@ final class ColdFile {
     static CompletableFuture<ColdFile> write(
             Disk disk, Name name, long filedMillis, Disk.Blocking<List<Run.Loaded>> runs) {
         String draft = Name.PREFIX + "draft";
-        return disk.offLoop(() -> disk.open(draft))
+        return disk.offLoop(() -> disk.openStreamed(draft))
                 .thenCompose(file -> disk.offLoop(() -> new ColdFile(name, write(file, filedMillis, runs.call())))
                         .thenCompose(written -> file.sync().thenApply(_ -> written))
                         .whenComplete((_, _) -> file.close()))
@@ -136,14 +137,16 @@ final class ColdFile {
                         (one, out) -> one.run()
                                 .writeTo(out)
                                 .varint(FRAME_BYTES + Long.BYTES + one.records().remaining())));
-        file.truncate(0);
-        file.write(0, head, 0, head.length);
-        long end = head.length;
+        var unwritten = new ByteWriter().raw(head);
+        long end = 0;
         for (Run.Loaded run : runs) {
-            byte[] frame = frame(run);
-            file.write(end, frame, 0, frame.length);
-            end += frame.length;
+            if (unwritten.raw(frame(run)).size() >= WRITE_BYTES) {
+                file.write(end, unwritten.array(), 0, unwritten.size());
+                end += unwritten.size();
+                unwritten.resize(0);
+            }
         }
+        file.write(end, unwritten.array(), 0, unwritten.size());
         return head;
     }
 

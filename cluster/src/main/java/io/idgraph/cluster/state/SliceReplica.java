@@ -1,6 +1,5 @@
 package io.idgraph.cluster.state;
 
-import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.cluster.transfer.ChunkReceiver;
 import io.idgraph.cluster.transfer.Fragments;
@@ -9,6 +8,7 @@ import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Prefetch;
 import io.idgraph.graph.table.Stash;
+import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
@@ -171,7 +171,7 @@ public final class SliceReplica {
         byte[] part = unapplied.hasMore() ? null : unappliedParts.poll();
         if (part != null) {
             unapplied = new ByteReader(part);
- hasUnappliedParts = unappliedParts.stash() != null;
+            hasUnappliedParts = unappliedParts.stash() != null;
         }
         int before = unapplied.remaining();
         records.applySome(unapplied, aboutBytes);

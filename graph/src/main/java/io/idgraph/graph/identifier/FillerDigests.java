@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;

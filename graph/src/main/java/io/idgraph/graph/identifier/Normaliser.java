@@ -167,15 +167,19 @@ public final class Normaliser {
         }
         if (kind != Kind.PHONE) {
             countDigest();
- return LinkScreen.flawOf(kind, packed(), value, valueStart, valueEnd);
+            return LinkScreen.flawOf(kind, packed(), value, valueStart, valueEnd);
         }
         if (Phones.isE164(value, valueStart, valueEnd)) {
             return PhoneScreen.flawOfNumber(value, valueStart, valueEnd);
         }
-        return PhoneScreen.flawOfSpelling(value, valueStart, valueEnd, convertedPhone, phoneRegion); }
+        return PhoneScreen.flawOfSpelling(value, valueStart, valueEnd, convertedPhone, phoneRegion);
+    }
 
     private void countDigest() {
-        if (valueEnd - valueStart >= SHORTEST_DIGEST_LENGTH && digests < MANY_DIGESTS && PackedIdentifier.hexDigitsAt(packed()) > 0 && ++digests == MANY_DIGESTS) {
+        if (valueEnd - valueStart >= SHORTEST_DIGEST_LENGTH
+                && digests < MANY_DIGESTS
+                && PackedIdentifier.hexDigitsAt(packed()) > 0
+                && ++digests == MANY_DIGESTS) {
             prefetched = FillerDigests.prefetch();
         }
     }

@@ -73,6 +73,4 @@ public final class Prefetch {
     private static int twoLines(long address) {
         return Native.getInt(address) + Native.getInt(address + Native.CACHE_LINE_BYTES);
     }
-
-    
 }

@@ -21,7 +21,7 @@ public final class Probes {
     private final long[] addresses;
     private final long[] cells;
     private final long[] lines;
- private int count;
+    private int count;
     private int mostUsed;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
@@ -34,7 +34,7 @@ public final class Probes {
         values = new long[capacity];
         addresses = new long[capacity];
         cells = new long[capacity];
- lines = new long[capacity * LATER_LINES_MAX];
+        lines = new long[capacity * LATER_LINES_MAX];
     }
 
     public int count() {

@@ -3,6 +3,7 @@ package io.idgraph.platform.system;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -92,6 +93,12 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public DiskFile openUncached(String name) throws IOException {
         return new UncachedFile(openPastCache(path(name), READ));
+    }
+
+    @Override
+    public DiskFile openStreamed(String name) throws IOException {
+        OwnerOnly.open(path(name), CREATE, WRITE, TRUNCATE_EXISTING).close();
+        return new StreamedFile(openPastCache(path(name), WRITE), threads);
     }
 
     @Override
@@ -199,7 +206,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             if (blockBytes == 0) {
                 blockBytes = Files.getFileStore(file).getBlockSize();
             }
-            if (BlockAppender.BLOCK_BYTES % blockBytes == 0) {
+            if (BlockWriter.BLOCK_BYTES % blockBytes == 0) {
                 Set<OpenOption> direct = new HashSet<>(List.of(options));
                 direct.add(directOption());
                 return FileChannel.open(file, direct);

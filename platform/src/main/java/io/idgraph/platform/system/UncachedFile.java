@@ -1,6 +1,6 @@
 package io.idgraph.platform.system;
 
-import static io.idgraph.platform.system.BlockAppender.BLOCK_BYTES;
+import static io.idgraph.platform.system.BlockWriter.BLOCK_BYTES;
 
 import io.idgraph.platform.DiskFile;
 import java.io.EOFException;

@@ -106,6 +106,32 @@ class FileDiskTest {
     }
 
     @Test
+    void anotherHandleFollowsAStreamedFileWhichHasItsTrueLengthOnceSynced() throws IOException {
+        byte[] written = new byte[3_000_000];
+        new SplittableRandom(4).nextBytes(written);
+        DiskFile reader = fileHolding("draft", 9);
+        DiskFile file = disk.openStreamed("draft");
+        assertThat(reader.size()).isZero();
+        int end = 0;
+
+        for (int length : new int[] {20, 4_076, 0, 4_096, 100_001, 1_500_001, 7, 524_288, 9}) {
+            file.write(end, written, end, length);
+            end += length;
+
+            byte[] read = new byte[end];
+            reader.read(0, read, 0, end);
+            assertThat(Arrays.mismatch(read, written)).isEqualTo(end);
+            if (length % 2 == 1) {
+                file.sync().join();
+                assertThat(reader.size()).isEqualTo(end);
+            }
+        }
+        assertThatIOException().isThrownBy(() -> file.write(0, written, 0, 1));
+        file.close();
+        assertThatIOException().isThrownBy(() -> file.write(reader.size(), written, 0, 1));
+    }
+
+    @Test
     void finishesASyncOnTheLoopEvenIfTheFileIsClosedMeanwhile() throws IOException {
         DiskFile file = fileHolding("log", 1);
 

@@ -155,7 +155,7 @@ public final class CheckpointWriter {
         if (file == null) {
             long salt = loop.random().nextLong();
             size = FrameFile.HEADER_BYTES;
-            file = store.changes().run(() -> FrameFile.create(disk, CheckpointFiles.draftName(group), salt));
+            file = store.changes().run(() -> FrameFile.createStreamed(disk, CheckpointFiles.draftName(group), salt));
             ByteWriter head = position.write(FrameFile.newFrame().i32(group));
             return file.thenCompose(draft -> append(draft, head).thenApply(_ -> draft));
         }

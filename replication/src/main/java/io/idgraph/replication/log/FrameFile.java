@@ -36,7 +36,16 @@ public final class FrameFile {
     /** Replaces any file of this name. */
     public static FrameFile create(Disk disk, String name, long salt) throws IOException {
         disk.delete(name);
-        DiskFile file = disk.open(name);
+        return begin(disk.open(name), salt);
+    }
+
+    /** The same for one that this handle only {@linkplain Disk#openStreamed appends to}. */
+    public static FrameFile createStreamed(Disk disk, String name, long salt) throws IOException {
+        disk.delete(name);
+        return begin(disk.openStreamed(name), salt);
+    }
+
+    private static FrameFile begin(DiskFile file, long salt) throws IOException {
         ByteWriter header = new ByteWriter().i32(MAGIC).i32(VERSION).i64(salt);
         header.i32(Checksum.of(header.array(), 0, header.size()));
         try {

@@ -56,7 +56,7 @@ final class TenantSorter implements EventSorter, EventFormat {
         pileOfEvent = new IntArrayList(expectedEvents);
         parts = new Parts(table, expectedEvents, origin);
         table.refresh();
- table.prefetchFor(expectedEvents);
+        table.prefetchFor(expectedEvents);
         events.measureWith((bytes, weight, isLink) -> parts.addEvent(part, bytes, weight, isLink));
     }
 

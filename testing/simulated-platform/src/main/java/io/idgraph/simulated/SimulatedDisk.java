@@ -47,6 +47,15 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public DiskFile openStreamed(String name) throws IOException {
+        DiskFile file = open(name);
+        if (file.size() > 0) {
+            file.truncate(0);
+        }
+        return file;
+    }
+
+    @Override
     public Appender appendTo(String name, long position) throws IOException {
         return new PaddingAppender(new OpenFile(existing(name)), position);
     }
