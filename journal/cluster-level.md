@@ -90,3 +90,6 @@ single attempts, also at stopped nodes, so only their answers are judged.
 
 A restore from an archive that spans the upgrade is exact, and one from log objects of a later format is refused. No test
 has a level that changes a message, a rule or a checkpoint's format, since there is none yet.
+
+`RollingUpgradeTest` passed each of its first five runs, which took 3 to 5 minutes on a heavily loaded machine. The race
+also passed on 100 seeds, with `-Dseeds=100`.
