@@ -181,6 +181,31 @@ class LookupTest {
     }
 
     @Test
+    void theSameHoldsForTheLargeAndSlowEpochsOfABacklog() {
+        TenantEntry tenant = cluster.put("shop", 2);
+        linkPeople(tenant);
+        cluster.world.runFor(10_000);
+        warmUp(tenant);
+        long before = cluster.write("n0", tenant, newcomers("early")).position(PEOPLE - 1);
+        cluster.world.runFor(300);
+
+        Event[] backlog = IntStream.range(0, 2_900)
+                .mapToObj(person -> link(3, "login:late" + person, "cookie:late" + person))
+                .toArray(Event[]::new);
+        long position = cluster.write("n0", tenant, backlog).position(backlog.length - 1);
+        cluster.world.runFor(500);
+
+        for (int person = 0; person < backlog.length; person += 100) {
+            String cookie = "cookie:late" + person;
+            Resolution prior = lookUp("n1", tenant, cookie, before).resultNow();
+            assertThat(prior.asOf()).isEqualTo(before);
+            assertThat(prior.profiles()).containsOnlyNulls();
+            assertThat(lookUp("n1", tenant, cookie, position).resultNow().profiles())
+                    .doesNotContainNull();
+        }
+    }
+
+    @Test
     void oneMessageRenewsAllOfANodesTenantsAndUnreadOnesCostNone() {
         List<TenantEntry> tenants =
                 IntStream.range(0, 5).mapToObj(n -> cluster.put("shop" + n, 4)).toList();

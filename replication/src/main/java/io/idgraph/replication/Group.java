@@ -55,8 +55,8 @@ public interface Group {
     /** False on a leader that lacks a majority of disks that take writes. It should start no new writes. */
     boolean hasRoom();
 
-    /** On a leader, whether a follower that is answering says that it {@linkplain StateMachine#isBehind is behind}. */
-    boolean hasFollowerBehind();
+    /** On a leader, whether a majority of the group are answering, and say that they are seconds behind in applying. */
+    boolean areFollowersBehind();
 
     /** A follower may hear of commits some tens of milliseconds late. This asks for them at once, for a short while. */
     void hurry();

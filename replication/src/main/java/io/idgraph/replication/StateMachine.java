@@ -13,7 +13,7 @@ public interface StateMachine {
         return false;
     }
 
-    /** Whether that work comes faster than it is done, so that the leader should take less. */
+    /** Whether that work comes faster than it is done, so that a follower should leave new entries in the log. */
     default boolean isBehind() {
         return false;
     }

@@ -30,15 +30,55 @@ class ReplicationTest {
     }
 
     @Test
-    void aLeaderKnowsOfAFollowerThatIsBehindForAsLongAsItAnswers() {
+    void aPauseOfTheWholeGroupChangesNoLeader() {
+        for (int pause = 0; pause < 10; pause++) {
+            cluster.write(3);
+            cluster.world.runFor(1_000 + 37L * pause);
+            TestCluster.ABC.forEach(node -> cluster.machine(node).pause());
+            cluster.world.runFor(2_000);
+            cluster.machine("b").resume();
+            cluster.machine("c").resume();
+            cluster.world.runFor(200);
+            cluster.machine("a").resume();
+            cluster.world.runFor(1_000);
+
+            assertThat(cluster.leaders(0)).containsExactly("a");
+        }
+    }
+
+    @Test
+    void aFollowerThatIsShortOfTimeLeavesEntriesInTheLogAndALeaderDoesNot() {
+        cluster.write(3);
+        cluster.awaitAgreement();
+        int before = cluster.ledger("c", 0).size();
+        cluster.ledger("a", 0).setBacklog(true);
+        cluster.ledger("c", 0).setBacklog(true);
+
+        cluster.write(3);
+        cluster.world.runFor(200);
+        assertThat(cluster.ledger("a", 0).size()).isEqualTo(before + 3);
+        assertThat(cluster.ledger("c", 0).size()).isEqualTo(before);
+
+        cluster.ledger("c", 0).setBacklog(false);
+        cluster.awaitAgreement();
+    }
+
+    @Test
+    void aLeaderKnowsThatBothFollowersAreBehindForAsLongAsTheyAnswer() {
         Group leader = cluster.group("a", 0);
-        assertThat(leader.hasFollowerBehind()).isFalse();
+        assertThat(leader.areFollowersBehind()).isFalse();
 
         cluster.ledger("c", 0).setBacklog(true);
-        cluster.await("the follower's word", leader::hasFollowerBehind);
+        cluster.write(3);
+        cluster.world.runFor(5_000);
+        assertThat(leader.areFollowersBehind()).isFalse();
+
+        cluster.ledger("b", 0).setBacklog(true);
+        cluster.write(3);
+        cluster.await("the followers' word", leader::areFollowersBehind);
 
         cluster.drop((to, _) -> to.equals("c"));
-        cluster.await("the follower's silence", () -> !leader.hasFollowerBehind());
+        cluster.await("the follower's silence", () -> !leader.areFollowersBehind());
         assertThat(leader.isLeader()).isTrue();
     }
 

@@ -10,6 +10,6 @@ public interface WriteProgress {
     /** The failure is null if they are saved. */
     void ended(int events, @Nullable Failure failure);
 
-    /** A node that has answered cannot keep up with what is committed. */
+    /** No follower of a shard that has answered keeps up with what is committed. */
     default void nodeIsBehind() {}
 }

@@ -104,7 +104,7 @@ final class TenantReader {
 
     private CompletableFuture<Resolution> lookUpAfterRound(List<Identifier> identifiers, long atLeast, long deadline) {
         return sharedViews.fetch(atLeast, Query.keysOf(identifiers, keys)).thenCompose(shared -> {
-            Resolution here = shared == null ? null : lookUpAt(shared, identifiers);
+            Resolution here = shared == null ? null : lookUpAt(shared, identifiers, atLeast);
             return hereOrElse(
                     here,
                     identifiers,
@@ -144,15 +144,22 @@ final class TenantReader {
         return hereOrElse(onHeap, identifiers, query -> attempt(query, atLeast, deadline, 1));
     }
 
-    private @Nullable Resolution lookUpAt(ReadPoint point, List<Identifier> identifiers) {
+    private @Nullable Resolution lookUpAt(ReadPoint point, List<Identifier> identifiers, long atLeast) {
         keepWindowsOpen();
         LookupBatch batch = context.loopsBatch().fill(identifiers);
-        LocalOutcome outcome = local.inSlices(batch, point);
+        LocalOutcome outcome = inSlices(batch, point, atLeast);
         if (outcome == LocalOutcome.ELSEWHERE) {
             local.openSlices(point.view().placement());
-            outcome = local.inSlices(batch, point);
+            outcome = inSlices(batch, point, atLeast);
         }
         return outcome == LocalOutcome.ANSWERED ? batch.toResolution() : null;
+    }
+
+    /** An answer from the newest write set would put its client's next lookups ahead of the other slices too. */
+    private LocalOutcome inSlices(LookupBatch batch, ReadPoint point, long atLeast) {
+        return atLeast == IdentityService.LATEST
+                ? local.inSlices(batch, point)
+                : local.inPriorSlices(batch, point, loop.millis());
     }
 
     private LocalOutcome throughWindows(LookupBatch batch, long atLeast) {

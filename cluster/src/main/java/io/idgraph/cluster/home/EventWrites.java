@@ -167,8 +167,7 @@ public final class EventWrites {
                 declined.forEach(part -> WriteReply.writeEnd(part, Outcomes::writeTo, out));
             }
             queued.forEach(part -> WriteReply.writeEnd(part, Outcomes::writeTo, out));
-            boolean isBehind =
-                    shard.isBehind() || (shard.isRunning() && shard.group().hasFollowerBehind());
+            boolean isBehind = shard.isRunning() && shard.group().areFollowersBehind();
             reply.complete(isBehind ? out.u8(WriteReply.NODE_IS_BEHIND) : out);
         }
 

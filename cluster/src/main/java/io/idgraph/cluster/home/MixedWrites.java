@@ -1,5 +1,6 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.cluster.admission.BatchLine;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.request.MixedBatch;
@@ -7,6 +8,8 @@ import io.idgraph.cluster.request.WriteCall;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.rpc.Futures;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,7 @@ final class MixedWrites {
 
     private final LeaderContext context;
     private final Sequencers sequencers;
+    private final Map<Integer, BatchLine> lines = new HashMap<>();
 
     MixedWrites(LeaderContext context, Sequencers sequencers) {
         this.context = context;
@@ -38,8 +42,10 @@ final class MixedWrites {
             offeredBytes += call.isQueued(part) ? 0 : call.byteSize(part);
         }
         sequencers.budget().requireRoomFor(offeredBytes);
+        BatchLine line = lines.computeIfAbsent(shard.id(), _ -> new BatchLine(context.loop()));
+        line.requireRoom();
         var admitted = new Admitted(shard, call, checkAndWeigh(call));
-        return Futures.attempt(() -> shard.propose(call, admitted.parts))
+        return line.add(admitted.bytes, Futures.attempt(() -> shard.propose(call, admitted.parts)))
                 .whenCompleteAsync((_, thrown) -> admitted.release(thrown == null), context.loop());
     }
 

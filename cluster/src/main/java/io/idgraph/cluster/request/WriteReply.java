@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A call with only a batch, or only one queued part, fails as that does.
  */
 public final class WriteReply {
-    /** Ends the reply of a node that cannot keep up. */
+    /** Ends the reply of a leader whose followers cannot keep up. */
     public static final int NODE_IS_BEHIND = 1;
 
     private static final Failure[] FAILURES = Failure.values();

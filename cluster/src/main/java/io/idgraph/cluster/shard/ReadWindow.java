@@ -21,7 +21,12 @@ public final class ReadWindow {
             AtomicReferenceFieldUpdater.newUpdater(ReadWindow.class, State.class, "state");
 
     /** Longer than a delivery takes on a busy cluster. */
-    private static final long PRIOR_MILLIS = 250;
+    private static final long PRIOR_MILLIS_MIN = 250;
+
+    /** On an overloaded one the deliveries set the pace, so a few of the gaps between write sets are long enough. */
+    private static final int PRIOR_GAPS = 4;
+
+    private static final long PRIOR_MILLIS_MAX = 1_500;
 
     private static final int PRIORS_MAX = 8;
 
@@ -47,6 +52,7 @@ public final class ReadWindow {
     private volatile @Nullable State state;
     private volatile long freshAt = Long.MIN_VALUE;
     private boolean isOpen;
+    private long lastPriorAt = Long.MIN_VALUE / 2;
 
     ReadWindow(Loop loop) {
         this.loop = loop;
@@ -116,7 +122,8 @@ public final class ReadWindow {
         }
         List<Prior> priors = new ArrayList<>();
         if (!slice.epochs().equals(before.epochs()) || slice.records().stampLookupTable() != before.stamp()) {
-            priors.add(new Prior(before.position(), before.epochs(), entries, now + PRIOR_MILLIS));
+            priors.add(new Prior(before.position(), before.epochs(), entries, priorShownUntil(before, now)));
+            lastPriorAt = now;
         }
         for (Prior older : before.priors()) {
             if (older.shownUntil() > now && priors.size() < PRIORS_MAX) {
@@ -124,6 +131,16 @@ public final class ReadWindow {
             }
         }
         return priors;
+    }
+
+    /** A lookup reaches an older prior only through the newer ones, so none may end before it. */
+    private long priorShownUntil(Part before, long now) {
+        long gap = now - lastPriorAt;
+        long until =
+                now + Math.clamp(gap > PRIOR_MILLIS_MAX ? 0 : PRIOR_GAPS * gap, PRIOR_MILLIS_MIN, PRIOR_MILLIS_MAX);
+        return before.priors().isEmpty()
+                ? until
+                : Math.max(until, before.priors().getFirst().shownUntil());
     }
 
     /** Must follow the {@link #show} that it speaks of. */

@@ -138,11 +138,10 @@ public final class TenantReplica extends WorkScheduler.Worker {
     }
 
     public ServiceException setAsideFailure() {
-        if (isDropped()) {
-            return new ServiceException(Failure.SET_ASIDE, "the tenant has been deleted, or " + REPLACED);
-        }
-        return new ServiceException(
-                Failure.SET_ASIDE, "the tenant is set aside, since " + whySetAside + "; see idgraph status");
+        String message = isDropped()
+                ? "the tenant has been deleted, or " + REPLACED
+                : "the tenant is set aside, since " + whySetAside + "; see idgraph status";
+        return new ServiceException(Failure.SET_ASIDE, message);
     }
 
     public long bytes() {
@@ -300,6 +299,11 @@ public final class TenantReplica extends WorkScheduler.Worker {
     }
 
     @Override
+    boolean isLed() {
+        return shard.isRunning() && shard.group().isLeader();
+    }
+
+    @Override
     boolean isAwaited() {
         return !waiters.isEmpty();
     }
@@ -331,11 +335,8 @@ public final class TenantReplica extends WorkScheduler.Worker {
 
     /** Shows lookups the present state, if any are interested and it is a prefix of the log. Says whether it did. */
     boolean publish() {
-        if (!window.isOpen()) {
-            return false;
-        }
         HomeReplica home = ownership.active();
-        if ((home != null && home.isWhole()) ? runner.isMidChange() : runner.isChangingSlice()) {
+        if (!window.isOpen() || (home != null && home.isWhole() ? runner.isMidChange() : runner.isChangingSlice())) {
             return false;
         }
         window.show(slice, home);

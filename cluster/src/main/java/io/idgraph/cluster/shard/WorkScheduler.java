@@ -6,6 +6,7 @@ import io.idgraph.graph.table.Memory;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -22,6 +23,9 @@ import java.util.stream.Stream;
  *
  * <p>Moving half of a very large profile takes many turns' worth in one. A tenant that keeps doing so rests after each,
  * for as long again. Otherwise every message of a neighbour's write would wait behind another such move.
+ *
+ * <p>Writers and routed lookups wait only for a shard's leader, and two thirds of a loop's work is a follower's. So led tenants
+ * go first, and a loop that is short of time falls behind where nobody waits.
  *
  * <p>Most tenants have only a few events, whose time would go to cache misses. So they run in rows, and all that a row
  * needs is fetched at once.
@@ -41,16 +45,17 @@ public final class WorkScheduler {
     /** Enough for a busy tenant's epoch. After so many, a tenant gets one for every two turns in line. */
     private static final int HURRIED_TURNS_MAX = 32;
 
+    /** Followers lend their other turns to led tenants that have work. */
+    private static final int FOLLOWERS_KEEP_ONE_IN = 4;
+
     private static final int ROW_MAX = 32;
 
     private final Loop loop;
     private final ScratchFile scratch;
     private final long workPerTurn;
     private final LookAhead lookAhead;
-    /** Tenants whose work has just come. They are ordinary tasks of the loop. */
-    private final Line arrived;
-    /** Tenants whom one turn did not finish. A write is dozens of chained tasks, so they let all tasks go first. */
-    private final Line unfinished;
+    private final Lines led;
+    private final Lines followed;
 
     /** Has a tenant only while it takes its turn. */
     private final Line hurried;
@@ -74,9 +79,9 @@ public final class WorkScheduler {
         this.loop = loop;
         this.workPerTurn = workPerTurn;
         budget = workPerTurn;
-        arrived = new Line(loop, 1);
-        hurried = new Line(loop, 0);
-        unfinished = new Line(task -> loop.schedule(0, task), UNFINISHED_TURNS_AT_ONCE);
+        led = new Lines(false);
+        followed = new Lines(true);
+        hurried = new Line(loop, 0, false);
     }
 
     /** How many parts of mixed batches have run with an earlier one. */
@@ -96,16 +101,23 @@ public final class WorkScheduler {
         if (!worker.isAwake) {
             worker.isAwake = true;
 
-            arrived.add(worker);
+            linesOf(worker).arrived.add(worker);
         }
         // A replica that falls this far behind must slow its Raft groups down, or it would run out of memory.
-        while (backlogBytes > WriteLimits.NODE_BYTES
-                && !(arrived.workers.isEmpty() && unfinished.workers.isEmpty() && resting.isEmpty())) {
-            resting.forEach(unfinished::add);
+        while (backlogBytes > WriteLimits.NODE_BYTES && inLine() + resting.size() > 0) {
+            resting.forEach(rested -> linesOf(rested).unfinished.add(rested));
             resting.clear();
-            arrived.takeTurn();
-            unfinished.takeTurn();
+            led.takeTurns();
+            followed.takeTurns();
         }
+    }
+
+    private Lines linesOf(Worker worker) {
+        return worker.isLed() ? led : followed;
+    }
+
+    private int inLine() {
+        return led.size() + followed.size();
     }
 
     /** A reader waits for the tenant's work, which may be far back in a burst of all tenants'. */
@@ -119,9 +131,7 @@ public final class WorkScheduler {
 
     private void runOutOfLine(Worker worker) {
         worker.isHurried = false;
-        if (worker.isAwaited()
-                && scratch.caughtUp().isDone()
-                && (unfinished.workers.remove(worker) || arrived.workers.remove(worker))) {
+        if (worker.isAwaited() && scratch.caughtUp().isDone() && (led.remove(worker) || followed.remove(worker))) {
             worker.turnsOwed += 3; // The turn itself pays one back.
             hurried.workers.add(worker);
             hurried.takeTurn();
@@ -131,7 +141,9 @@ public final class WorkScheduler {
 
     /** Asks only those whom a turn has left with work. */
     boolean hasUnfinished(Predicate<Worker> test) {
-        return Stream.concat(unfinished.workers.stream(), resting.stream()).anyMatch(test);
+        return Stream.of(led.unfinished.workers, followed.unfinished.workers, resting)
+                .flatMap(Collection::stream)
+                .anyMatch(test);
     }
 
     /** Whether several tenants have been waiting without a break, which one tenant's long work does not cause. */
@@ -141,7 +153,7 @@ public final class WorkScheduler {
 
     private void noteCrowd() {
         boolean wasCrowded = isCrowded;
-        isCrowded = arrived.workers.size() + unfinished.workers.size() >= BEHIND_FROM_WORKERS;
+        isCrowded = inLine() >= BEHIND_FROM_WORKERS;
         if (isCrowded && !wasCrowded) {
             crowdedSince = loop.millis();
         }
@@ -158,8 +170,8 @@ public final class WorkScheduler {
 
     void forget(Worker worker) {
         if (worker.isAwake) {
-            arrived.workers.remove(worker);
-            unfinished.workers.remove(worker);
+            led.remove(worker);
+            followed.remove(worker);
             resting.remove(worker);
         }
         paidUpAt.remove(worker);
@@ -240,7 +252,7 @@ public final class WorkScheduler {
     private void requeue(Worker worker) {
         worker.isAwake = worker.hasWork();
         if (worker.isAwake) {
-            unfinished.add(worker);
+            linesOf(worker).unfinished.add(worker);
         }
     }
 
@@ -253,6 +265,39 @@ public final class WorkScheduler {
         return Math.clamp(owed - MILLIS_OWED_MAX, 0, millis);
     }
 
+    private final class Lines {
+        /** Tenants whose work has just come. They are ordinary tasks of the loop. */
+        final Line arrived;
+
+        /** Tenants whom one turn did not finish. A write is dozens of chained tasks, so they let all tasks go first. */
+        final Line unfinished;
+
+        private boolean hasLentToArrived;
+
+        Lines(boolean lends) {
+            arrived = new Line(loop, 1, lends);
+            unfinished = new Line(task -> loop.schedule(0, task), UNFINISHED_TURNS_AT_ONCE, lends);
+        }
+
+        int size() {
+            return arrived.workers.size() + unfinished.workers.size();
+        }
+
+        boolean remove(Worker worker) {
+            return unfinished.workers.remove(worker) || arrived.workers.remove(worker);
+        }
+
+        void takeTurns() {
+            arrived.takeTurn();
+            unfinished.takeTurn();
+        }
+
+        void borrowTurn() {
+            hasLentToArrived = unfinished.workers.isEmpty() || (!hasLentToArrived && !arrived.workers.isEmpty());
+            (hasLentToArrived ? arrived : unfinished).takeTurn();
+        }
+    }
+
     private final class Line {
         final Deque<Worker> workers = new ArrayDeque<>();
 
@@ -261,9 +306,12 @@ public final class WorkScheduler {
 
         private final Executor turns;
         private final int scheduledMax;
+        private final boolean lends;
         private int scheduled;
+        private int lendableTurns;
 
-        Line(Executor turns, int scheduledMax) {
+        Line(Executor turns, int scheduledMax, boolean lends) {
+            this.lends = lends;
             this.scheduledMax = scheduledMax;
             this.turns = turns;
         }
@@ -295,7 +343,11 @@ public final class WorkScheduler {
                 Futures.onSuccess(scratch.caughtUp(), _ -> turns.execute(this::takeTurnOnceWritten));
                 return;
             }
-            takeTurn();
+            if (lends && led.size() > 0 && ++lendableTurns % FOLLOWERS_KEEP_ONE_IN != 0) {
+                led.borrowTurn();
+            } else {
+                takeTurn();
+            }
             noteCrowd();
             scheduled--;
             schedule();
@@ -320,5 +372,8 @@ public final class WorkScheduler {
         abstract boolean hasWork();
 
         abstract boolean isAwaited();
+
+        /** Whether this node leads its shard. */
+        abstract boolean isLed();
     }
 }

@@ -43,6 +43,31 @@ class WorkSchedulerTest {
                 .isGreaterThan(800);
     }
 
+    @Test
+    void aLedTenantsLongWorkPassesThatOfManyFollowers() {
+        for (int follower = 0; follower < 20; follower++) {
+            scheduler.wake(new Tenant("followed", 100));
+        }
+        scheduler.wake(new Tenant("led", 100));
+        world.runFor(1_000);
+
+        assertThat(turns).hasSize(2_200);
+        assertThat(turns.lastIndexOf("led")).isLessThan(140);
+    }
+
+    @Test
+    void followersKeepAShareBesideLedTenantsThatNeverFinish() {
+        for (int led = 0; led < 20; led++) {
+            scheduler.wake(new Tenant("led", 500));
+        }
+        scheduler.wake(new Tenant("followed", 100));
+        world.runFor(1_000);
+
+        assertThat(turns).hasSize(10_200);
+        assertThat(turns.lastIndexOf("other")).isLessThan(3_000);
+        assertThat(turns.lastIndexOf("followed")).isLessThan(5_000);
+    }
+
     private void await(Tenant tenant) {
         scheduler.wake(tenant);
         awaited.add(tenant);
@@ -74,6 +99,11 @@ class WorkSchedulerTest {
         @Override
         boolean hasWork() {
             return turnsLeft > 0;
+        }
+
+        @Override
+        boolean isLed() {
+            return name.startsWith("led");
         }
 
         @Override

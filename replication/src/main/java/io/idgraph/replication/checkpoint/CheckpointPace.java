@@ -32,10 +32,11 @@ final class CheckpointPace {
     /**
      * @param hurry from 0 to 1
      * @param isAwaited whether another replica waits for this checkpoint, or for one that must follow it
+     * @param isBehind whether work is piling up on the loop, whose CPU time does not show its waits for a core
      * @param cpuNanos what the loop has used so far
      */
-    void adjustForWriting(double hurry, boolean isAwaited, long nowNanos, long cpuNanos) {
-        double others = measureOthers(nowNanos, cpuNanos);
+    void adjustForWriting(double hurry, boolean isAwaited, boolean isBehind, long nowNanos, long cpuNanos) {
+        double others = Math.max(measureOthers(nowNanos, cpuNanos), isBehind ? 1 : 0);
         double least = isAwaited
                 ? Math.min(URGENT_SHARE, spareBeside(others))
                 : Math.clamp(CALM_BELOW - others, BUSY_SHARE, CALM_SHARE);

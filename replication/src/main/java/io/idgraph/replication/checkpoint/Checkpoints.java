@@ -188,12 +188,17 @@ public final class Checkpoints {
     private void adjustPace(long writtenBytes, boolean isAwaited) {
         // Until its snapshot is open, a machine still counts the work since the last one.
         long ownLog = writtenBytes == 0 ? 0 : ownLogWeight();
-        double hurry = owner.committedState() == null
+        StateMachine state = owner.committedState();
+        double hurry = state == null
                 ? 1
                 : Objects.requireNonNull(schedule)
                         .hurry(writtenBytes, context.store().fullness(), ownLog);
         pace.adjustForWriting(
-                hurry, isAwaited, context.loop().nanoTime(), context.loop().cpuNanos());
+                hurry,
+                isAwaited,
+                state != null && state.isBehind(),
+                context.loop().nanoTime(),
+                context.loop().cpuNanos());
     }
 
     /** The log may go up to this index. Replicas that lag are waited for, each for as long as the disk allows it. */

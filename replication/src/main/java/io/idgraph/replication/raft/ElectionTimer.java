@@ -21,6 +21,7 @@ final class ElectionTimer {
     private Loop.@Nullable Timer timer;
     private boolean isSuspect;
     private long heardAtMillis;
+    private boolean hasExcusedSilence;
 
     ElectionTimer(Loop loop, long heartbeatMillis, Runnable onTimeout) {
         this.loop = loop;
@@ -31,6 +32,7 @@ final class ElectionTimer {
 
     void heardFromLeader() {
         heardAtMillis = loop.millis();
+        hasExcusedSilence = false;
         isSuspect = false;
         if (timer == null) {
             timer = loop.schedule(suspectAfterMillis, this::check);
@@ -61,6 +63,10 @@ final class ElectionTimer {
             onTimeout.run();
         } else if (millisLeft > 0) {
             timer = loop.schedule(millisLeft, this::check);
+        } else if (-millisLeft > graceMillis && !hasExcusedSilence) {
+            // This node stood still, and whatever stopped it may have stopped the leader too.
+            hasExcusedSilence = true;
+            timer = loop.schedule(Math.min(-millisLeft, suspectAfterMillis), this::check);
         } else {
             suspect();
         }

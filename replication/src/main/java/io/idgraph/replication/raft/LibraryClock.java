@@ -6,19 +6,23 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 
-/** MicroRaft counts heartbeats in whole seconds, so it gets a monotonic clock on which a heartbeat lasts one. */
+/**
+ * MicroRaft counts heartbeats in whole seconds, so it gets a monotonic clock on which a heartbeat lasts one. The clock is read at every
+ * heartbeat, so a longer gap is a pause of this node. That time is left out, since it would count as the peers' silence.
+ */
 final class LibraryClock extends Clock {
     static final int SILENCE_SECONDS = 4;
 
     private final Loop loop;
     private final long heartbeatMillis;
-    private final long startMillis;
+    private long readAtMillis;
+    private long runningMillis;
     private long skippedMillis;
 
     LibraryClock(Loop loop, long heartbeatMillis) {
         this.loop = loop;
         this.heartbeatMillis = heartbeatMillis;
-        this.startMillis = loop.millis();
+        this.readAtMillis = loop.millis();
         skipSilence(); // MicroRaft starts as if it had heard from a leader at time zero.
     }
 
@@ -33,7 +37,10 @@ final class LibraryClock extends Clock {
 
     @Override
     public long millis() {
-        return skippedMillis + (loop.millis() - startMillis) * 1000 / heartbeatMillis;
+        long now = loop.millis();
+        runningMillis += Math.min(now - readAtMillis, heartbeatMillis * 3 / 2);
+        readAtMillis = now;
+        return skippedMillis + runningMillis * 1000 / heartbeatMillis;
     }
 
     @Override

@@ -80,6 +80,9 @@ final class LibraryExecutor implements RaftNodeExecutor {
     }
 
     private Loop.Timer runLater(Runnable task, long millis) {
-        return loop.schedule(millis, () -> execute(task));
+        return loop.schedule(millis, () -> {
+            var _ = clock.millis(); // Without a leader, MicroRaft's heartbeat does not read it.
+            execute(task);
+        });
     }
 }

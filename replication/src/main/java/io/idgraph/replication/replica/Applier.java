@@ -74,7 +74,7 @@ final class Applier implements AppliedState {
 
     boolean isMachineBehind() {
         StateMachine loaded = machine();
-        return loaded != null && loaded.isBehind();
+        return loaded != null && loaded.hasBacklog() && isFarBehind();
     }
 
     int appliedTerm() {
@@ -173,6 +173,14 @@ final class Applier implements AppliedState {
         return freshness.stalenessMillis() > 2 * context.settings().silenceMillis();
     }
 
+    /** Entries wait more cheaply in the log than as work in memory. Nobody waits for a follower's. */
+    private boolean mustFinishFirst(StateMachine loaded) {
+        return loaded.hasBacklog()
+                && (isFarBehind()
+                        || (loaded.isBehind()
+                                && !context.self().equals(replica.group().leader())));
+    }
+
     private long targetIndex() {
         return appliesUncommitted ? store.log().lastIndex() : store.commitIndex();
     }
@@ -186,7 +194,7 @@ final class Applier implements AppliedState {
             return;
         }
         StateMachine loaded = machine();
-        if ((machine != null && machine.awaitsDisk()) || (loaded != null && isFarBehind() && loaded.hasBacklog())) {
+        if ((machine != null && machine.awaitsDisk()) || (loaded != null && mustFinishFirst(loaded))) {
             stepScheduled = true;
             context.loop().schedule(1, this::step);
         } else if (loaded == null) {

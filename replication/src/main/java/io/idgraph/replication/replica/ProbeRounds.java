@@ -46,6 +46,7 @@ final class ProbeRounds {
 
     private List<CompletableFuture<Void>> waitingReaders = new ArrayList<>();
     private long lastRound;
+    private int heartbeatsSinceProof;
     private int lastRoundReaders;
     private long lastRoundMillis;
     private @Nullable String quickestVoter;
@@ -68,14 +69,17 @@ final class ProbeRounds {
         return context.now() - follower(node).heardAtMillis < context.settings().silenceMillis();
     }
 
-    boolean hasFollowerBehind() {
-        return followers.keySet().stream().anyMatch(node -> follower(node).isBehind && isAnswering(node));
+    boolean areFollowersBehind() {
+        return followers.keySet().stream()
+                        .filter(node -> follower(node).isBehind && isAnswering(node))
+                        .count()
+                >= store.members().majority();
     }
 
+    /** It counts heartbeats and not time, since a leader that was paused has yet to read the answers. */
     boolean hasLostMajority() {
-        return !unproven.isEmpty()
-                && context.now() - unproven.getFirst().startedAt().millis()
-                        > context.settings().silenceMillis();
+        return heartbeatsSinceProof * context.settings().heartbeatMillis()
+                >= context.settings().silenceMillis();
     }
 
     /** False if full disks are why no majority takes writes. Silent voters alone are a matter for an election. */
@@ -95,6 +99,7 @@ final class ProbeRounds {
     }
 
     void heartbeat() {
+        heartbeatsSinceProof++;
         followers.keySet().removeIf(node -> !store.members().contains(node));
         Map<Follower, Stamp> stamps = new LinkedHashMap<>();
         followers.values().forEach(follower -> stamps.put(follower, follower.stamp));
@@ -186,6 +191,7 @@ final class ProbeRounds {
     private void advance() {
         while (!unproven.isEmpty() && isProven(unproven.getFirst())) {
             Round round = unproven.removeFirst();
+            heartbeatsSinceProof = 0;
             round.stamps().forEach((follower, stamp) -> {
                 follower.freshAt = stamp;
                 follower.freshIndex = round.commitIndex();

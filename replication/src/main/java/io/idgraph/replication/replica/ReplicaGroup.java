@@ -99,9 +99,9 @@ final class ReplicaGroup implements Group {
     }
 
     @Override
-    public boolean hasFollowerBehind() {
+    public boolean areFollowersBehind() {
         Leadership leadership = replica.openLeadership();
-        return leadership != null && leadership.rounds().hasFollowerBehind();
+        return leadership != null && leadership.rounds().areFollowersBehind();
     }
 
     @Override

@@ -27,11 +27,22 @@ class CheckpointPaceTest {
     })
     void theShareFollowsTheLoadAndTheHurry(double load, double hurry, boolean isAwaited, double expectedShare) {
         for (int heartbeat = 0; heartbeat < 100; heartbeat++) {
-            pace.adjustForWriting(hurry, isAwaited, now, cpuNanosUnder(load));
+            pace.adjustForWriting(hurry, isAwaited, false, now, cpuNanosUnder(load));
             workForAHeartbeat();
         }
         assertThat((double) worked / now).isCloseTo(expectedShare, within(0.01));
         assertThat(pace.stepNanos()).isLessThanOrEqualTo(1_000_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0.05", "1, 0.5"})
+    void aLoopThatIsBehindHasNoTimeToSpareHoweverLittleCpuItGets(double hurry, double expectedShare) {
+        for (int heartbeat = 0; heartbeat < 100; heartbeat++) {
+            pace.adjustForWriting(hurry, false, true, now, cpuNanosUnder(0.1));
+            workForAHeartbeat();
+        }
+
+        assertThat((double) worked / now).isCloseTo(expectedShare, within(0.01));
     }
 
     @ParameterizedTest
@@ -66,7 +77,7 @@ class CheckpointPaceTest {
         workForAHeartbeat();
         while (worked < bytes) {
             double fullness = CheckpointSchedule.DUE_FROM + now / NANOS_PER_SECOND / secondsToFillLog;
-            pace.adjustForWriting(schedule.hurry(worked, fullness, now), false, now, cpuNanosUnder(0.7));
+            pace.adjustForWriting(schedule.hurry(worked, fullness, now), false, false, now, cpuNanosUnder(0.7));
             assertThat(workForAHeartbeat()).isLessThan(shareMax);
         }
         assertThat(now / NANOS_PER_SECOND).isLessThan(secondsMax);

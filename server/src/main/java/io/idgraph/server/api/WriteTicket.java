@@ -39,9 +39,7 @@ final class WriteTicket implements WriteProgress {
     @Override
     public void ended(int events, @Nullable Failure failure) {
         long bytes = settle(events, failure);
-        if (failure != Failure.OVERLOADED) {
-            turns.reweigh(turn, -bytes);
-        }
+        turns.reweigh(turn, (failure == Failure.OVERLOADED ? window.weightOfRefused(bytes) : 0) - bytes);
     }
 
     @Override

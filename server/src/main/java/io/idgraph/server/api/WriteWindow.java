@@ -43,7 +43,7 @@ final class WriteWindow implements Turns.Bound {
     private static final long BACKED_UP_TARGET_MILLIS = 200;
     private static final long BACKED_UP_BYTES_MIN = 5 << 20;
 
-    /** While a node is behind, each period keeps this much of what was under way. One slow node must not stop the rest. */
+    /** While a shard's followers are all behind, each period keeps this much of what was under way. They must not stop the rest. */
     private static final double BEHIND_KEEPS = 0.85;
 
     private static final long BEHIND_BYTES_MIN = 2 << 20;
@@ -51,6 +51,9 @@ final class WriteWindow implements Turns.Bound {
     private static final double CAUTIOUS_GROWTH = 1.05;
 
     private static final long CAUTIOUS_MILLIS = 2_000;
+
+    /** So many events can be parsed and refused for the cost of saving one. */
+    private static final int REFUSED_PER_SAVED = 16;
 
     private static final long PERIOD_MILLIS = 200;
     private static final double RATES_LAST_MILLIS = 600;
@@ -115,8 +118,15 @@ final class WriteWindow implements Turns.Bound {
     }
 
     synchronized void noteRefused(long partBytes, long now) {
-        noteAnswer(partBytes, STALLED_MILLIS, now);
+        noteAnswer(weightOfRefused(partBytes), STALLED_MILLIS, now);
         period.backedUpBytes += partBytes;
+    }
+
+    /** Refused parts come back again and again. If they counted in full, one slow shard's would fill the window. */
+    synchronized long weightOfRefused(long partBytes) {
+        return 2 * quickBytesPerMilli > savedBytesPerMilli && quickBytesPerMilli * STALLED_MILLIS > BYTES_MIN
+                ? partBytes / REFUSED_PER_SAVED
+                : partBytes;
     }
 
     synchronized void noteNodeBehind() {

@@ -9,13 +9,17 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A collector's requests, each with a part for every shard, against a queueing model of a cluster on simulated time. */
 class WriteWindowTest {
     private static final int SHARDS = 6;
+    private static final int RESENDS_MAX = 13;
     private static final long BODY_BYTES = 300_000;
     private static final long TIME_LIMIT_MILLIS = 7_000;
 
@@ -25,7 +29,10 @@ class WriteWindowTest {
     private final Turns turns =
             new Turns(window, WriteWindow.STALLED_MILLIS, () -> now, task -> after(Turns.CHECK_MILLIS, task));
     private final long[] delayMillis = {50, 50, 50, 80, 80, 80};
+    private final Random random = new Random(1);
     private int refusingShards;
+    private int refusersTakeOneIn;
+    private boolean resends;
     private double bodiesPerSecond = 50;
     private double busyUntil;
     private int parsed;
@@ -128,6 +135,42 @@ class WriteWindowTest {
         assertThat(longestAtDoor).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "12,false,0",
+        "12,true,0",
+        "35,false,0",
+        "35,true,0",
+        "35,false,3",
+        "35,true,3",
+        "35,true,1",
+        "90,false,3"
+    })
+    void aBackedUpShardWhoseEventsAreSentAgainDelaysNoOthers(int rate, boolean isBehind, int takesOneIn) {
+        bodiesPerSecond = 1_000;
+        Arrays.fill(delayMillis, 120);
+        offer(rate, 3);
+        backUpFirstShard(takesOneIn);
+        for (int millis = 1_500; isBehind && millis < 30_000; millis += 50) {
+            after(millis, window::noteNodeBehind);
+        }
+        offer(rate, 30);
+        assertThat(refused).isZero();
+        assertThat(longestAtDoor).isLessThan(100);
+        assertThat(savedParts).isGreaterThan((SHARDS - 1) * rate * 29);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 50, 150})
+    void aBackedUpShardLetsNoFloodThroughToTheOthers(int rate) {
+        bodiesPerSecond = rate;
+        refusingShards = 2;
+        offer(5 * rate, 10);
+        offer(5 * rate, 10);
+        assertThat(longestInCluster).isLessThan(700);
+        assertThat(savedParts / SHARDS).isGreaterThanOrEqualTo(rate * 10 * 90 / 100);
+    }
+
     @Test
     void littleIsParsedForAClusterThatRefusesAll() {
         refusingShards = SHARDS;
@@ -151,14 +194,21 @@ class WriteWindowTest {
         longestAtDoor = 0;
         longestInCluster = 0;
         for (int i = 0; i < perSecond * seconds; i++) {
-            after(1 + 1_000L * i / perSecond, this::arrive);
+            after(1 + 1_000L * i / perSecond, () -> arrive(BODY_BYTES, this::send));
         }
         for (long end = now + 1_000L * seconds; now < end; ) {
             timers.getOrDefault(++now, List.of()).forEach(Runnable::run);
         }
     }
 
-    private void arrive() {
+    /** It saves that share of its parts late, or none for 0. The collector sends the rest again. */
+    private void backUpFirstShard(int takesOneIn) {
+        refusingShards = 1;
+        refusersTakeOneIn = takesOneIn;
+        resends = true;
+    }
+
+    private void arrive(long bytes, Consumer<WriteTicket> send) {
         long arrivedAt = now;
         try {
             turns.requireRoomToWait("collector", 64 << 20, window.bytes());
@@ -166,10 +216,10 @@ class WriteWindowTest {
             refused++;
             return;
         }
-        var _ = turns.await("collector", BODY_BYTES, TIME_LIMIT_MILLIS / 2).whenComplete((turn, late) -> {
+        var _ = turns.await("collector", bytes, TIME_LIMIT_MILLIS / 2).whenComplete((turn, late) -> {
             longestAtDoor = Math.max(longestAtDoor, now - arrivedAt);
             if (late == null) {
-                send(new WriteTicket(turns, turn, window, BODY_BYTES));
+                send.accept(new WriteTicket(turns, turn, window, bytes));
             } else {
                 refused++;
             }
@@ -180,7 +230,7 @@ class WriteWindowTest {
         parsed++;
         ticket.sending(SHARDS);
         for (int shard = 0; shard < refusingShards; shard++) {
-            after(2, () -> ticket.ended(1, Failure.OVERLOADED));
+            sendToRefuser(ticket, 0);
         }
         for (int shard = refusingShards; shard < SHARDS; shard++) {
             busyUntil = Math.max(busyUntil, (double) now) + 1_000 / bodiesPerSecond / SHARDS;
@@ -191,6 +241,22 @@ class WriteWindowTest {
                 savedParts += isSaved ? 1 : 0;
                 ticket.ended(1, isSaved ? null : Failure.UNAVAILABLE);
             });
+        }
+    }
+
+    private void sendToRefuser(WriteTicket ticket, int attempt) {
+        if (refusersTakeOneIn > 0 && random.nextInt(refusersTakeOneIn) == 0) {
+            after(1_500, () -> ticket.ended(1, null));
+            return;
+        }
+        after(2, () -> ticket.ended(1, Failure.OVERLOADED));
+        if (resends && attempt < RESENDS_MAX) {
+            after(
+                    Math.min(1_000, 50L << attempt),
+                    () -> arrive(BODY_BYTES / SHARDS, again -> {
+                        again.sending(1);
+                        sendToRefuser(again, attempt + 1);
+                    }));
         }
     }
 

@@ -39,6 +39,9 @@ public final class FieldBench {
     private static final int LOOKUP_CONNECTIONS_PER_NODE = 128;
     private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(10);
 
+    /** As in the Java client. */
+    private static final Duration ROUTES_PERIOD = Duration.ofSeconds(5);
+
     /** A spread tenant has this many slices for each node's worth of its traffic, and at least this many. */
     private static final int SLICES_PER_NODE = 2;
 
@@ -117,26 +120,38 @@ public final class FieldBench {
         return tally;
     }
 
-    /** Reads the meters at both ends of the window, and keeps the routes fresh between them. */
+    /** Reads the meters at both ends of the window, and keeps the routes fresh. */
     private void watch(Run run, List<CompletableFuture<?>> senders) throws IOException {
         List<URI> metered = run.load().schedule().driver() == 0 ? run.router().nodes() : List.of();
         Window window = run.window();
         // A node's first page of metrics is slow to make.
         NodeMeters.read(api, metered);
-        Window.sleepUntil(window.timedFromNanos());
+        renewRoutesUntil(run, window.timedFromNanos());
         long ownCpuBefore = ownCpuNanos();
         NodeMeters before = NodeMeters.read(api, metered);
         long period = PROGRESS_PERIOD.toNanos();
         for (long next = window.timedFromNanos() + period; window.endNanos() - next > period / 2; next += period) {
             senders.stream().filter(CompletableFuture::isDone).forEach(CompletableFuture::join);
-            Window.sleepUntil(next);
+            renewRoutesUntil(run, next);
             progress.accept("%,d events and %,d lookups so far"
                     .formatted(run.tally().get(Count.EVENTS), run.tally().get(Count.LOOKUPS)));
-            run.router().renew();
         }
-        Window.sleepUntil(window.endNanos());
+        renewRoutesUntil(run, window.endNanos());
         run.tally().add(Count.DRIVER_CPU_NANOS, ownCpuNanos() - ownCpuBefore);
         NodeMeters.read(api, metered).addUseSince(before, metered, run.tally());
+    }
+
+    /** The last renewal is early enough for one that hangs not to delay the meters. */
+    private static void renewRoutesUntil(Run run, long endNanos) {
+        long period = ROUTES_PERIOD.toNanos();
+        for (long left = (endNanos - System.nanoTime() - period / 2) / period; left >= 0; left--) {
+            long due = endNanos - period / 2 - left * period;
+            if (due - System.nanoTime() > 0) {
+                Window.sleepUntil(due);
+                run.router().renew();
+            }
+        }
+        Window.sleepUntil(endNanos);
     }
 
     private IdgraphClient javaClient() {
