@@ -32,6 +32,11 @@ public interface Loop extends Executor {
         return 0;
     }
 
+    /** Since the last call, so there can be only one caller. */
+    default CpuUse takeCpuUse() {
+        return CpuUse.UNKNOWN;
+    }
+
     RandomGenerator random();
 
     default long millis() {

@@ -34,7 +34,8 @@ final class PlanningGate {
 
     /** Whether no shard's or node's size has changed much, and no node needs relief. */
     boolean standsForLoads(Observations seen) {
-        return seen.efforts().values().stream().noneMatch(Observations.Effort::hot)
+        return seen.efforts().values().stream().noneMatch(effort -> effort.hot() || effort.isStarved())
+                && basis.efforts().values().stream().noneMatch(Observations.Effort::isStarved)
                 && seen.shardSizes().entrySet().stream()
                         .allMatch(shard -> isClose(
                                 shard.getValue(), basis.shardSizes().getOrDefault(shard.getKey(), Footprint.NONE)))

@@ -63,6 +63,9 @@ final class Reports {
             loads.take(report.info().id(), report.load(), now);
             ledShards(report).forEach(loads::noteMeasured);
             efforts.take(report.info().id(), report.load().busyPercent() / 100.0, now);
+            if (report.load().starved()) {
+                efforts.noteStarved(report.info().id(), now);
+            }
         }
     }
 

@@ -15,17 +15,18 @@ import java.util.TreeMap;
  * What a node has measured since it last said.
  *
  * @param shards those that it leads
- * @param busyPercent how much of a core its loop used
+ * @param busyPercent how much its loop used of the CPU that it could have had
+ * @param starved whether its machine kept its loop waiting for a core
  * @param lookupsPerSecond what came in through it, for its busiest tenants
  */
 public record NodeLoad(
-        List<ShardLoad> shards, NodeMemory memory, int busyPercent, Map<Integer, Integer> lookupsPerSecond) {
+        List<ShardLoad> shards, NodeMemory memory, int busyPercent, boolean starved, Map<Integer, Integer> lookupsPerSecond) {
     static NodeLoad read(ByteReader in) {
         List<ShardLoad> shards = in.list(load -> new ShardLoad(
                 load.smallVarint(), load.varint(), load.list(NodeLoad::readTenant), Footprint.read(load)));
         Map<Integer, Integer> lookups = new TreeMap<>();
         in.list(item -> lookups.put(item.smallVarint(), item.smallVarint()));
-        return new NodeLoad(shards, NodeMemory.read(in), in.smallVarint(), lookups);
+        return new NodeLoad(shards, NodeMemory.read(in), in.smallVarint(), in.bool(), lookups);
     }
 
     void writeTo(ByteWriter out) {
@@ -38,7 +39,7 @@ public record NodeLoad(
         out.list(
                 lookupsPerSecond.entrySet(),
                 (tenant, item) -> item.varint(tenant.getKey()).varint(tenant.getValue()));
-        out.add(memory::writeTo).varint(busyPercent);
+        out.add(memory::writeTo).varint(busyPercent).bool(starved);
     }
 
     private static TenantLoad readTenant(ByteReader in) {

@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import io.idgraph.platform.CpuUse;
 import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.message.NodeLoad;
@@ -21,12 +22,10 @@ public final class LoadMeter {
     private final Map<Integer, Double> rates = new TreeMap<>();
     private Supplier<NodeMemory> memory = () -> NodeMemory.EMPTY;
     private long sinceNanos;
-    private long cpuNanos;
 
     public LoadMeter(Loop loop) {
         this.loop = loop;
         sinceNanos = loop.nanoTime();
-        cpuNanos = loop.cpuNanos();
     }
 
     public void measureMemoryBy(Supplier<NodeMemory> source) {
@@ -40,9 +39,8 @@ public final class LoadMeter {
     /** Starts the next period. */
     NodeLoad read(List<ShardLoad> shards) {
         double seconds = Math.max(1, (loop.nanoTime() - sinceNanos) / 1e9);
-        long cpuBefore = cpuNanos;
         sinceNanos = loop.nanoTime();
-        cpuNanos = loop.cpuNanos();
+        CpuUse cpu = loop.takeCpuUse();
         rates.replaceAll((_, rate) -> (1 - SMOOTHING) * rate);
         lookups.forEach((tenant, count) -> rates.merge(tenant, SMOOTHING * count / seconds, Double::sum));
         lookups.clear();
@@ -54,6 +52,6 @@ public final class LoadMeter {
                 .limit(TENANTS_REPORTED_MAX)
                 .forEach(
                         tenant -> busiest.put(tenant.getKey(), tenant.getValue().intValue()));
-        return new NodeLoad(shards, memory.get(), (int) ((cpuNanos - cpuBefore) / 1e7 / seconds), busiest);
+        return new NodeLoad(shards, memory.get(), (int) (100 * cpu.busy()), cpu.isStarved(), busiest);
     }
 }

@@ -1,5 +1,7 @@
 package io.idgraph.control.placement;
 
+import io.idgraph.control.placement.Observations.Relief;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.control.placement.Observations.Effort;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,6 +36,7 @@ public final class Efforts {
     private final SequencedMap<String, Sample> samples = new LinkedHashMap<>();
 
     private final Map<String, Long> restEnds = new HashMap<>();
+    private final Starvation starvation = new Starvation();
     private double totalBusy;
 
     private record Sample(double busy, double speed, long millis) {}
@@ -52,18 +55,26 @@ public final class Efforts {
         samples.put(node, new Sample(busy, Math.clamp(last.speed() * factor, SPEED_MIN, 1), now));
     }
 
+    public void noteStarved(String loop, long now) {
+        starvation.note(LoopIds.nodeOf(loop), now);
+    }
+
     public Map<String, Effort> all(long now) {
         double hotAbove = Math.max(HOT, TIMES_AVERAGE_WHEN_HOT * totalBusy / samples.size());
         restEnds.values().removeIf(end -> end <= now);
         Map<String, Effort> all = new HashMap<>();
-        samples.forEach((node, sample) -> all.put(
-                node,
-                new Effort(sample.busy(), sample.speed(), sample.busy() > hotAbove && !restEnds.containsKey(node))));
+        Map<String, Relief> reliefs = starvation.reliefs(samples.keySet().stream().filter(LoopIds::isFirst).count(), now);
+        samples.forEach((loop, sample) -> {
+            Relief relief = reliefs.getOrDefault(LoopIds.nodeOf(loop), Relief.NONE);
+            boolean isHot = sample.busy() > hotAbove && !restEnds.containsKey(loop) && relief == Relief.NONE;
+            all.put(loop, new Effort(sample.busy(), sample.speed(), isHot, relief));
+        });
         return all;
     }
 
     /** A plan has had its chance to relieve the nodes that are hot now. */
     public void rest(long now) {
+        starvation.rest(now);
         all(now).forEach((node, effort) -> {
             if (effort.hot()) {
                 restEnds.put(node, now + REST_MILLIS);

@@ -44,7 +44,7 @@ final class Host {
     /** False while it holds, or is being sent, an unknown amount. */
     boolean measured;
 
-    /** Whether a copy to it has lately failed to end. */
+    /** Whether a copy to it has lately failed to end, or would for lack of CPU. */
     boolean shunned;
 
     private final @Nullable NodeMemory memory;

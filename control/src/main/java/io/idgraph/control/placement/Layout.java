@@ -143,7 +143,7 @@ final class Layout {
                 cells.computeIfAbsent(catalog.cells().ofNode(node.id()), Cell::new),
                 loops);
         loops.add(host);
-        host.shunned = delays.shunned().contains(node.id());
+        host.shunned = delays.shunned().contains(node.id()) || host.effort.isStarved();
         host.cell.hosts.add(host);
         hosts.add(host);
         hostsById.put(host.id(), host);

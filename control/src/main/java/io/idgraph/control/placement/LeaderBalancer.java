@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Evens out leaderships. A shard can only be led from its three nodes, and with about one shard to a node those are
- * often all taken. So a leadership may go to a node that passes one of its own on,  and so forth. Only a
- * node that is hot, or leads two more than another, gives any up.
+ * often all taken. So a leadership may go to a node that passes one of its own on, and so forth. Only a
+ * node that is hot, or leads two more than another, gives any up. One that is starved of CPU gives up all.
  */
 final class LeaderBalancer {
     private static final int CHAIN_LENGTH_MAX = 4;
@@ -50,7 +50,7 @@ final class LeaderBalancer {
         for (PlannedShard shard : layout.openShards) {
             Host from = shard.leader;
             if (from != null && movableOn(from).contains(shard)) {
-                double offer = from.leaders.offerFor(weightOf(shard));
+                double offer = from.effort.isStarved() ? Double.MAX_VALUE : from.leaders.offerFor(weightOf(shard));
                 Chain chain = offer > 0 ? cheapest(shard, List.of(from), offer) : null;
                 for (; chain != null; from = chain.to(), chain = chain.rest()) {
                     movableOn(from).remove(chain.shard());
@@ -68,12 +68,12 @@ final class LeaderBalancer {
     private @Nullable Chain cheapest(PlannedShard shard, List<Host> visited, double limit) {
         Weight weight = weightOf(shard);
         List<Host> takers = shard.hosts.stream()
-                .filter(host -> host.isAvailable() && !visited.contains(host))
+                .filter(host -> host.isAvailable() && !host.effort.isStarved() && !visited.contains(host))
                 .toList();
         Chain best = null;
         for (Host to : takers) {
             Host first = visited.getFirst();
-            boolean isWanted = first.effort.mayShedWork()
+            boolean isWanted = first.effort.mayShedWork() || first.effort.isStarved()
                     || to.leaders.load().count() + 1 < first.leaders.load().count();
             double cost = isWanted ? to.leaders.costOf(weight) : Double.POSITIVE_INFINITY;
             best = cost < (best == null ? limit : best.cost()) ? new Chain(shard, to, cost, null) : best;

@@ -1,5 +1,6 @@
 package io.idgraph.control.placement;
 
+import io.idgraph.control.placement.Observations.Relief;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ final class NodeBalancer {
 
         Move best = null;
         for (PlannedShard shard : host.shards) {
-            boolean relieves = mustShed && shard.weight.takesMemory();
+            boolean relieves = (mustShed && shard.weight.takesMemory()) || shedsForCpu(host);
             if (shard.takesTenants() && shard.isSound() && layout.canSend(shard)) {
                 double gainMin = relieves ? Double.NEGATIVE_INFINITY : 0;
                 Move move = bestMove(shard, host, best == null ? gainMin : Math.max(gainMin, best.gain()));
@@ -41,7 +42,7 @@ final class NodeBalancer {
     private @Nullable Move bestMove(PlannedShard shard, Host from, double gainMin) {
         double offer = from.replicas.offerFor(shard.weight);
         // A node that is neither hot nor full gives up only what it would if no shard had any work.
-        boolean mayShed = from.effort.mayShedWork() || from.isAbove(Fill.AMPLE);
+        boolean mayShed = from.effort.mayShedWork() || shedsForCpu(from) || from.isAbove(Fill.AMPLE);
         var idle = new Weight(shard.weight.bytes(), 0, shard.weight.count());
         Fill fill = shard.weight.takesMemory() ? fillToRelieve(from) : Fill.AMPLE;
         Move best = null;
@@ -56,6 +57,10 @@ final class NodeBalancer {
             }
         }
         return best;
+    }
+
+    private static boolean shedsForCpu(Host host) {
+        return host.effort.relief() == Relief.REPLICAS;
     }
 
     /** Such a move leaves the shard two voters for a moment, so small differences are left to moves of tenants. */

@@ -51,17 +51,30 @@ public record Observations(
     /**
      * How hard a node works.
      *
-     * @param busy the share of a core that its loop uses
+     * @param busy the share that its loop uses of the CPU that it can get
      * @param speed how much it gets done for that, where 1 is as much as any other
      * @param hot whether it is to be relieved of work now
+     * @param relief what its machine is to give up for lack of CPU
      */
-    public record Effort(double busy, double speed, boolean hot) {
-        public static final Effort UNKNOWN = new Effort(0, 1, false);
+    public record Effort(double busy, double speed, boolean hot, Relief relief) {
+        public static final Effort UNKNOWN = new Effort(0, 1, false, Relief.NONE);
+
+        public boolean isStarved() {
+            return relief != Relief.NONE;
+        }
 
         /** Where nothing is measured, the estimates of work must do. */
         boolean mayShedWork() {
             return hot || busy == 0;
         }
+    }
+
+    /** A node that is relieved of anything is given nothing. */
+    public enum Relief {
+        NONE,
+        LEADERS,
+        /** One from each of its loops, as well as its leaderships. */
+        REPLICAS
     }
 
     /** Without any loads. */

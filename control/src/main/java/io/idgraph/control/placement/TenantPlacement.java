@@ -278,7 +278,7 @@ final class TenantPlacement {
             Optional<PlannedShard> target = cheapest(
                             part,
                             shard,
-                            other -> other.costOf(part.weight()) < offer && isWithinSize(other, part),
+                            other -> other.costOf(part.weight()) < offer && isWithinSize(other, part) && other.hosts.stream().noneMatch(host -> host.effort.isStarved()),
                             Fill.AMPLE)
                     .or(() -> cheapest(
                             part,

@@ -3,6 +3,8 @@ package io.idgraph.platform.system;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.jspecify.annotations.Nullable;
+import io.idgraph.platform.CpuUse;
 import io.idgraph.platform.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -50,6 +52,7 @@ public final class SystemLoop implements Loop, AutoCloseable {
     private final long startNanos;
     private volatile boolean stopped;
     private long roundNanos;
+    private @Nullable CpuTimes cpuTimes;
 
     /** How many of the timers without a delay were set before this round, and so are its first tasks. */
     private int timersDue;
@@ -125,6 +128,13 @@ public final class SystemLoop implements Loop, AutoCloseable {
     public long cpuNanos() {
         long thread = eventLoop.threadProperties().id();
         return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread);
+    }
+
+    @Override
+    public CpuUse takeCpuUse() {
+        CpuTimes before = cpuTimes;
+        cpuTimes = CpuTimes.ofThisThread();
+        return before == null ? CpuUse.UNKNOWN : cpuTimes.since(before, Runtime.getRuntime().availableProcessors());
     }
 
     /** Unpredictable, because hash keys and API keys are drawn from it. */

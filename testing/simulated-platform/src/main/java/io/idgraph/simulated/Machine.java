@@ -1,5 +1,6 @@
 package io.idgraph.simulated;
 
+import io.idgraph.platform.CpuUse;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Platform;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.idgraph.simulated;
 
+import io.idgraph.platform.CpuUse;
 import io.idgraph.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -75,6 +76,13 @@ final class SimulatedLoop implements Loop {
     @Override
     public long wallMillis() {
         return machine.wallMillis();
+    }
+
+    /** A machine that has been slowed passes for one that must wait for its core. */
+    @Override
+    public CpuUse takeCpuUse() {
+        double share = (double) Machine.USUAL_TASK_MICROS / machine.taskMicros();
+        return share >= 1 ? CpuUse.UNKNOWN : new CpuUse(share, 1 - share, share);
     }
 
     @Override
