@@ -115,6 +115,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 ## Placement and scale
 
 - [placement](placement.md): heartbeats and balancing.
+- [starved-machines](starved-machines.md): relieving a machine that does not get its cores.
 - [cells](cells.md): dividing a large cluster.
 - [scaling](scaling.md): runs on up to 1,000 small machines.
 - [large-machines](large-machines.md): several loops in one node.

@@ -18,6 +18,8 @@ final class LeaderBalancer {
     /** Where nodes lead many shards a single handover does, and longer chains would be too many to search. */
     private static final int SHARDS_TRIED_MAX = 2;
 
+    private static final double BUSY_GAP_MIN = 0.25;
+
     private final Layout layout;
 
     /** What each node leads and may yet hand over in this round. */
@@ -73,7 +75,7 @@ final class LeaderBalancer {
         Chain best = null;
         for (Host to : takers) {
             Host first = visited.getFirst();
-            boolean isWanted = first.effort.mayShedWork() || first.effort.isStarved()
+            boolean isWanted = mayTakeWorkOf(first, to) || first.effort.isStarved()
                     || to.leaders.load().count() + 1 < first.leaders.load().count();
             double cost = isWanted ? to.leaders.costOf(weight) : Double.POSITIVE_INFINITY;
             best = cost < (best == null ? limit : best.cost()) ? new Chain(shard, to, cost, null) : best;
@@ -91,6 +93,13 @@ final class LeaderBalancer {
             }
         }
         return best;
+    }
+
+    /** The taker must be so much calmer that it will not be the next to be hot. */
+    private static boolean mayTakeWorkOf(Host from, Host to) {
+        return from.effort.mayShedWork()
+                && to.effort.hasTimeToSpare()
+                && (!from.effort.hot() || to.effort.busy() + BUSY_GAP_MIN < from.effort.busy());
     }
 
     private List<PlannedShard> movableOn(Host host) {

@@ -42,14 +42,14 @@ final class NodeBalancer {
     private @Nullable Move bestMove(PlannedShard shard, Host from, double gainMin) {
         double offer = from.replicas.offerFor(shard.weight);
         // A node that is neither hot nor full gives up only what it would if no shard had any work.
-        boolean mayShed = from.effort.mayShedWork() || shedsForCpu(from) || from.isAbove(Fill.AMPLE);
+        boolean mustShed = shedsForCpu(from) || from.isAbove(Fill.AMPLE);
         var idle = new Weight(shard.weight.bytes(), 0, shard.weight.count());
         Fill fill = shard.weight.takesMemory() ? fillToRelieve(from) : Fill.AMPLE;
         Move best = null;
         for (Host to : new ReplicaTargets(layout, shard).within(from, fill)) {
             double gain = offer - to.replicas.costOf(shard.weight);
             if (gain > (best == null ? gainMin : best.gain())
-                    && (mayShed || to.replicas.costOf(idle) < from.replicas.offerFor(idle))
+                    && (mustShed || (from.effort.mayShedWork() && to.effort.hasTimeToSpare()) || to.replicas.costOf(idle) < from.replicas.offerFor(idle))
                     && layout.canReceive(to)
                     && (!to.node.equals(from.node) || isWorthMovingWithinNode(from, to))
                     && keepsZones(shard, from, to)) {

@@ -59,6 +59,13 @@ public record Observations(
     public record Effort(double busy, double speed, boolean hot, Relief relief) {
         public static final Effort UNKNOWN = new Effort(0, 1, false, Relief.NONE);
 
+        private static final double BUSY_MAX_TO_TAKE_WORK = 0.7;
+
+        /** A move costs both ends, so one between two busy nodes only feeds an overload. */
+        boolean hasTimeToSpare() {
+            return busy < BUSY_MAX_TO_TAKE_WORK && !isStarved();
+        }
+
         public boolean isStarved() {
             return relief != Relief.NONE;
         }

@@ -278,7 +278,7 @@ final class TenantPlacement {
             Optional<PlannedShard> target = cheapest(
                             part,
                             shard,
-                            other -> other.costOf(part.weight()) < offer && isWithinSize(other, part) && other.hosts.stream().noneMatch(host -> host.effort.isStarved()),
+                            other -> other.costOf(part.weight()) < offer && isWithinSize(other, part) && (isAbove(shard, SHARE_AFTER_SHEDDING) || hasTimeToRelieve(other, shard)),
                             Fill.AMPLE)
                     .or(() -> cheapest(
                             part,
@@ -309,6 +309,10 @@ final class TenantPlacement {
                 .sorted(Comparator.comparingDouble(to -> to.costOf(part.weight())))
                 .filter(to -> part.tenant().fits(part.homeAfter(to), part.slicesAfter(from, to), fill))
                 .findFirst();
+    }
+
+    private static boolean hasTimeToRelieve(PlannedShard to, PlannedShard from) {
+        return to.hosts.stream().anyMatch(host -> host.effort.hasTimeToSpare()) && to.hosts.stream().allMatch(host -> host.effort.hasTimeToSpare() || from.hosts.contains(host));
     }
 
     private boolean isWithinSize(PlannedShard shard, PlannedTenant.Part part) {

@@ -2,6 +2,8 @@ package io.idgraph.control.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.control.placement.Observations.Effort;
+import io.idgraph.control.placement.Observations.Relief;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.TenantRecord;
@@ -85,6 +87,21 @@ class LoadBalanceTest {
         int moves = moves();
 
         run(30, _ -> 400_000);
+
+        assertThat(moves()).isEqualTo(moves);
+    }
+
+    @Test
+    void nothingMovesBetweenNodesThatAreAllBusy() {
+        cluster.setZipfTotals(2e9, 270_000);
+        cluster.noise = 0.9;
+        int moves = moves();
+
+        for (String hottest : cluster.health.keySet()) {
+            cluster.health.keySet().forEach(node -> cluster.efforts.put(node, new Effort(0.75, 1, false, Relief.NONE)));
+            cluster.efforts.put(hottest, new Effort(1, 0.5, true, Relief.NONE));
+            cluster.round();
+        }
 
         assertThat(moves()).isEqualTo(moves);
     }
