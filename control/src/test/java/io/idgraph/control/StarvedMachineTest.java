@@ -126,7 +126,9 @@ class StarvedMachineTest {
     }
 
     private long leads(ClusterView view) {
-        return view.shards().stream().filter(shard -> node.equals(shard.leader())).count();
+        return view.shards().stream()
+                .filter(shard -> node.equals(shard.leader()))
+                .count();
     }
 
     private ClusterView view() {

@@ -43,6 +43,11 @@ final class HeapWatch implements Runnable, AutoCloseable {
         heapAfterLast = heapBytes.getAsLong();
     }
 
+    /** For a heap that has been grown before this was made, and can give that back. */
+    void countGrowthFrom(long bytes) {
+        heapAfterLast = bytes;
+    }
+
     /** Not on the loop, since one long task of that can fill the heap, and so can the HTTP threads meanwhile. */
     void start() {
         var _ = thread.scheduleWithFixedDelay(this, 0, PERIOD_MILLIS, TimeUnit.MILLISECONDS);

@@ -18,16 +18,45 @@ public final class JvmMemory {
         return memoryBytes / 5 - BESIDE_FIXED_HEAP_BYTES;
     }
 
-    /** ZGC uses all of its heap between collections, and keeps it while it is busy. */
+    /** ZGC uses all of its heap between collections, and keeps it while it is busy. The parallel collector is told to. */
     static boolean hasFixedHeap() {
-        return Boolean.parseBoolean(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption("UseZGC")
-                .getValue());
+        return is("UseZGC", true) || (is("UseParallelGC", true) && is("UseAdaptiveSizePolicy", false));
+    }
+
+    /**
+     * A heap that grows does so inside a pause, and its page faults can make that long enough for an election. So one whose
+     * options ask for it is grown to its maximum now.
+     */
+    static void growHeap() {
+        if (keepsLargestHeap()) {
+            System.gc();
+        }
+    }
+
+    /** Gives back all that the heap can spare, now and after each later full collection. */
+    static void shrinkHeap() {
+        if (keepsLargestHeap()) {
+            vm().setVMOption("MinHeapFreeRatio", "25");
+            vm().setVMOption("MaxHeapFreeRatio", "30");
+        }
+        System.gc();
     }
 
     /** Less than the memory, if the last fifth of that would not hold this JVM. */
     static long usableBytes(long memoryBytes) {
         long jvmBytes = hasFixedHeap() ? Runtime.getRuntime().maxMemory() + BESIDE_FIXED_HEAP_BYTES : LEAST_BYTES;
         return Math.clamp((memoryBytes - jvmBytes) / 4 * 5, memoryBytes / 2, memoryBytes);
+    }
+
+    private static boolean keepsLargestHeap() {
+        return is("MaxHeapFreeRatio", 100);
+    }
+
+    private static boolean is(String option, Object value) {
+        return vm().getVMOption(option).getValue().equals(value.toString());
+    }
+
+    private static HotSpotDiagnosticMXBean vm() {
+        return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     }
 }

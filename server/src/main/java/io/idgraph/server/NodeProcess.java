@@ -21,6 +21,7 @@ import io.idgraph.server.http.HttpLimits;
 import io.idgraph.server.http.HttpListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -195,6 +196,7 @@ public final class NodeProcess implements AutoCloseable {
     private void open() throws IOException {
         NodeLoop first = serving.getFirst();
         first.lock(options.dataDirectory(), options.noteDirectory());
+        JvmMemory.growHeap();
         TcpNetwork network = TcpNetwork.start(
                 first.loop(), options.id(), options.peer(), options.advertisedPeer(), credentials.first());
         for (NodeLoop loop : serving) {
@@ -255,7 +257,9 @@ public final class NodeProcess implements AutoCloseable {
                     options.memoryBytes(),
                     () -> Node.tableBytes(running.stream().map(NodeLoop::node)),
                     Runtime.getRuntime()::totalMemory,
-                    System::gc);
+                    JvmMemory::shrinkHeap);
+            heapWatch.countGrowthFrom(
+                    ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit());
             heapWatch.start();
         }
     }

@@ -21,6 +21,21 @@ class HeapWatchTest {
             });
 
     @Test
+    void aHeapThatWasGrownAtTheStartIsShrunkOnceTheTablesNeedItsRoom() {
+        long[] tables = {5L << 30};
+        long[] grown = {2L << 30};
+        var early = new HeapWatch(8L << 30, () -> tables[0], () -> grown[0], () -> grown[0] = 1L << 30);
+        early.countGrowthFrom(1L << 30);
+
+        early.run();
+        assertThat(grown[0]).isEqualTo(2L << 30);
+
+        tables[0] = 6L << 30;
+        early.run();
+        assertThat(grown[0]).isEqualTo(1L << 30);
+    }
+
+    @Test
     void garbageIsLeftAloneUntilTheTablesNeedItsRoom() {
         heapMebibytes = 1000;
         tableMebibytes = 2000;

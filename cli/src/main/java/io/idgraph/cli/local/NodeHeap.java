@@ -10,11 +10,14 @@ final class NodeHeap {
     static final String SERIAL = "-XX:+UseSerialGC";
     static final String ZGC = "-XX:+UseZGC";
 
-    /** ZGC costs CPU, and more with a tight heap, so it is for nodes that have this much to spare. */
-    private static final long ZGC_HEAP_MEBIBYTES = 2048;
+    /** Only the serial collector can give a heap back, so the others are for nodes that have this much to spare. */
+    private static final long FIXED_HEAP_MEBIBYTES = 2048;
 
     /** About five seconds of a busy core's garbage. */
-    private static final long ZGC_MEBIBYTES_PER_CORE = 512;
+    private static final long FIXED_MEBIBYTES_PER_CORE = 768;
+
+    /** From here on, pauses that all cores share are short enough, and ZGC would take a quarter more CPU. */
+    private static final int PARALLEL_CORES_MIN = 4;
 
     /** Enough that a full collection is rare. */
     private static final long ROOMY_OLD_MEBIBYTES = 512;
@@ -32,9 +35,11 @@ final class NodeHeap {
         // ZGC fills whatever heap it is given, so one that was raised for large profiles would cost the tables room.
         boolean isSized = overrides.stream().anyMatch(SIZE.asMatchPredicate());
         long spare = JvmMemory.heapBesideFullTables(memoryMebibytes << 20) >> 20;
-        if (overrides.contains(ZGC) || (!isChosen && !isSized && spare >= ZGC_HEAP_MEBIBYTES)) {
-            long wanted = Math.max(ZGC_HEAP_MEBIBYTES, cores * ZGC_MEBIBYTES_PER_CORE);
-            return List.of(ZGC, "-Xms128m", "-Xmx" + Math.clamp(spare, 1024, wanted) + "m");
+        if (overrides.contains(ZGC) || (!isChosen && !isSized && spare >= FIXED_HEAP_MEBIBYTES)) {
+            long heap = Math.clamp(spare, 1024, Math.max(FIXED_HEAP_MEBIBYTES, cores * FIXED_MEBIBYTES_PER_CORE));
+            return isChosen || cores < PARALLEL_CORES_MIN
+                    ? List.of(ZGC, "-Xms128m", "-Xmx" + heap + "m")
+                    : parallel(heap, cores);
         }
         boolean isRoomy = !isSized && spare >= 2 * ROOMY_OLD_MEBIBYTES;
         List<String> options = new ArrayList<>(isRoomy ? roomy(spare) : tight(memoryMebibytes));
@@ -46,22 +51,39 @@ final class NodeHeap {
         return options;
     }
 
+    private static List<String> parallel(long mebibytes, int cores) {
+        long old = Math.max(2 * ROOMY_OLD_MEBIBYTES, mebibytes / 3);
+        return generations(
+                mebibytes - old,
+                old,
+                mebibytes,
+                "-XX:+UseParallelGC",
+                "-XX:ParallelGCThreads=" + cores,
+                "-XX:-UseAdaptiveSizePolicy");
+    }
+
     /** A pause takes about as long whatever the young generation's size, so a large one makes pauses rare. */
     private static List<String> roomy(long spareMebibytes) {
         long young = Math.min(spareMebibytes - ROOMY_OLD_MEBIBYTES, YOUNG_MEBIBYTES_MAX);
-        return List.of(
+        // Large profiles may take half of this, which must leave the old generation room for all else.
+        long most = 2 * young + ROOMY_OLD_MEBIBYTES;
+        // With these the heap takes all of that, until the tables need it. See JvmMemory.
+        return generations(young, ROOMY_OLD_MEBIBYTES, most, "-XX:MinHeapFreeRatio=99", "-XX:MaxHeapFreeRatio=100");
+    }
+
+    private static List<String> generations(long young, long old, long most, String... others) {
+        List<String> options = new ArrayList<>(List.of(
                 "-Xmn" + young + "m",
-                "-Xms" + (young + ROOMY_OLD_MEBIBYTES) + "m",
-                // Large profiles may take half of this, which must leave the old generation room for all else.
-                "-Xmx" + (2 * young + ROOMY_OLD_MEBIBYTES) + "m",
+                "-Xms" + (young + old) + "m",
+                "-Xmx" + most + "m",
                 "-XX:SurvivorRatio=16",
                 "-XX:TargetSurvivorRatio=90",
                 // What outlives one collection is mostly cached log, which outlives the next four too.
                 "-XX:MaxTenuringThreshold=1",
                 // Otherwise pauses include the page faults of each part of the heap that is first copied into.
-                "-XX:+AlwaysPreTouch",
-                "-XX:MinHeapFreeRatio=25",
-                "-XX:MaxHeapFreeRatio=30");
+                "-XX:+AlwaysPreTouch"));
+        options.addAll(List.of(others));
+        return options;
     }
 
     /** Left alone, the JVM sizes its heap by the machine's memory, and never shrinks it below that first size. */

@@ -1,6 +1,8 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.graph.profile.Profile;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 
 /**
  * Limits of the data path. No result depends on them.
@@ -44,17 +46,15 @@ public record ShardSettings(
     }
 
     public static ShardSettings defaults() {
-        return new ShardSettings(
-                1_000_000,
-                24,
-                1_000,
-                30_000,
-                2 << 20,
-                Runtime.getRuntime().maxMemory() / 2,
-                16 << 10,
-                400 << 10,
-                64,
-                64);
+        return new ShardSettings(1_000_000, 24, 1_000, 30_000, 2 << 20, heapForProfiles(), 16 << 10, 400 << 10, 64, 64);
+    }
+
+    /** They live long, so they must also fit the old generation, whose pool alone has a usage threshold. */
+    private static long heapForProfiles() {
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+                .mapToLong(old -> old.getUsage().getMax() / 3 * 2)
+                .reduce(Runtime.getRuntime().maxMemory() / 2, Math::min);
     }
 
     /** So small that a short test meets half-run batches, split requests and moves of many steps. */

@@ -20,7 +20,11 @@ import java.util.TreeMap;
  * @param lookupsPerSecond what came in through it, for its busiest tenants
  */
 public record NodeLoad(
-        List<ShardLoad> shards, NodeMemory memory, int busyPercent, boolean starved, Map<Integer, Integer> lookupsPerSecond) {
+        List<ShardLoad> shards,
+        NodeMemory memory,
+        int busyPercent,
+        boolean starved,
+        Map<Integer, Integer> lookupsPerSecond) {
     static NodeLoad read(ByteReader in) {
         List<ShardLoad> shards = in.list(load -> new ShardLoad(
                 load.smallVarint(), load.varint(), load.list(NodeLoad::readTenant), Footprint.read(load)));

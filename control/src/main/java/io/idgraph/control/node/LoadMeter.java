@@ -1,9 +1,9 @@
 package io.idgraph.control.node;
 
-import io.idgraph.platform.CpuUse;
 import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.message.NodeLoad;
+import io.idgraph.platform.CpuUse;
 import io.idgraph.platform.Loop;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;

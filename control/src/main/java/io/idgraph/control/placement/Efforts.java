@@ -1,8 +1,8 @@
 package io.idgraph.control.placement;
 
+import io.idgraph.control.placement.Observations.Effort;
 import io.idgraph.control.placement.Observations.Relief;
 import io.idgraph.platform.LoopIds;
-import io.idgraph.control.placement.Observations.Effort;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -63,7 +63,8 @@ public final class Efforts {
         double hotAbove = Math.max(HOT, TIMES_AVERAGE_WHEN_HOT * totalBusy / samples.size());
         restEnds.values().removeIf(end -> end <= now);
         Map<String, Effort> all = new HashMap<>();
-        Map<String, Relief> reliefs = starvation.reliefs(samples.keySet().stream().filter(LoopIds::isFirst).count(), now);
+        Map<String, Relief> reliefs = starvation.reliefs(
+                samples.keySet().stream().filter(LoopIds::isFirst).count(), now);
         samples.forEach((loop, sample) -> {
             Relief relief = reliefs.getOrDefault(LoopIds.nodeOf(loop), Relief.NONE);
             boolean isHot = sample.busy() > hotAbove && !restEnds.containsKey(loop) && relief == Relief.NONE;

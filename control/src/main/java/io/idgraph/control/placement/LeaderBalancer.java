@@ -75,7 +75,8 @@ final class LeaderBalancer {
         Chain best = null;
         for (Host to : takers) {
             Host first = visited.getFirst();
-            boolean isWanted = mayTakeWorkOf(first, to) || first.effort.isStarved()
+            boolean isWanted = mayTakeWorkOf(first, to)
+                    || first.effort.isStarved()
                     || to.leaders.load().count() + 1 < first.leaders.load().count();
             double cost = isWanted ? to.leaders.costOf(weight) : Double.POSITIVE_INFINITY;
             best = cost < (best == null ? limit : best.cost()) ? new Chain(shard, to, cost, null) : best;

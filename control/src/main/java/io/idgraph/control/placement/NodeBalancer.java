@@ -49,7 +49,9 @@ final class NodeBalancer {
         for (Host to : new ReplicaTargets(layout, shard).within(from, fill)) {
             double gain = offer - to.replicas.costOf(shard.weight);
             if (gain > (best == null ? gainMin : best.gain())
-                    && (mustShed || (from.effort.mayShedWork() && to.effort.hasTimeToSpare()) || to.replicas.costOf(idle) < from.replicas.offerFor(idle))
+                    && (mustShed
+                            || (from.effort.mayShedWork() && to.effort.hasTimeToSpare())
+                            || to.replicas.costOf(idle) < from.replicas.offerFor(idle))
                     && layout.canReceive(to)
                     && (!to.node.equals(from.node) || isWorthMovingWithinNode(from, to))
                     && keepsZones(shard, from, to)) {

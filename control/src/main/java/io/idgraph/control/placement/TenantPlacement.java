@@ -278,7 +278,9 @@ final class TenantPlacement {
             Optional<PlannedShard> target = cheapest(
                             part,
                             shard,
-                            other -> other.costOf(part.weight()) < offer && isWithinSize(other, part) && (isAbove(shard, SHARE_AFTER_SHEDDING) || hasTimeToRelieve(other, shard)),
+                            other -> other.costOf(part.weight()) < offer
+                                    && isWithinSize(other, part)
+                                    && (isAbove(shard, SHARE_AFTER_SHEDDING) || hasTimeToRelieve(other, shard)),
                             Fill.AMPLE)
                     .or(() -> cheapest(
                             part,
@@ -312,7 +314,8 @@ final class TenantPlacement {
     }
 
     private static boolean hasTimeToRelieve(PlannedShard to, PlannedShard from) {
-        return to.hosts.stream().anyMatch(host -> host.effort.hasTimeToSpare()) && to.hosts.stream().allMatch(host -> host.effort.hasTimeToSpare() || from.hosts.contains(host));
+        return to.hosts.stream().anyMatch(host -> host.effort.hasTimeToSpare())
+                && to.hosts.stream().allMatch(host -> host.effort.hasTimeToSpare() || from.hosts.contains(host));
     }
 
     private boolean isWithinSize(PlannedShard shard, PlannedTenant.Part part) {

@@ -2,11 +2,11 @@ package io.idgraph.control.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.control.placement.Observations.Effort;
-import io.idgraph.control.placement.Observations.Relief;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.TenantRecord;
+import io.idgraph.control.placement.Observations.Effort;
+import io.idgraph.control.placement.Observations.Relief;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.BeforeEach;

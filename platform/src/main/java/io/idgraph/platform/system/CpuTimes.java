@@ -15,12 +15,7 @@ import java.util.Arrays;
  * @param stolenTicks how long the whole machine has waited for its hypervisor, beside {@code workedTicks} of running
  */
 record CpuTimes(
-        long clockNanos,
-        long threadNanos,
-        long queuedNanos,
-        long processNanos,
-        long workedTicks,
-        long stolenTicks) {
+        long clockNanos, long threadNanos, long queuedNanos, long processNanos, long workedTicks, long stolenTicks) {
     private static final Path THREAD_COUNTERS = Path.of("/proc/thread-self/schedstat");
     private static final Path MACHINE_COUNTERS = Path.of("/proc/stat");
 
@@ -56,7 +51,8 @@ record CpuTimes(
     private static long[] firstLineOf(Path file) {
         try (var lines = Files.lines(file)) {
             long[] numbers = lines.limit(1)
-                    .flatMap(line -> Arrays.stream(line.replace("cpu", "").strip().split(" +")))
+                    .flatMap(line ->
+                            Arrays.stream(line.replace("cpu", "").strip().split(" +")))
                     .mapToLong(Long::parseLong)
                     .toArray();
             return Arrays.copyOf(numbers, STEAL + 1);

@@ -3,7 +3,6 @@ package io.idgraph.platform.system;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import org.jspecify.annotations.Nullable;
 import io.idgraph.platform.CpuUse;
 import io.idgraph.platform.Loop;
 import io.netty.channel.EventLoop;
@@ -21,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -134,7 +134,9 @@ public final class SystemLoop implements Loop, AutoCloseable {
     public CpuUse takeCpuUse() {
         CpuTimes before = cpuTimes;
         cpuTimes = CpuTimes.ofThisThread();
-        return before == null ? CpuUse.UNKNOWN : cpuTimes.since(before, Runtime.getRuntime().availableProcessors());
+        return before == null
+                ? CpuUse.UNKNOWN
+                : cpuTimes.since(before, Runtime.getRuntime().availableProcessors());
     }
 
     /** Unpredictable, because hash keys and API keys are drawn from it. */

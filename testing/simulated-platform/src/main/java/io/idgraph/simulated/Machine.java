@@ -1,6 +1,5 @@
 package io.idgraph.simulated;
 
-import io.idgraph.platform.CpuUse;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Platform;
 import java.util.ArrayList;

@@ -49,12 +49,13 @@ class LauncherTest {
         "8g, -XX:+UseZGC, UseZGC, 1286",
         "12g, '', UseZGC, 2048",
         "64g, '', UseZGC, 2048",
-        "32g --loops 4, '', UseZGC, 4096",
-        "16g --loops=6, '', UseZGC, 2924",
+        "32g --loops 4, '', UseParallelGC, 6144",
+        "16g --loops=6, '', UseParallelGC, 2924",
+        "16g --loops=6, -XX:+UseZGC, UseZGC, 2924",
         "8g, -Xmx3g, UseSerialGC, 3072",
         "8g, -Xmx3g -XX:+UseZGC, UseZGC, 3072"
     })
-    void aNodeGetsZgcIfARoomyHeapCostsTheTablesNoRoom(String memory, String javaOptions, String collector, long heap)
+    void aNodeGetsAFixedHeapIfThatCostsTheTablesNoRoom(String memory, String javaOptions, String collector, long heap)
             throws IOException {
         String flags = flagsOf("node --memory " + memory, javaOptions);
 
