@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
  * @param partition the columns that a warehouse has moved into the names of folders, as in {@code brand=acme/}
  */
 public record Part(String path, String name, Map<String, String> partition) {
-    /** Markers, hidden files and unfinished attempts. */
-    private static final Pattern NOT_DATA = Pattern.compile("\\..*|_[^=]*|.*_\\$folder\\$");
+    /** Markers, hidden files, also those of Windows and Excel, and unfinished attempts. */
+    private static final Pattern NOT_DATA = Pattern.compile("\\..*|_[^=]*|.*_\\$folder\\$|~\\$.*|desktop\\.ini|Thumbs\\.db");
 
     private static final Pattern MANIFEST = Pattern.compile(".*(manifest(\\.json|\\.csv)?|\\.metadata|\\.crc)");
     private static final Pattern NUMBER = Pattern.compile("\\d{1,18}");
