@@ -172,6 +172,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [review-fast-paths](review-fast-paths.md): the new write and lookup paths.
 - [review-promises](review-promises.md): the promise check, and late and pipelined writes.
 - [review-promises-with-loops](review-promises-with-loops.md): the promises on nodes of several loops.
+- [review-changed-tests](review-changed-tests.md): changed fault tests, `revert`, folder imports and the manual.
 - [review-machines](review-machines.md): large nodes and many tenants.
 - [review-backups](review-backups.md): backups and restores.
 - [review-drills](review-drills.md): the recovery steps on real processes.

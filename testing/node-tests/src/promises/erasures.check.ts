@@ -16,8 +16,12 @@ const FAST_PATHS = ["write_parts_together", "parts_joined", "lookups_questions",
 /** Each file that has a marked value. A value has its number twice, since the pieces of two can meet where a block ends. */
 function search(folders: string[]): Promise<{ file: string; person: number }[]> {
   const options = { maxBuffer: 1 << 29, env: { ...process.env, LC_ALL: "C" } };
-  return new Promise((resolve) => {
-    execFile("grep", ["-rsoaE", `${MARK}[0-9]+x[0-9]+x`, ...folders], options, (_, output) => {
+  return new Promise((resolve, reject) => {
+    execFile("grep", ["-rsoaE", `${MARK}[0-9]+x[0-9]+x`, ...folders], options, (error, output) => {
+      // An exit code only means no match, or a file that vanished. Without one, the search was cut short.
+      if (error && typeof error.code !== "number") {
+        return reject(error);
+      }
       const lines = [...new Set(output.split("\n"))].filter(Boolean).map((line) => line.split(`:${MARK}`));
       resolve(
         lines.flatMap(([file = "", rest = ""]) => {

@@ -127,7 +127,7 @@ class ForkTest {
 
     @Test
     void aNodeThatConnectedBeforeTheForkShowedIsKeptOutToo() {
-        List<BareCluster> forks = IntStream.rangeClosed(1, FORK_SEEDS)
+        List<BareCluster> forks = IntStream.rangeClosed(1, 2 * FORK_SEEDS)
                 .mapToObj(ForkTest::forkAfterConnecting)
                 .toList();
 
@@ -157,10 +157,13 @@ class ForkTest {
         assertThat(delivered).anyMatch(ForkTest::concernsNewerNode);
 
         delivered.clear();
+        Set<String> objections = new HashSet<>();
+        world.network().watchObjections(objection -> objections.add(objection.kind()));
         world.runFor(30_000);
 
         assertThat(delivered).noneMatch(ForkTest::concernsNewerNode);
         assertHandshakesFail(cluster, "forked_history");
+        assertThat(objections).as("what real nodes would list, seed %d", seed).contains("forked_history");
         return cluster;
     }
 

@@ -214,10 +214,26 @@ class PartingWordTest {
         assertSnapshotLosesNothing(parted);
     }
 
+    @Test
+    void aWitnessThatWasNamedAsGoneErasesTheWordWhenItCatchesUp() {
+        Drive.Image parted = stopBAndSwapCForA();
+        reboot("b");
+        cluster.vouch();
+        cluster.assertServesNothing("a", "b");
+        cluster.acceptLoss(List.of("c"));
+        cluster.write(1);
+        cluster.start("c");
+        cluster.awaitAgreement();
+        cluster.machine("a").kill();
+        writeWithoutC();
+
+        assertWaitsOn(parted);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anOperatorsWordCountsOnceTheWitnessHasAnswered(boolean trustsDisk) {
-        cluster.stop("b");
+        Drive.Image parted = stopB();
         for (String node : List.of("b", "c")) {
             cluster.machine(node).losePower();
             cluster.start(node, trustsDisk ? TRUSTING : ReplicationSettings.defaults());
@@ -229,6 +245,8 @@ class PartingWordTest {
         }
 
         cluster.write(1);
+        writeWithoutC();
+        assertWaitsOn(parted);
     }
 
     @ParameterizedTest

@@ -10,8 +10,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One process's side of the network. */
@@ -122,8 +124,13 @@ final class Endpoint implements Network {
             if (own == null || theirs == null || !from.equals(peer.origin)) {
                 return false;
             }
-            boolean isWelcome = screen.objectionTo(peer.localNode, new ByteReader(theirs), false) == null;
-            if (peer.screen.objectionTo(localNode, new ByteReader(own), true) != null || !isWelcome) {
+            List<PeerScreen.Objection> objections = Stream.of(
+                            screen.objectionTo(peer.localNode, new ByteReader(theirs), false),
+                            peer.screen.objectionTo(localNode, new ByteReader(own), true))
+                    .filter(Objects::nonNull)
+                    .toList();
+            objections.forEach(network::objected);
+            if (!objections.isEmpty()) {
                 return false;
             }
         }

@@ -1,6 +1,7 @@
 package io.idgraph.simulated;
 
 import io.idgraph.platform.LoopIds;
+import io.idgraph.platform.PeerScreen;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ public final class SimulatedNetwork {
     private final Map<Route, Cable> cables = new HashMap<>();
     private NetworkConditions conditions = NetworkConditions.HEALTHY;
     private Predicate<Message> filter = message -> true;
+    private Consumer<PeerScreen.Objection> objectionWatch = _ -> {};
     private Consumer<Message> deliveryWatch = _ -> {};
     private boolean requiresAddresses;
     private int lossNoticeMillisMax;
@@ -38,6 +40,15 @@ public final class SimulatedNetwork {
     /** Sees each message that passes the receiver's screen while its sender is still in the same session. */
     public void watchDeliveries(Consumer<Message> watch) {
         deliveryWatch = watch;
+    }
+
+    /** Sees why handshakes fail, which the real network lists as problems. */
+    public void watchObjections(Consumer<PeerScreen.Objection> watch) {
+        objectionWatch = watch;
+    }
+
+    void objected(PeerScreen.Objection objection) {
+        objectionWatch.accept(objection);
     }
 
     /** As on a real network, a process can then only reach nodes that it has learned of or heard from. */
