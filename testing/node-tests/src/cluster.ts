@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
-const LAUNCHER = fileURLToPath(new URL("../../../idgraph", import.meta.url));
+export const LAUNCHER = fileURLToPath(new URL("../../../idgraph", import.meta.url));
 const PORT = Number(process.env.IDGRAPH_TEST_PORT ?? 17400);
 const run = promisify(execFile);
 

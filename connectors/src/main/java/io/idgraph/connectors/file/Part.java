@@ -17,7 +17,8 @@ import java.util.regex.Pattern;
  */
 public record Part(String path, String name, Map<String, String> partition) {
     /** Markers, hidden files, also those of Windows and Excel, and unfinished attempts. */
-    private static final Pattern NOT_DATA = Pattern.compile("\\..*|_[^=]*|.*_\\$folder\\$|~\\$.*|desktop\\.ini|Thumbs\\.db");
+    private static final Pattern NOT_DATA =
+            Pattern.compile("\\..*|_[^=]*|.*_\\$folder\\$|~\\$.*|desktop\\.ini|Thumbs\\.db");
 
     private static final Pattern MANIFEST = Pattern.compile(".*(manifest(\\.json|\\.csv)?|\\.metadata|\\.crc)");
     private static final Pattern NUMBER = Pattern.compile("\\d{1,18}");

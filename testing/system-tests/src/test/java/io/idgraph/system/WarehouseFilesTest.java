@@ -34,7 +34,14 @@ class WarehouseFilesTest {
         write("part-0.csv.gz", "Brand,login,phone\nwh-us,7,4155552671\nwh-au,7,412345678\n");
         write("day=2/part-1.csv", "login,phone,brand\n8,,\n9,,wh-none\n10,,WH-AU\n");
         write("part-2.csv.gz", "");
-        for (String other : List.of("_SUCCESS", ".part-0.csv.gz.crc", "_temporary/0/part-0.csv", "manifest", "~$part-1.xlsx", "desktop.ini", "Thumbs.db")) {
+        for (String other : List.of(
+                "_SUCCESS",
+                ".part-0.csv.gz.crc",
+                "_temporary/0/part-0.csv",
+                "manifest",
+                "~$part-1.xlsx",
+                "desktop.ini",
+                "Thumbs.db")) {
             write(other, "brand,login,phone\nwh-us,stray,\n");
         }
 
