@@ -3,12 +3,14 @@ package io.idgraph.server.http;
 /** Which of the node's loops serves a connection. Those that write are dealt out afresh, since a few may carry all the load. */
 final class ConnectionLoop {
     private final HttpThreads threads;
+    private final int number;
     private int index;
     private boolean isWriter;
 
     ConnectionLoop(HttpThreads threads) {
         this.threads = threads;
-        index = threads.loopForConnection();
+        number = threads.numberConnection();
+        index = threads.loopForConnection(number);
     }
 
     int index() {
@@ -29,7 +31,7 @@ final class ConnectionLoop {
     }
 
     HttpWorker forLookups() {
-        return threads.forLookups(index);
+        return threads.forLookups(number);
     }
 
     HttpWorker choose(HttpWorker current, RequestHead head, Application.Work work) {

@@ -46,6 +46,7 @@ final class HttpThreads implements AutoCloseable {
     private final EventLoopGroup group;
     private final List<EventLoopGroup> lookupThreads = new ArrayList<>();
     private final Map<EventExecutor, HttpWorker> workers = new HashMap<>();
+    private final List<HttpWorker> forLookups;
     private final List<Crew> crews = new ArrayList<>();
     private final AtomicInteger connectionsDealt = new AtomicInteger();
     private final AtomicInteger writersDealt = new AtomicInteger();
@@ -53,14 +54,12 @@ final class HttpThreads implements AutoCloseable {
     /** The threads that serve one loop's connections. */
     private static final class Crew {
         final HttpWorker onLoop;
-        final HttpWorker forLookups;
         final HttpWorker forBodies;
         final Future<?> pulse;
         volatile long loopSeenNanos = System.nanoTime();
 
-        Crew(SystemLoop loop, HttpWorker onLoop, HttpWorker forLookups, HttpWorker forBodies) {
+        Crew(SystemLoop loop, HttpWorker onLoop, HttpWorker forBodies) {
             this.onLoop = onLoop;
-            this.forLookups = forLookups;
             this.forBodies = forBodies;
             pulse = loop.eventLoop()
                     .scheduleWithFixedDelay(() -> loopSeenNanos = System.nanoTime(), 0, PULSE_MILLIS, MILLISECONDS);
@@ -76,15 +75,11 @@ final class HttpThreads implements AutoCloseable {
                 Runtime.getRuntime().availableProcessors() / 2, 1, Math.max(THREADS_FOR_ONE_LOOP, loops.size()));
         group = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("http"), Transport.BEST.ioHandlers());
         group.forEach(thread -> workers.put(thread, new HttpWorker((EventLoop) thread, loops, limits, null)));
-        List<HttpWorker> forLookups = Stream.generate(() -> startLookupThread(loops, limits))
+        forLookups = Stream.generate(() -> startLookupThread(loops, limits))
                 .limit(Math.ceilDiv(loops.size(), LOOPS_PER_LOOKUP_THREAD))
                 .toList();
         for (SystemLoop loop : loops) {
-            crews.add(new Crew(
-                    loop,
-                    new HttpWorker(loop.eventLoop(), loops, limits, null),
-                    forLookups.get(crews.size() % forLookups.size()),
-                    workerOf(group.next())));
+            crews.add(new Crew(loop, new HttpWorker(loop.eventLoop(), loops, limits, null), workerOf(group.next())));
         }
     }
 
@@ -108,8 +103,12 @@ final class HttpThreads implements AutoCloseable {
         return crews.stream().mapToLong(Crew::loopStillMillis).max().orElseThrow();
     }
 
-    int loopForConnection() {
-        return Math.floorMod(connectionsDealt.getAndIncrement(), crews.size());
+    int numberConnection() {
+        return connectionsDealt.getAndIncrement();
+    }
+
+    int loopForConnection(int number) {
+        return Math.floorMod(number, crews.size());
     }
 
     int loopForWriter() {
@@ -128,13 +127,14 @@ final class HttpThreads implements AutoCloseable {
         return Objects.requireNonNull(workers.get(httpThread));
     }
 
-    HttpWorker forLookups(int loop) {
-        return crews.get(loop).forLookups;
+    /** Not by its loop, since three loops cannot be shared evenly between two threads. */
+    HttpWorker forLookups(int connectionNumber) {
+        return forLookups.get(Math.floorMod(connectionNumber, forLookups.size()));
     }
 
     Stream<HttpWorker> all() {
         return Stream.concat(
-                        crews.stream().flatMap(crew -> Stream.of(crew.onLoop, crew.forLookups)),
+                        Stream.concat(crews.stream().map(crew -> crew.onLoop), forLookups.stream()),
                         workers.values().stream())
                 .distinct();
     }
