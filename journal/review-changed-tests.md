@@ -12,7 +12,7 @@ The verdicts are model-labelled, by a reader who wrote none of the changes.
 | `Cluster.lacksNoGroup` (bf9a2997) | Yes, for every shard that can hold data. It excuses one only if the catalog gave it up before it opened and that node knows no tenant on it. The checker still demands every acknowledged event | Nothing |
 | The search for purged values (08500cd4) | Yes. A whole value is still found, and the first step demands values in logs, scratch files, cold files and the archive. It does not demand them in a checkpoint, and a value cut by a block's end is missed, as it was before | A `grep` that was killed or overflowed its buffer counted as finished. It now fails the check |
 | Several loops in `faults` (6c6a81fa) | Yes. Its workload, faults and limits are the same. Nodes get one, two and three loops, and `--loops=1` still overrides that | Nothing |
-| Several loops in the seeds | Yes. Five of seven seeds keep one loop, and all have the same checks. But the seeds that purge are among those five, so **no seed purges on several loops** | The erasure check covers that on real nodes |
+| Several loops in the seeds | Yes. Five of seven seeds keep one loop, and all have the same checks. But the seeds that purge are among those five, so **no seed purges on several loops** | Seeds 1 to 30 passed with both forced on, once. The erasure check covers it on real nodes, with `IDGRAPH_TEST_LOOPS` |
 
 ## On real nodes
 
