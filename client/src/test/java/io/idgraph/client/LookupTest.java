@@ -164,7 +164,8 @@ class LookupTest {
 
     @Test
     void aRepeatLeavesTheSlowLaneThatMadeItsAnswerOld() {
-        Tenant shop = first.client().hedgeAfter(NEVER).build().tenant("shop");
+        // The lanes show in their timeouts, which are all alike from the nodes' limit of 7 seconds.
+        Tenant shop = first.client().hedgeAfter(Duration.ofSeconds(6)).build().tenant("shop");
         first.behaviour = call -> switch (first.calls.size()) {
             case 2 -> Reply.ok("{'profiles':[{'error':'unavailable'}]}");
             case 3 -> found(call, 8);
