@@ -38,6 +38,8 @@ class LostColdFilesTest extends GrownClusterFixture {
         int shard = grow();
         cluster.moveHome(shop, shard, List.of(shard));
         List<Long> kept = fillColdFiles();
+        // A write that its disk does not show as committed would get new positions after the loss.
+        cluster.world.runFor(1_000);
         cluster.world.machine("n3").kill();
         var _ = fillColdFiles();
         cluster.world.machine("n4").kill();
