@@ -143,6 +143,10 @@ final class Host {
         return entry.isActive() && health == Health.UP;
     }
 
+    boolean needsRelief() {
+        return effort.isStarved() && entry.isActive() && isReporting();
+    }
+
     /** To be called once {@link #held} is complete. A replica here may be far larger than its leader's. */
     void noteUnexplainedMemory() {
         Weight unexplained =

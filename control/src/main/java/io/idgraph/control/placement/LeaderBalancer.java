@@ -40,7 +40,7 @@ final class LeaderBalancer {
         for (PlannedShard shard : layout.openShards) {
             if (shard.leader != null) {
                 shard.leader.leaders.add(weightOf(shard));
-                if (shard.leader.isAvailable() && shard.isSound()) {
+                if ((shard.leader.isAvailable() || shard.leader.needsRelief()) && shard.isSoundWithout(shard.leader)) {
                     movableOn(shard.leader).add(shard);
                 }
             }

@@ -15,7 +15,8 @@ final class NodeBalancer {
 
     /** The most strained nodes go first, and each gives up at most one replica in a round. */
     void moveReplicas() {
-        layout.availableHosts.stream()
+        layout.hosts.stream()
+                .filter(host -> host.isAvailable() || shedsForCpu(host))
                 .sorted(Comparator.comparingDouble(host -> -host.replicas.strain()))
                 .toList()
                 .forEach(this::lighten);
@@ -28,7 +29,7 @@ final class NodeBalancer {
         Move best = null;
         for (PlannedShard shard : host.shards) {
             boolean relieves = (mustShed && shard.weight.takesMemory()) || shedsForCpu(host);
-            if (shard.takesTenants() && shard.isSound() && layout.canSend(shard)) {
+            if (shard.takesTenants() && shard.isSoundWithout(host) && layout.canSend(shard)) {
                 double gainMin = relieves ? Double.NEGATIVE_INFINITY : 0;
                 Move move = bestMove(shard, host, best == null ? gainMin : Math.max(gainMin, best.gain()));
                 best = move == null ? best : move;
@@ -62,7 +63,7 @@ final class NodeBalancer {
     }
 
     private static boolean shedsForCpu(Host host) {
-        return host.effort.relief() == Relief.REPLICAS;
+        return host.needsRelief() && host.effort.relief() == Relief.REPLICAS;
     }
 
     /** Such a move leaves the shard two voters for a moment, so small differences are left to moves of tenants. */

@@ -82,6 +82,14 @@ final class PlannedShard {
                 && hosts.stream().allMatch(host -> host.health == Health.UP);
     }
 
+    /** A starved node is soon behind, and will not catch up until it has been relieved. */
+    boolean isSoundWithout(Host leaving) {
+        if (!leaving.needsRelief()) {
+            return isSound();
+        }
+        return leader != null && !moving && hostsWithout(leaving).stream().allMatch(host -> host.health == Health.UP);
+    }
+
     boolean isMeasured() {
         return reported != null;
     }

@@ -18,7 +18,7 @@ final class Starvation {
     private static final long REPORT_LASTS_MILLIS = 7_500;
 
     /** For the effect of a step to show. */
-    private static final long STEP_MILLIS = 20_000;
+    private static final long STEP_MILLIS = 15_000;
 
     private static final long FIRST_PROBATION_MILLIS = 60_000;
     private static final int BACKOFF = 4;

@@ -106,6 +106,17 @@ class LoadBalanceTest {
         assertThat(moves()).isEqualTo(moves);
     }
 
+    @Test
+    void aStarvedMachineIsRelievedAlthoughItHasFallenBehind() {
+        cluster.health.put("n7", Health.RECOVERING);
+        cluster.efforts.put("n7", new Effort(1, 1, false, Relief.REPLICAS));
+        assertThat(cluster.byNode(_ -> 1)).containsKey("n7");
+
+        cluster.settle();
+
+        assertThat(cluster.byNode(_ -> 1)).doesNotContainKey("n7");
+    }
+
     /** Rounds of five seconds, in which each node's loop is as busy as its work makes it. */
     private void run(int rounds, ToDoubleFunction<String> workPerCore) {
         for (int round = 0; round < rounds; round++) {
