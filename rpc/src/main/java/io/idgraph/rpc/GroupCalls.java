@@ -134,7 +134,7 @@ public final class GroupCalls {
         return call.result;
     }
 
-    private @Nullable String likelyLeader(int group) {
+    public @Nullable String likelyLeader(int group) {
         String believed = localBelief(group);
         return believed != null ? believed : leaders.get(group);
     }

@@ -5,7 +5,6 @@ import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.HistoryStarts;
 import io.idgraph.cluster.api.IdentityService;
-import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.api.LocalReader;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryProgress;
@@ -28,7 +27,6 @@ import io.idgraph.cluster.restore.Restores;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
-import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
@@ -249,15 +247,7 @@ public final class Gateway {
         @Override
         public @Nullable LocalReader localReader(TenantEntry tenant, String spelling) {
             TenantReader reader = readers.existing(tenant);
-            long lastEra = descriptions.lastEraWith(tenant, spelling);
-            return reader == null
-                    ? null
-                    : (batch, atLeast) -> {
-                        LocalOutcome outcome = reader.lookUpHere(batch, atLeast);
-                        return outcome == LocalOutcome.ANSWERED && Leap.eraOf(batch.asOf()) > lastEra
-                                ? LocalOutcome.ELSEWHERE
-                                : outcome;
-                    };
+            return reader == null ? null : reader.upToEra(descriptions.lastEraWith(tenant, spelling));
         }
 
         @Override

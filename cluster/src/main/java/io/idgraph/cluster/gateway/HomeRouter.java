@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Gets calls to a tenant's home: where the directory has it, or where a former home has pointed since. */
 final class HomeRouter {
@@ -45,6 +46,11 @@ final class HomeRouter {
             known = null;
         }
         return new Address(known == null ? listed : known.home(), tenant.id());
+    }
+
+    @Nullable
+    String likelyLeader(TenantEntry tenant) {
+        return groups.likelyLeader(lastKnown(tenant).shard());
     }
 
     CompletableFuture<ByteReader> toLeader(TenantEntry tenant, Method method, Body body, long deadline) {

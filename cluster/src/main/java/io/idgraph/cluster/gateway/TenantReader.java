@@ -2,10 +2,12 @@ package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.LocalOutcome;
+import io.idgraph.cluster.api.LocalReader;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.slice.InquiryRunner;
 import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.slice.SliceQuestions;
+import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.Publication;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
@@ -14,6 +16,7 @@ import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
@@ -44,6 +47,7 @@ final class TenantReader {
     private final SharedViews sharedViews;
     private final LocalLookups local;
     private final AtomicInteger unreportedLookups = new AtomicInteger();
+    private volatile int homeLoop = LocalReader.UNKNOWN_LOOP;
 
     /** Of the {@link WindowKeeper}, unless a lookup comes. */
     private int visitsLeft;
@@ -73,18 +77,31 @@ final class TenantReader {
         });
     }
 
-    /** Tries a lookup with a least position on this node's tables. Any thread. */
-    LocalOutcome lookUpHere(LookupBatch batch, long atLeast) {
-        LocalOutcome outcome = throughWindows(batch, atLeast);
-        if (outcome == LocalOutcome.ANSWERED) {
-            unreportedLookups.incrementAndGet();
-        }
-        return outcome;
+    /** For lookups whose spelling is known to hold until the end of that era. */
+    LocalReader upToEra(long lastEra) {
+        return new LocalReader() {
+            @Override
+            public LocalOutcome lookUp(LookupBatch batch, long atLeast) {
+                LocalOutcome outcome = throughWindows(batch, atLeast);
+                if (outcome != LocalOutcome.ANSWERED) {
+                    return outcome;
+                }
+                unreportedLookups.incrementAndGet();
+                return Leap.eraOf(batch.asOf()) > lastEra ? LocalOutcome.ELSEWHERE : outcome;
+            }
+
+            @Override
+            public int homeLoop() {
+                return homeLoop;
+            }
+        };
     }
 
     /** A lookup without members. It is done on return if it has a least position and this node has the answer. */
     CompletableFuture<Resolution> lookUp(List<Identifier> identifiers, long atLeast, long deadline) {
         if (atLeast == IdentityService.LATEST) {
+            String leader = router.likelyLeader(tenant);
+            homeLoop = leader == null ? LocalReader.UNKNOWN_LOOP : LoopIds.indexOf(leader);
             return views.furthest() == null
                     ? lookUpWhole(identifiers, deadline)
                     : lookUpAfterRound(identifiers, atLeast, deadline);

@@ -109,6 +109,12 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
         return call.rank();
     }
 
+    /** See {@link LocalReader#homeLoop}. */
+    int homeLoop() {
+        Known tenant = bench.known(call.tenant());
+        return tenant == null ? LocalReader.UNKNOWN_LOOP : tenant.reader.homeLoop();
+    }
+
     @Override
     public @Nullable Response answer(byte[] body, int length) {
         bench.readTenants.clear();

@@ -59,6 +59,11 @@ public final class Parameters {
         return found < 0 ? null : textBetween(2 * found + 1);
     }
 
+    /** Whether {@link #text} would give one. */
+    public boolean has(String name) {
+        return find(name) >= 0;
+    }
+
     /** The same as {@link #text}. */
     public byte @Nullable [] bytes(String name) {
         int found = find(name);

@@ -49,6 +49,11 @@ public final class Request {
         loop = connection.loop().settleForWrites();
     }
 
+    /** For a request that only reads, before anything is done for it. The connection's next is not affected. */
+    public void serveOnLoop(int other) {
+        loop = other;
+    }
+
     public HttpMethod method() {
         return head.method();
     }

@@ -55,6 +55,7 @@ final class StandInNode implements AutoCloseable {
     final Healthy health = new Healthy();
     final SystemLoop loop = new SystemLoop();
     final HttpListener listener;
+    final Api api;
     private final InetSocketAddress address;
 
     interface Answer {
@@ -75,10 +76,8 @@ final class StandInNode implements AutoCloseable {
                 health,
                 adminKeys,
                 false);
-        address = listener.bind(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                () -> null,
-                new Api(backend, new Metrics()));
+        api = new Api(backend, new Metrics());
+        address = listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), () -> null, api);
     }
 
     static String request(String method, String path, String key, String body) {
