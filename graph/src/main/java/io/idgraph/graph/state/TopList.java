@@ -27,15 +27,18 @@ public final class TopList {
     private static final int KEPT = 64;
     private static final int SHOWN = 20;
     private static final int LOWEST_COUNT = 2;
+    private static final int ROW_LONGS = 2;
+    private static final int OFFSET_BITS = 20;
     private static final long[] NO_LONGS = {};
-    private static final int[] NO_INTS = {};
+    
     private static final byte[] NO_BYTES = {};
 
-    // Highest count first; of equal counts, the one that got there first. As objects, a search would miss the cache for
-    // each.
-    private long[] keys = NO_LONGS;
-    private long[] counts = NO_LONGS;
-    private int[] offsets = NO_INTS;
+    /**
+     * For each a key, and a count above its identifier's offset. Highest count first; of equal counts, the one that got there
+     * first. Each further array would cost a new link a cache miss.
+     */
+    private long[] rows = NO_LONGS;
+
     private int size;
 
     /** End to end, among some that are no longer listed. As objects they would outlive young collections, and then die. */
@@ -62,7 +65,7 @@ public final class TopList {
     }
 
     long bytes() {
-        return (2L * Long.BYTES + Integer.BYTES) * keys.length + identifiers.length;
+        return (long) Long.BYTES * rows.length + identifiers.length;
     }
 
     long prefetch() {
@@ -83,7 +86,7 @@ public final class TopList {
             makeRoom();
         }
         int to = from;
-        while (to > 0 && counts[to - 1] < count) {
+        while (to > 0 && countAt(to - 1) < count) {
             to--;
         }
         shift(to, to + 1, from - to);
@@ -97,7 +100,7 @@ public final class TopList {
         int place = placeOf(key);
         if (place >= 0) {
             int kept = keep(identifier.packed(), 0);
-            offsets[place] = kept;
+            setOffset(place, kept);
         }
     }
 
@@ -114,7 +117,7 @@ public final class TopList {
 
     /** Whether something that is not listed may belong among the {@link #highest}. */
     boolean mayLackAny() {
-        return highestUnlisted > (size < SHOWN ? 0 : counts[SHOWN - 1]);
+        return highestUnlisted > (size < SHOWN ? 0 : countAt(SHOWN - 1));
     }
 
     long highestUnlisted() {
@@ -141,22 +144,35 @@ public final class TopList {
 
     private List<Entry> first(int count) {
         return IntStream.range(0, count)
-                .mapToObj(place -> new Entry(keys[place], counts[place], Identifier.at(identifiers, offsets[place])))
+                .mapToObj(place -> new Entry(keyAt(place), countAt(place), Identifier.at(identifiers, offsetAt(place))))
                 .toList();
     }
 
     private void makeRoom() {
-        if (size > keys.length) {
-            keys = Arrays.copyOf(keys, Math.max(size, Math.min(2 * size, KEPT + 1)));
-            counts = Arrays.copyOf(counts, keys.length);
-            offsets = Arrays.copyOf(offsets, keys.length);
+        if (ROW_LONGS * size > rows.length) {
+            rows = Arrays.copyOf(rows, ROW_LONGS * Math.max(size, Math.min(2 * size, KEPT + 1)));
         }
     }
 
     private void set(int place, long key, long count, int offset) {
-        keys[place] = key;
-        counts[place] = count;
-        offsets[place] = offset;
+        rows[ROW_LONGS * place] = key;
+        rows[ROW_LONGS * place + 1] = count << OFFSET_BITS | offset;
+    }
+
+    private void setOffset(int place, int offset) {
+        set(place, keyAt(place), countAt(place), offset);
+    }
+
+    private long keyAt(int place) {
+        return rows[ROW_LONGS * place];
+    }
+
+    private long countAt(int place) {
+        return rows[ROW_LONGS * place + 1] >> OFFSET_BITS;
+    }
+
+    private int offsetAt(int place) {
+        return (int) rows[ROW_LONGS * place + 1] & ((1 << OFFSET_BITS) - 1);
     }
 
     /** Returns where the identifier is kept. The others may move. */
@@ -173,8 +189,8 @@ public final class TopList {
     private void compact(int moreBytes) {
         var listed = new ByteWriter(identifierBytes);
         for (int place = 0; place < size; place++) {
-            int offset = offsets[place];
-            offsets[place] = listed.size();
+            int offset = offsetAt(place);
+            setOffset(place, listed.size());
             listed.raw(identifiers, offset, PackedIdentifier.length(identifiers, offset));
         }
         identifierBytes = listed.size();
@@ -186,14 +202,12 @@ public final class TopList {
     }
 
     private void shift(int from, int to, int length) {
-        System.arraycopy(keys, from, keys, to, length);
-        System.arraycopy(counts, from, counts, to, length);
-        System.arraycopy(offsets, from, offsets, to, length);
+        System.arraycopy(rows, ROW_LONGS * from, rows, ROW_LONGS * to, ROW_LONGS * length);
     }
 
     private int placeOf(long key) {
         for (int place = 0; place < size; place++) {
-            if (keys[place] == key) {
+            if (keyAt(place) == key) {
                 return place;
             }
         }
@@ -201,6 +215,6 @@ public final class TopList {
     }
 
     private void updateFloor() {
-        floor = size < KEPT ? LOWEST_COUNT : counts[size - 1] + 1;
+        floor = size < KEPT ? LOWEST_COUNT : countAt(size - 1) + 1;
     }
 }
