@@ -194,8 +194,13 @@ public final class ByteWriter {
 
     public void reserve(int moreBytes) {
         if (moreBytes > bytes.length - size) {
-            bytes = Arrays.copyOf(bytes, Math.max(size + moreBytes + moreBytes / SLACK_ONE_IN, bytes.length * 2));
-        }
+            grow(moreBytes); } }
+
+    /** Apart, so that the compiler does not copy it into every write. */
+    private void grow(int moreBytes) {
+        int needed = size + moreBytes + moreBytes / SLACK_ONE_IN;
+        int capacity = Math.max(needed, bytes.length * 2);
+        bytes = Arrays.copyOf(bytes, capacity);
     }
 
     /** What has been written and then the reader's remaining bytes, which are copied only once. */
