@@ -194,7 +194,9 @@ public final class ByteWriter {
 
     public void reserve(int moreBytes) {
         if (moreBytes > bytes.length - size) {
-            grow(moreBytes); } }
+            grow(moreBytes);
+        }
+    }
 
     /** Apart, so that the compiler does not copy it into every write. */
     private void grow(int moreBytes) {

@@ -6,6 +6,7 @@ import io.idgraph.platform.DiskFile;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.Checksum;
+import io.idgraph.wire.LittleEndian;
 import io.idgraph.wire.MalformedException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,7 +33,7 @@ import java.util.regex.Pattern;
 final class ColdFile {
     private static final int FORMAT_VERSION = 1;
     private static final int FRAME_BYTES = 2 * Integer.BYTES;
-    private static final int WRITE_BYTES = 256 << 10;
+    private static final int WRITE_BYTES = 512 << 10;
 
     final Name name;
     final long filedMillis;
@@ -129,18 +131,21 @@ final class ColdFile {
     }
 
     private static byte[] write(DiskFile file, long filedMillis, List<Run.Loaded> runs) throws IOException {
-        byte[] head = frame(new ByteWriter()
-                .u8(FORMAT_VERSION)
-                .i64(filedMillis)
-                .list(
-                        runs,
-                        (one, out) -> one.run()
-                                .writeTo(out)
-                                .varint(FRAME_BYTES + Long.BYTES + one.records().remaining())));
-        var unwritten = new ByteWriter().raw(head);
+        ByteWriter unwritten = frame(
+                new ByteWriter(),
+                index -> index.u8(FORMAT_VERSION)
+                        .i64(filedMillis)
+                        .list(
+                                runs,
+                                (one, out) -> one.run()
+                                        .writeTo(out)
+                                        .varint(FRAME_BYTES
+                                                + Long.BYTES
+                                                + one.records().remaining())));
+        byte[] head = unwritten.toBytes();
         long end = 0;
         for (Run.Loaded run : runs) {
-            if (unwritten.raw(frame(run)).size() >= WRITE_BYTES) {
+            if (frame(run, unwritten).size() >= WRITE_BYTES) {
                 file.write(end, unwritten.array(), 0, unwritten.size());
                 end += unwritten.size();
                 unwritten.resize(0);
@@ -183,7 +188,8 @@ final class ColdFile {
     /** Overwrites what the slot has through this position. */
     static void wipe(Disk disk, DiskFile file, Slot slot, long through) throws IOException {
         Optional<Run.Loaded> run = through < slot.run.through() ? load(disk, slot, slot.run) : Optional.empty();
-        byte[] rest = run.map(whole -> frame(whole.after(through, slot.file.name.feed())))
+        byte[] rest = run.map(whole -> frame(whole.after(through, slot.file.name.feed()), new ByteWriter())
+                        .toBytes())
                 .orElse(new byte[0]);
         file.write(slot.offset, Arrays.copyOf(rest, slot.bytes), 0, slot.bytes);
     }
@@ -198,15 +204,19 @@ final class ColdFile {
         }
     }
 
-    private static byte[] frame(Run.Loaded run) {
+    private static ByteWriter frame(Run.Loaded run, ByteWriter out) {
         ByteReader records = run.records();
         return frame(
-                new ByteWriter().i64(run.run().after()).raw(records.array(), records.position(), records.remaining()));
+                out, body -> body.i64(run.run().after()).raw(records.array(), records.position(), records.remaining()));
     }
 
-    private static byte[] frame(ByteWriter body) {
-        byte[] rest = new ByteWriter().i32(body.size()).followedBy(body.reader());
-        return new ByteWriter().i32(Checksum.of(rest, 0, rest.length)).followedBy(new ByteReader(rest));
+    private static ByteWriter frame(ByteWriter out, Consumer<ByteWriter> body) {
+        int start = out.size();
+        int length = out.i64(0).add(body).size() - start - FRAME_BYTES;
+        int checked = start + Integer.BYTES;
+        LittleEndian.putInt(out.array(), checked, length);
+        LittleEndian.putInt(out.array(), start, Checksum.of(out.array(), checked, Integer.BYTES + length));
+        return out;
     }
 
     private static ByteReader unframe(ByteReader in) {

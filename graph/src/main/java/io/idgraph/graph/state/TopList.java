@@ -30,7 +30,7 @@ public final class TopList {
     private static final int ROW_LONGS = 2;
     private static final int OFFSET_BITS = 20;
     private static final long[] NO_LONGS = {};
-    
+
     private static final byte[] NO_BYTES = {};
 
     /**

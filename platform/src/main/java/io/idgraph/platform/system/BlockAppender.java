@@ -11,8 +11,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class BlockAppender implements Appender {
 
+    private static final int BUFFER_BYTES = 512 << 10;
+
     /** Zeros double what a disk must write, so a disk that is busy enough to see appends this large gets none. */
-    private static final int LARGE_APPEND_BYTES = BlockWriter.BUFFER_BYTES / 4;
+    private static final int LARGE_APPEND_BYTES = BUFFER_BYTES / 4;
 
     private final FileChannel channel;
     private final BlockWriter blocks;
@@ -20,7 +22,7 @@ final class BlockAppender implements Appender {
     private long lastAppendNanos;
 
     BlockAppender(FileChannel channel, long position, DiskThreads threads) {
-        this.blocks = new BlockWriter(channel, position);
+        this.blocks = new BlockWriter(channel, position, BUFFER_BYTES);
         this.channel = channel;
         this.threads = threads;
     }

@@ -12,7 +12,6 @@ import java.nio.channels.FileChannel;
 final class BlockWriter implements Closeable {
 
     static final int BLOCK_BYTES = 4096;
-    static final int BUFFER_BYTES = 512 << 10;
 
     private static final byte[] ZEROS = new byte[BLOCK_BYTES];
 
@@ -20,12 +19,13 @@ final class BlockWriter implements Closeable {
     private final Arena arena = Arena.ofShared();
 
     /** Between appends it holds the used part of the last block, which the next append writes again. */
-    private final ByteBuffer buffer = arena.allocate(BUFFER_BYTES, BLOCK_BYTES).asByteBuffer();
+    private final ByteBuffer buffer;
 
     private long end;
     private long writtenEnd;
 
-    BlockWriter(FileChannel channel, long position) {
+    BlockWriter(FileChannel channel, long position, int bufferBytes) {
+        this.buffer = arena.allocate(bufferBytes, BLOCK_BYTES).asByteBuffer();
         this.channel = channel;
         this.end = position;
     }
@@ -74,7 +74,7 @@ final class BlockWriter implements Closeable {
         int used = buffer.position();
         end += newBytes;
         long start = end - used;
-        int size = zerosAhead && end > writtenEnd ? BUFFER_BYTES : Math.ceilDiv(used, BLOCK_BYTES) * BLOCK_BYTES;
+        int size = zerosAhead && end > writtenEnd ? buffer.capacity() : Math.ceilDiv(used, BLOCK_BYTES) * BLOCK_BYTES;
         while (buffer.position() < size) {
             buffer.put(ZEROS, 0, Math.min(BLOCK_BYTES, size - buffer.position()));
         }

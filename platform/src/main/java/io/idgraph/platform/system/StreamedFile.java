@@ -10,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
 /** A file that is written once, in order, by direct I/O. */
 final class StreamedFile implements DiskFile {
 
+    /** A call costs as much as copying half of this. */
+    private static final int BUFFER_BYTES = 1 << 20;
+
     private final FileChannel channel;
     private final BlockWriter blocks;
     private final DiskThreads threads;
@@ -18,7 +21,7 @@ final class StreamedFile implements DiskFile {
 
     StreamedFile(FileChannel channel, DiskThreads threads) {
         this.channel = channel;
-        this.blocks = new BlockWriter(channel, 0);
+        this.blocks = new BlockWriter(channel, 0, BUFFER_BYTES);
         this.threads = threads;
     }
 
