@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.backup.BackupMessages.CheckArchive;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
@@ -29,16 +30,17 @@ final class ArchiveSetup {
     ArchiveSetup(BackupContext context, Calls calls) {
         this.context = context;
         this.calls = calls;
-        calls.serve(
-                Method.CHECK_ARCHIVE,
-                (_, in) -> context.archives()
-                        .open(in.string())
-                        .get(Layout.claim(in.i64()))
-                        .handle((_, thrown) -> new ByteWriter()
-                                .optionalString(
-                                        thrown == null
-                                                ? null
-                                                : ServiceException.of(thrown).getMessage())));
+        calls.serve(Method.CHECK_ARCHIVE, (_, in) -> {
+            var request = CheckArchive.read(in);
+            return context.archives()
+                    .open(request.url())
+                    .get(Layout.claim(request.cluster()))
+                    .handle((_, thrown) -> new ByteWriter()
+                            .optionalString(
+                                    thrown == null
+                                            ? null
+                                            : ServiceException.of(thrown).getMessage()));
+        });
     }
 
     /** It begins again if another call came first, or the cluster could go back to a folder that it claimed earlier. */
@@ -111,8 +113,7 @@ final class ArchiveSetup {
 
     /** A node that is silent now lists a problem later, if its writes fail. */
     private CompletableFuture<?> requireSeenBy(String node, String url, long cluster) {
-        return calls.call(
-                        node, Method.CHECK_ARCHIVE, new ByteWriter().string(url).i64(cluster), CHECK_MILLIS)
+        return calls.call(node, Method.CHECK_ARCHIVE, new CheckArchive(url, cluster).encode(), CHECK_MILLIS)
                 .handle((reply, thrown) -> {
                     String failure = thrown == null ? reply.optional(ByteReader::string) : null;
                     if (failure != null) {

@@ -1,5 +1,7 @@
 package io.idgraph.cluster.backup;
 
+import io.idgraph.cluster.backup.BackupMessages.SurveyLogs;
+import io.idgraph.cluster.backup.BackupMessages.SurveyedLogs;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -8,7 +10,6 @@ import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Method;
-import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,11 +19,11 @@ import java.util.concurrent.CompletableFuture;
 record HomeLogs(Shards shards) {
     void serve(Calls calls) {
         calls.serve(Method.SURVEY_LOGS, (_, in) -> {
-            Shard shard = shards.leader(in.smallVarint());
-            long cluster = in.i64();
-            return CompletableFuture.completedFuture(new ByteWriter()
-                    .varint(shard.histories().archived().objectsUnder(cluster))
-                    .list(partsOn(shard, cluster), LogSurvey.Part::writeTo));
+            var request = SurveyLogs.read(in);
+            Shard shard = shards.leader(request.shard());
+            long objects = shard.histories().archived().objectsUnder(request.cluster());
+            return CompletableFuture.completedFuture(
+                    new SurveyedLogs(objects, partsOn(shard, request.cluster())).encode());
         });
     }
 

@@ -2,6 +2,8 @@ package io.idgraph.cluster.backup;
 
 import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.backup.BackupMessages.SurveyLogs;
+import io.idgraph.cluster.backup.BackupMessages.SurveyedLogs;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
@@ -131,12 +133,13 @@ final class LogSurvey {
     }
 
     private CompletableFuture<List<Part>> ask(int shard, Map<Integer, Long> objects) {
-        ByteWriter request = new ByteWriter().varint(shard).i64(cluster);
+        ByteWriter request = new SurveyLogs(shard, cluster).encode();
         return context.groups()
                 .toLeader(shard, Method.SURVEY_LOGS, request, context.deadline())
+                .thenApply(SurveyedLogs::read)
                 .thenApply(reply -> {
-                    objects.put(shard, reply.varint());
-                    return reply.list(Part::read);
+                    objects.put(shard, reply.objects());
+                    return reply.parts();
                 })
                 .exceptionally(Futures.fallingBackTo(List::of));
     }

@@ -3,10 +3,10 @@ package io.idgraph.cluster.backup;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.purge.PurgeMessages.ArchivePruned;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
-import io.idgraph.wire.ByteWriter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,10 +22,7 @@ record PruningNews(BackupContext context, Archive archive, long cluster) {
                                 .toLeader(
                                         shard,
                                         Method.ARCHIVE_PRUNED,
-                                        new ByteWriter()
-                                                .varint(shard)
-                                                .zigzag(prunedBeforeMillis)
-                                                .list(except, (id, out) -> out.varint(id)),
+                                        new ArchivePruned(shard, prunedBeforeMillis, except).encode(),
                                         context.deadline()))
                         .toList()));
     }

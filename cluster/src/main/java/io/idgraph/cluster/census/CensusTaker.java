@@ -1,6 +1,9 @@
 package io.idgraph.cluster.census;
 
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.census.CensusMessages.CensusOrder;
+import io.idgraph.cluster.census.CensusMessages.ObeyCensus;
+import io.idgraph.cluster.census.CensusMessages.OpenShard;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.CensusResult;
@@ -15,6 +18,7 @@ import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -153,10 +157,7 @@ public final class CensusTaker {
                         .map(closed -> call(
                                 closed.shard(),
                                 Method.OPEN_SHARD,
-                                new ByteWriter()
-                                        .varint(closed.shard())
-                                        .varint(closed.closure())
-                                        .varint(eraOf(closed, census))))
+                                new OpenShard(closed.shard(), closed.closure(), eraOf(closed, census)).encode()))
                         .toList()));
     }
 
@@ -176,12 +177,13 @@ public final class CensusTaker {
     }
 
     private CompletableFuture<Void> order(List<Ruling> rulings) {
-        SortedMap<Integer, ByteWriter> orders = new TreeMap<>();
+        SortedMap<Integer, List<CensusOrder>> orders = new TreeMap<>();
         rulings.forEach(ruling -> ruling.parts()
-                .forEach(part -> ruling.writeOrder(
-                        part, orders.computeIfAbsent(part.shard(), shard -> new ByteWriter().varint(shard)))));
+                .forEach(part -> orders.computeIfAbsent(part.shard(), _ -> new ArrayList<>())
+                        .add(ruling.orderFor(part))));
         return Futures.all(orders.entrySet().stream()
-                .map(order -> call(order.getKey(), Method.OBEY_CENSUS, order.getValue()))
+                .map(order -> call(
+                        order.getKey(), Method.OBEY_CENSUS, new ObeyCensus(order.getKey(), order.getValue()).encode()))
                 .toList());
     }
 

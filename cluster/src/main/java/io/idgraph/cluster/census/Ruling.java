@@ -1,9 +1,12 @@
 package io.idgraph.cluster.census;
 
+import io.idgraph.cluster.census.CensusMessages.CensusOrder;
+import io.idgraph.cluster.census.CensusMessages.SetAsideOrder;
+import io.idgraph.cluster.census.CensusMessages.YieldOrder;
+import io.idgraph.cluster.shard.Commands.Yield;
 import io.idgraph.cluster.state.Standing;
 import io.idgraph.control.api.CensusResult.Finding;
 import io.idgraph.graph.policy.Policy;
-import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +29,10 @@ record Ruling(
         return new Ruling(finding, everywhere, null, lastPolicy);
     }
 
-    /** In the form that {@link ShardCensus} reads. */
-    void writeOrder(Part part, ByteWriter out) {
-        part.tenant().writeTo(out).bool(winner != null);
-        if (winner != null) {
-            winner.writeTo(out.varint(part.standing().lastMove()).varint(part.epoch()));
-        } else {
-            out.string(Objects.requireNonNull(finding.verdict().cause())).optional(policy, Policy::writeTo);
-        }
+    CensusOrder orderFor(Part part) {
+        return winner != null
+                ? new YieldOrder(part.tenant(), new Yield(part.standing().lastMove(), part.epoch(), winner))
+                : new SetAsideOrder(
+                        part.tenant(), Objects.requireNonNull(finding.verdict().cause()), policy);
     }
 }

@@ -1,26 +1,25 @@
 package io.idgraph.cluster.census;
 
+import io.idgraph.cluster.census.CensusMessages.CensusOrder;
+import io.idgraph.cluster.census.CensusMessages.ObeyCensus;
+import io.idgraph.cluster.census.CensusMessages.OpenShard;
+import io.idgraph.cluster.census.CensusMessages.SetAsideOrder;
+import io.idgraph.cluster.census.CensusMessages.YieldOrder;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.home.Sequencers;
-import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
-import io.idgraph.cluster.state.Standing;
-import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.OpenCensus;
-import io.idgraph.graph.policy.Policy;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** A shard leader's part in a census: it asks for one while the shard is closed, reports, and carries out the verdicts. */
@@ -41,12 +40,13 @@ public final class ShardCensus {
 
     public void start(Calls calls) {
         calls.serve(Method.REPORT_FOR_CENSUS, (_, in) -> report(in.smallVarint()));
-        calls.serve(Method.OBEY_CENSUS, (_, in) -> obey(shards.leaderEvenIfClosed(in.smallVarint()), in));
-        calls.serve(
-                Method.OPEN_SHARD,
-                (_, in) -> shards.leaderEvenIfClosed(in.smallVarint())
-                        .open(in.varint(), in.smallVarint())
-                        .thenApply(_ -> new ByteWriter()));
+        calls.serve(Method.OBEY_CENSUS, (_, in) -> obey(ObeyCensus.read(in)));
+        calls.serve(Method.OPEN_SHARD, (_, in) -> {
+            var request = OpenShard.read(in);
+            return shards.leaderEvenIfClosed(request.shard())
+                    .open(request.closure(), request.era())
+                    .thenApply(_ -> new ByteWriter());
+        });
         context.loop().every(PERIOD_MILLIS, this::askIfForgotten);
     }
 
@@ -94,20 +94,16 @@ public final class ShardCensus {
         });
     }
 
-    private static CompletableFuture<ByteWriter> obey(Shard shard, ByteReader in) {
-        List<Supplier<CompletableFuture<?>>> orders = new ArrayList<>();
-        while (in.hasMore()) {
-            var tenant = TenantRef.read(in);
-            if (in.bool()) {
-                ByteWriter body =
-                        new ByteWriter().varint(in.varint()).varint(in.varint()).add(Standing.read(in)::writeTo);
-                orders.add(() -> shard.propose(Command.of(Command.Kind.YIELD, tenant, body)));
-            } else {
-                String cause = in.string();
-                Policy policy = in.optional(Policy::read);
-                orders.add(() -> shard.setAside(tenant, cause, policy));
-            }
+    private CompletableFuture<ByteWriter> obey(ObeyCensus request) {
+        Shard shard = shards.leaderEvenIfClosed(request.shard());
+        List<CompletableFuture<?>> proposed = new ArrayList<>();
+        for (CensusOrder order : request.orders()) {
+            proposed.add(
+                    switch (order) {
+                        case YieldOrder(var tenant, var body) -> shard.propose(body.commandFor(tenant));
+                        case SetAsideOrder(var tenant, var cause, var policy) -> shard.setAside(tenant, cause, policy);
+                    });
         }
-        return Futures.all(orders.stream().map(Supplier::get).toList()).thenApply(_ -> new ByteWriter());
+        return Futures.all(proposed).thenApply(_ -> new ByteWriter());
     }
 }

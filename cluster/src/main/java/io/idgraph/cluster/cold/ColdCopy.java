@@ -1,6 +1,8 @@
 package io.idgraph.cluster.cold;
 
 import io.idgraph.cluster.cold.ColdFile.Slot;
+import io.idgraph.cluster.cold.ColdMessages.ListColdFiles;
+import io.idgraph.cluster.cold.ColdMessages.ReadColdFile;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
@@ -108,7 +110,11 @@ final class ColdCopy {
     }
 
     private CompletableFuture<Void> list() {
-        return calls.call(source, Method.LIST_COLD_FILES, request(), CALL_MILLIS)
+        return calls.call(
+                        source,
+                        Method.LIST_COLD_FILES,
+                        new ListColdFiles(shard.id(), history.feed).encode(),
+                        CALL_MILLIS)
                 .thenAccept(reply -> unread.addAll(reply.list(Listed::read)));
     }
 
@@ -131,16 +137,10 @@ final class ColdCopy {
         if (content.size() >= end) {
             return CompletableFuture.completedFuture(content);
         }
-        ByteWriter request = request()
-                .varint(file.number)
-                .varint(content.size())
-                .varint(Math.min(CHUNK_BYTES, end - content.size()));
+        int length = Math.min(CHUNK_BYTES, end - content.size());
+        ByteWriter request = new ReadColdFile(shard.id(), history.feed, file.number, content.size(), length).encode();
         return calls.call(source, Method.READ_COLD_FILE, request, CALL_MILLIS)
                 .thenCompose(
                         reply -> fetch(file, end, content.raw(reply.array(), reply.position(), reply.remaining())));
-    }
-
-    private ByteWriter request() {
-        return new ByteWriter().varint(shard.id()).constant(history.feed);
     }
 }

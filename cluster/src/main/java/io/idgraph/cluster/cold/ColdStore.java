@@ -1,6 +1,8 @@
 package io.idgraph.cluster.cold;
 
 import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.cold.ColdMessages.ListColdFiles;
+import io.idgraph.cluster.cold.ColdMessages.ReadColdFile;
 import io.idgraph.cluster.history.History;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.HistoryRequest.Feed;
@@ -17,7 +19,6 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.time.Duration;
@@ -84,13 +85,16 @@ public final class ColdStore {
 
     public void start() throws IOException {
         calls.serve(Method.LIST_COLD_FILES, (_, in) -> {
-            ColdHistory history = asked(in);
+            var request = ListColdFiles.read(in);
+            ColdHistory history = asked(request.shard(), request.feed());
             return CompletableFuture.completedFuture(
                     new ByteWriter().list(history == null ? List.of() : history.files(), ColdCopy.Listed::write));
         });
-        calls.serve(
-                Method.READ_COLD_FILE,
-                (_, in) -> readForPeer(asked(in), in.varint(), in.smallVarint(), in.smallVarint()));
+        calls.serve(Method.READ_COLD_FILE, (_, in) -> {
+            var request = ReadColdFile.read(in);
+            return readForPeer(
+                    asked(request.shard(), request.feed()), request.number(), request.offset(), request.length());
+        });
         calls.serve(
                 Method.ASK_COLD_COPIED,
                 (_, in) -> CompletableFuture.completedFuture(new ByteWriter().bool(hasCopied(in.smallVarint()))));
@@ -240,11 +244,11 @@ public final class ColdStore {
                         file -> historyOf(file.name.shard(), file.name.feed()).add(file)));
     }
 
-    private @Nullable ColdHistory asked(ByteReader in) {
+    private @Nullable ColdHistory asked(int shard, Feed feed) {
         if (!isLoaded) {
             throw ServiceException.tryOtherNode();
         }
-        return histories.get(new Key(in.smallVarint(), in.constant(Feed.values())));
+        return histories.get(new Key(shard, feed));
     }
 
     private CompletableFuture<ByteWriter> readForPeer(

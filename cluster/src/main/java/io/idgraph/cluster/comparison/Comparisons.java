@@ -4,6 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.Comparison.State;
+import io.idgraph.cluster.comparison.ComparisonMessages.AskDigest;
+import io.idgraph.cluster.comparison.ComparisonMessages.CompareReplicas;
+import io.idgraph.cluster.comparison.ComparisonMessages.NoteDifference;
 import io.idgraph.cluster.shard.Digests.Tally;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -58,10 +61,7 @@ public final class Comparisons {
             GroupCalls groups, List<Integer> shards, long id, long deadline) {
         List<CompletableFuture<Comparison>> answers = shards.stream()
                 .map(shard -> groups.toLeader(
-                                shard,
-                                Method.COMPARE_REPLICAS,
-                                new ByteWriter().varint(shard).i64(id),
-                                deadline)
+                                shard, Method.COMPARE_REPLICAS, new CompareReplicas(shard, id).encode(), deadline)
                         .thenApply(Comparison::read)
                         .exceptionally(Futures.fallingBackTo(() -> new Comparison(shard, State.INCOMPLETE, List.of()))))
                 .toList();
@@ -71,24 +71,28 @@ public final class Comparisons {
     }
 
     public void start() {
-        calls.serve(
-                Method.COMPARE_REPLICAS,
-                (_, in) -> completedFuture(
-                        progressOf(shards.leader(in.smallVarint()), in.i64()).writeTo(new ByteWriter())));
+        calls.serve(Method.COMPARE_REPLICAS, (_, in) -> {
+            var request = CompareReplicas.read(in);
+            return completedFuture(
+                    progressOf(shards.leader(request.shard()), request.id()).writeTo(new ByteWriter()));
+        });
         calls.serve(Method.NOTE_DIFFERENCE, (_, in) -> {
-            var verdict = new Verdict(in.i64(), Comparison.read(in));
+            var note = NoteDifference.read(in);
+            var verdict = new Verdict(note.id(), note.found());
             verdictByShard.put(shards.replica(verdict.found.shard()).id(), verdict);
             return completedFuture(new ByteWriter());
         });
         calls.serve(Method.ASK_DIGEST, (_, in) -> {
-            Shard shard = shards.replica(in.smallVarint());
+            var request = AskDigest.read(in);
+            Shard shard = shards.replica(request.shard());
             shard.group().hurry();
-            return completedFuture(shard.digests().of(in.i64()).writeTo(new ByteWriter()));
+            return completedFuture(shard.digests().of(request.round()).writeTo(new ByteWriter()));
         });
         calls.serve(Method.REBUILD_REPLICA, (_, in) -> {
-            Shard shard = shards.replica(in.smallVarint());
+            var request = AskDigest.read(in);
+            Shard shard = shards.replica(request.shard());
             // A replica that has been rebuilt since has forgotten the round.
-            if (!shard.digests().of(in.i64()).equals(Tally.NONE)) {
+            if (!shard.digests().of(request.round()).equals(Tally.NONE)) {
                 shard.group().fetchStateAgain();
             }
             return completedFuture(new ByteWriter());
@@ -123,7 +127,7 @@ public final class Comparisons {
     private void tellVoters(List<String> voters, long id, Comparison found) {
         if (found.state() == State.DIFFERENT) {
             for (String voter : voters) {
-                ByteWriter note = found.writeTo(new ByteWriter().i64(id));
+                ByteWriter note = new NoteDifference(id, found).encode();
                 Futures.detach(calls.call(voter, Method.NOTE_DIFFERENCE, note, NOTE_MILLIS));
             }
         }

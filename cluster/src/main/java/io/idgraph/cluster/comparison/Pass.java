@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.Comparison.State;
+import io.idgraph.cluster.comparison.ComparisonMessages.AskDigest;
 import io.idgraph.cluster.shard.Digests;
 import io.idgraph.cluster.shard.Digests.Tally;
 import io.idgraph.cluster.shard.Shard;
@@ -155,7 +156,7 @@ final class Pass {
     }
 
     private ByteWriter about(long round) {
-        return new ByteWriter().varint(shard.id()).i64(round);
+        return new AskDigest(shard.id(), round).encode();
     }
 
     private Comparison outcome(State state, List<String> nodes) {

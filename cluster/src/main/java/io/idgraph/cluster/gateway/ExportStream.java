@@ -3,6 +3,8 @@ package io.idgraph.cluster.gateway;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.read.ExportPins;
 import io.idgraph.cluster.read.ExportPins.Pin;
+import io.idgraph.cluster.read.ReadMessages.KeepExport;
+import io.idgraph.cluster.read.ReadMessages.PullExport;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.ProfileExport;
 import io.idgraph.platform.Loop;
@@ -13,7 +15,6 @@ import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
-import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -118,16 +119,12 @@ final class ExportStream implements IdentityService.Export {
         sources.forEach(source -> byNode.computeIfAbsent(source.pin().node(), _ -> new ArrayList<>())
                 .add(source.pin().id()));
         byNode.forEach((node, ids) -> Futures.detach(groups.toNode(
-                node,
-                home,
-                Method.KEEP_EXPORT,
-                new ByteWriter().list(ids, (id, out) -> out.i64(id)),
-                loop.millis() + ExportPins.KEEP_MILLIS)));
+                node, home, Method.KEEP_EXPORT, new KeepExport(ids).encode(), loop.millis() + ExportPins.KEEP_MILLIS)));
         loop.schedule(ExportPins.KEEP_MILLIS, this::keepPins);
     }
 
     private CompletableFuture<ByteReader> pull(Source source) {
-        var request = new ByteWriter().i64(source.pin().id()).varint(source.nextPage());
+        var request = new PullExport(source.pin().id(), source.nextPage()).encode();
         return groups.toNode(
                 source.pin().node(), home, Method.PULL_EXPORT, request, loop.millis() + Gateway.CALL_MILLIS_MAX);
     }

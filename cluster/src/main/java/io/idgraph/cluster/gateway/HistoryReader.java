@@ -5,6 +5,7 @@ import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.HistoryStarts;
 import io.idgraph.cluster.history.FeedPage;
 import io.idgraph.cluster.history.HistoryRequest;
+import io.idgraph.cluster.read.ReadMessages.ReadFormerHistory;
 import io.idgraph.cluster.shard.Histories;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.FormerHome;
@@ -83,8 +84,8 @@ record HistoryReader(HomeRouter router, GroupCalls groups) {
 
     private CompletableFuture<FeedPage> formerPage(
             TenantEntry tenant, HistoryRequest request, FormerHome former, long deadline) {
-        var body = request.writeTo(new Address(former.shard(), tenant.id()).request())
-                .varint(former.throughPosition());
+        var body = new ReadFormerHistory(new Address(former.shard(), tenant.id()), request, former.throughPosition())
+                .encode();
         return groups.toLeader(former.shard(), Method.READ_FORMER_HISTORY, body, deadline)
                 .thenCompose(reply -> reply.hasMore()
                         ? CompletableFuture.completedFuture(FeedPage.read(FeedPage.End.UNKNOWN, reply))

@@ -2,11 +2,11 @@ package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.ChangeSurvey;
 import io.idgraph.cluster.history.FeedNews;
+import io.idgraph.cluster.read.ReadMessages.AwaitFeedNews;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
-import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -107,7 +107,7 @@ final class ShardWatch {
                     .thenCompose(_ -> groups.toLeader(
                             shard,
                             Method.AWAIT_FEED_NEWS,
-                            after.writeTo(new ByteWriter().varint(shard)),
+                            new AwaitFeedNews(shard, after).encode(),
                             loop.millis() + Gateway.CALL_MILLIS_MAX))
                     .thenApply(FeedNews.Report::read);
             Futures.whenDone(report, loop, (heard, failure) -> {

@@ -1,13 +1,12 @@
 package io.idgraph.cluster.home;
 
-import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.Commands.Concealed;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.graph.state.Erasures;
 import io.idgraph.graph.sweep.ConcealSearch;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
-import io.idgraph.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Takes erased values out of a tenant's retracted pairs. Only the end of a pass is replicated, and purges wait for that. */
@@ -72,7 +71,6 @@ final class Concealer {
     private void end(HomeReplica home, ConcealSearch search) {
         pass = null;
         restsUntil = loop.millis() + (home.rules().policy().purgeAfterHours() == 0 ? SHORT_REST_MILLIS : REST_MILLIS);
-        Futures.detach(sequencer.commitExclusively(
-                Command.of(Command.Kind.CONCEALED, tenant.ref(), new ByteWriter().varint(search.through()))));
+        Futures.detach(sequencer.commitExclusively(new Concealed(search.through()).commandFor(tenant.ref())));
     }
 }

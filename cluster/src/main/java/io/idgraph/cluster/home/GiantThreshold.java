@@ -2,12 +2,12 @@ package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.Commands.MoveGiantLine;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.state.GiantLine;
 import io.idgraph.rpc.Futures;
-import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -35,7 +35,7 @@ final class GiantThreshold {
         int wanted = home.isWhole() ? line.size() : wantedSize(line);
         if ((wanted != line.size() || home.hasFirstGiant()) && !underWay) {
             underWay = true;
-            var command = Command.of(Command.Kind.MOVE_GIANT_LINE, tenant, new ByteWriter().varint(wanted));
+            var command = new MoveGiantLine(wanted).commandFor(tenant);
             Futures.whenDone(Futures.attempt(() -> commit.apply(command)), (_, _) -> underWay = false);
         }
     }

@@ -3,6 +3,7 @@ package io.idgraph.cluster.home;
 import io.idgraph.cluster.epoch.ChunkSender;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.Commands.Forget;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.EpochHeader;
@@ -24,7 +25,6 @@ record Handover(LeaderContext context, Shard shard, TenantReplica tenant) {
         int move = leaving.moves();
         return new ChunkSender(context, tenant.ref(), tenant.ownership().successor(), Method.ADOPT_HOME, move)
                 .sendAndClose(leaving.snapshot())
-                .thenCompose(_ ->
-                        shard.propose(Command.of(Command.Kind.FORGET, tenant.ref(), new ByteWriter().varint(move))));
+                .thenCompose(_ -> shard.propose(new Forget(move).commandFor(tenant.ref())));
     }
 }

@@ -5,6 +5,7 @@ import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.request.WriteCall;
 import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.Commands.AdoptAt;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
@@ -147,10 +148,8 @@ public final class HomeWrites {
     private CompletableFuture<ByteWriter> adopt(ByteReader in) {
         Shard shard = shards.leader(in.smallVarint());
         var tenant = TenantRef.read(in);
-        var body = new ByteWriter()
-                .varint(Counters.secondsSince2025(directory.roughMillis()))
-                .add(Chunk.read(in)::writeTo);
-        return shard.propose(Command.of(Command.Kind.ADOPT_AT, tenant, body)).thenApply(_ -> new ByteWriter());
+        var arrival = new AdoptAt(Counters.secondsSince2025(directory.roughMillis()), Chunk.read(in));
+        return shard.propose(arrival.commandFor(tenant)).thenApply(_ -> new ByteWriter());
     }
 
     private static @Nullable TenantReplica withHomeHere(Shard shard, int tenantId) {

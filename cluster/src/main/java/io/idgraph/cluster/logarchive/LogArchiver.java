@@ -11,6 +11,7 @@ import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Collection;
 import java.util.Comparator;
@@ -40,6 +41,16 @@ public final class LogArchiver {
 
     private int uploads;
 
+    private record HurryArchive(Address address, long cluster) {
+        static HurryArchive read(ByteReader in) {
+            return new HurryArchive(Address.read(in), in.i64());
+        }
+
+        ByteWriter encode() {
+            return new ByteWriter().add(address::writeTo).i64(cluster);
+        }
+    }
+
     public LogArchiver(LeaderContext context, Shards shards, Archives archives) {
         this.context = context;
         this.shards = shards;
@@ -48,10 +59,12 @@ public final class LogArchiver {
 
     public void start(Calls calls) {
         calls.serve(Method.HURRY_ARCHIVE, (_, in) -> {
-            var address = Address.read(in);
+            var request = HurryArchive.read(in);
+            Address address = request.address();
             ArchiveMarks marks = shards.leader(address.shard()).histories().archived();
-            long through =
-                    marks.cluster() == in.i64() ? marks.spanOf(address.tenant()).through() : 0;
+            long through = marks.cluster() == request.cluster()
+                    ? marks.spanOf(address.tenant()).through()
+                    : 0;
             Optional.ofNullable(turns.get(address.shard())).ifPresent(Turn::hurry);
             return CompletableFuture.completedFuture(new ByteWriter().varint(through));
         });
@@ -61,7 +74,7 @@ public final class LogArchiver {
     /** Asks a former home whether this folder of the archive has its part of the tenant's log, and hurries it. */
     public static CompletableFuture<Boolean> hasShipped(
             LeaderContext context, int tenant, FormerHome former, long cluster) {
-        ByteWriter request = new Address(former.shard(), tenant).request().i64(cluster);
+        ByteWriter request = new HurryArchive(new Address(former.shard(), tenant), cluster).encode();
         return context.groups()
                 .toLeader(former.shard(), Method.HURRY_ARCHIVE, request, context.deadline())
                 .thenApply(reply -> reply.varint() >= former.throughPosition());

@@ -4,6 +4,8 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.home.Sequencers;
 import io.idgraph.cluster.logarchive.LogArchiver;
+import io.idgraph.cluster.purge.PurgeMessages.ArchivePruned;
+import io.idgraph.cluster.purge.PurgeMessages.PurgeShard;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -18,7 +20,6 @@ import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -77,12 +78,14 @@ public final class Purger {
     }
 
     public void start(Calls calls) {
-        calls.serve(
-                Method.ARCHIVE_PRUNED,
-                (_, in) -> archivePruned(
-                        shards.leader(in.smallVarint()), in.zigzag(), Set.copyOf(in.list(ByteReader::smallVarint))));
-        calls.serve(
-                Method.WAVE_ENDED, (_, in) -> waveEnded(shards.leader(in.smallVarint()), in.list(Wave.Order::read)));
+        calls.serve(Method.ARCHIVE_PRUNED, (_, in) -> {
+            var news = ArchivePruned.read(in);
+            return archivePruned(shards.leader(news.shard()), news.beforeMillis(), Set.copyOf(news.exceptTenants()));
+        });
+        calls.serve(Method.WAVE_ENDED, (_, in) -> {
+            var done = PurgeShard.read(in);
+            return waveEnded(shards.leader(done.shard()), done.orders());
+        });
         context.loop().every(TICK_MILLIS, this::tick);
     }
 

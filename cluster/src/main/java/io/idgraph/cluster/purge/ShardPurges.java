@@ -1,6 +1,8 @@
 package io.idgraph.cluster.purge;
 
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.purge.PurgeMessages.AwaitRewrites;
+import io.idgraph.cluster.purge.PurgeMessages.PurgeShard;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -19,8 +21,14 @@ public record ShardPurges(Shards shards, Calls calls, LeaderContext context) {
     private static final long ASK_MILLIS = 1_000;
 
     public void serve() {
-        calls.serve(Method.PURGE_SHARD, (_, in) -> purge(shards.leader(in.smallVarint()), in.list(Wave.Order::read)));
-        calls.serve(Method.AWAIT_REWRITES, (_, in) -> haveRewritten(shards.leader(in.smallVarint()), in.varint()));
+        calls.serve(Method.PURGE_SHARD, (_, in) -> {
+            var request = PurgeShard.read(in);
+            return purge(shards.leader(request.shard()), request.orders());
+        });
+        calls.serve(Method.AWAIT_REWRITES, (_, in) -> {
+            var request = AwaitRewrites.read(in);
+            return haveRewritten(shards.leader(request.shard()), request.rewrites());
+        });
     }
 
     /** A shard without any of the tenants takes part too, since its nodes' logs may have entries of replicas that have left. */

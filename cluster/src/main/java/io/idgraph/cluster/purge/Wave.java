@@ -1,6 +1,8 @@
 package io.idgraph.cluster.purge;
 
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.purge.PurgeMessages.AwaitRewrites;
+import io.idgraph.cluster.purge.PurgeMessages.PurgeShard;
 import io.idgraph.cluster.state.Purges;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Failure;
@@ -66,8 +68,8 @@ final class Wave {
                 byHome.computeIfAbsent(tenant.home(), _ -> new ArrayList<>()).add(order);
             }
         }
-        byHome.forEach((home, ofHome) -> Futures.detach(
-                call(home, Method.WAVE_ENDED, new ByteWriter().varint(home).list(ofHome, Order::writeTo))));
+        byHome.forEach(
+                (home, ofHome) -> Futures.detach(call(home, Method.WAVE_ENDED, new PurgeShard(home, ofHome).encode())));
     }
 
     long ageMillis() {
@@ -94,13 +96,12 @@ final class Wave {
     }
 
     private CompletableFuture<Void> advance(int shard) {
-        ByteWriter request = new ByteWriter().varint(shard);
         Long wanted = rewrites.get(shard);
         if (wanted == null) {
-            return call(shard, Method.PURGE_SHARD, request.list(orders, Order::writeTo))
+            return call(shard, Method.PURGE_SHARD, new PurgeShard(shard, orders).encode())
                     .thenAccept(reply -> rewrites.put(shard, reply.varint()));
         }
-        return call(shard, Method.AWAIT_REWRITES, request.varint(wanted))
+        return call(shard, Method.AWAIT_REWRITES, new AwaitRewrites(shard, wanted).encode())
                 .thenAccept(reply -> {
                     if (reply.bool()) {
                         awaited.remove(shard);

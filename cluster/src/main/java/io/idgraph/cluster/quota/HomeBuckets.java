@@ -1,5 +1,6 @@
 package io.idgraph.cluster.quota;
 
+import io.idgraph.cluster.quota.QuotaMessages.LeaseQuota;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.Quota;
@@ -42,11 +43,10 @@ final class HomeBuckets {
 
     void serve(Calls calls, Shards shards) {
         calls.serve(Method.LEASE_QUOTA, (_, in) -> {
-            var _ = shards.leader(in.smallVarint());
+            var call = LeaseQuota.read(in);
+            var _ = shards.leader(call.shard());
             return CompletableFuture.completedFuture(new ByteWriter()
-                    .list(
-                            in.list(Request::read),
-                            (request, out) -> grant(request).writeTo(out)));
+                    .list(call.requests(), (request, out) -> grant(request).writeTo(out)));
         });
     }
 

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.quota;
 
 import io.idgraph.cluster.api.ShardWrite;
+import io.idgraph.cluster.quota.QuotaMessages.LeaseQuota;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
@@ -154,7 +155,7 @@ final class Leases {
         if (shard == ShardWrite.NO_SHARD) {
             return ServiceException.failed(Failure.UNKNOWN_TENANT, "the tenant is gone");
         }
-        ByteWriter body = new ByteWriter().varint(shard).list(requests, HomeBuckets.Request::writeTo);
+        ByteWriter body = new LeaseQuota(shard, requests).encode();
         return groups.toLeader(shard, Method.LEASE_QUOTA, body, loop.millis() + CALL_MILLIS)
                 .thenApply(in -> in.list(TokenBucket.Grant::read));
     }

@@ -1,13 +1,15 @@
 package io.idgraph.cluster.quota;
 
+import io.idgraph.cluster.quota.QuotaMessages.ReportLookups;
+import io.idgraph.cluster.quota.QuotaMessages.TenantLookups;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
-import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -70,23 +72,24 @@ final class LookupCounters {
     }
 
     private void report() {
-        Map<Integer, ByteWriter> byShard = new TreeMap<>();
+        Map<Integer, ReportLookups> byShard = new TreeMap<>();
         CompletableFuture<Void> written = ShortTasks.forEach(loop, takeUnreported(), tenant -> {
             long lookups = Objects.requireNonNull(counters.get(tenant)).getAndSet(0);
             TenantEntry entry = directory.cachedTenant(tenant);
             if (entry != null) {
                 byShard.computeIfAbsent(
                                 entry.home(),
-                                shard -> new ByteWriter()
-                                        .varint(shard)
-                                        .i64(loop.random().nextLong()))
-                        .varint(tenant)
-                        .varint(lookups);
+                                shard -> new ReportLookups(shard, loop.random().nextLong(), new ArrayList<>()))
+                        .counts()
+                        .add(new TenantLookups(tenant, lookups));
             }
         });
         Futures.onSuccess(
                 written,
                 _ -> byShard.forEach((shard, report) -> Futures.detach(groups.toLeader(
-                        shard, Method.REPORT_LOOKUPS, report, loop.millis() + LookupLedger.REPORT_MILLIS_MAX))));
+                        shard,
+                        Method.REPORT_LOOKUPS,
+                        report.encode(),
+                        loop.millis() + LookupLedger.REPORT_MILLIS_MAX))));
     }
 }

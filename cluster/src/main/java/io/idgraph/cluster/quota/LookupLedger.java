@@ -1,6 +1,8 @@
 package io.idgraph.cluster.quota;
 
-import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.quota.QuotaMessages.ReportLookups;
+import io.idgraph.cluster.quota.QuotaMessages.TenantLookups;
+import io.idgraph.cluster.shard.Commands.CountLookups;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
@@ -47,12 +49,13 @@ final class LookupLedger {
 
     void serve(Calls calls) {
         calls.serve(Method.REPORT_LOOKUPS, (_, in) -> {
-            int shard = shards.leader(in.smallVarint()).id();
-            long report = in.i64();
-            if (recentReports.add(report)) {
-                loop.schedule(2 * REPORT_MILLIS_MAX, () -> recentReports.remove(report));
-                while (in.hasMore()) {
-                    sumsOf(shard).merge(in.smallVarint(), (long) in.smallVarint(), Long::sum);
+            var report = ReportLookups.read(in);
+            int shard = shards.leader(report.shard()).id();
+            long id = report.id();
+            if (recentReports.add(id)) {
+                loop.schedule(2 * REPORT_MILLIS_MAX, () -> recentReports.remove(id));
+                for (TenantLookups count : report.counts()) {
+                    sumsOf(shard).merge(count.tenant(), count.lookups(), Long::sum);
                 }
             }
             return CompletableFuture.completedFuture(new ByteWriter(0));
@@ -88,7 +91,6 @@ final class LookupLedger {
         if (tenant == null || tenant.ownership().active() == null) {
             throw ServiceException.tryOtherNode();
         }
-        return shard.propose(
-                Command.of(Command.Kind.COUNT_LOOKUPS, tenant.ref(), new ByteWriter(Long.BYTES).varint(sum)));
+        return shard.propose(new CountLookups(sum).commandFor(tenant.ref()));
     }
 }

@@ -3,6 +3,7 @@ package io.idgraph.cluster.quota;
 import io.idgraph.cluster.api.Usage;
 import io.idgraph.cluster.api.UsageSurvey;
 import io.idgraph.cluster.api.UsageSurvey.Role;
+import io.idgraph.cluster.quota.QuotaMessages.SurveyUsage;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
@@ -14,7 +15,6 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,10 +27,9 @@ record UsageSurveys(Loop loop, GroupCalls groups) {
 
     void serve(Calls calls, Shards shards) {
         calls.serve(Method.SURVEY_USAGE, (_, in) -> {
-            Shard shard = shards.leader(in.smallVarint());
-            int[] named = in.list(ByteReader::smallVarint).stream()
-                    .mapToInt(Integer::intValue)
-                    .toArray();
+            var request = SurveyUsage.read(in);
+            Shard shard = shards.leader(request.shard());
+            int[] named = request.tenants().stream().mapToInt(Integer::intValue).toArray();
             return shard.group()
                     .readBarrier()
                     .thenCompose(_ -> answer(shard, named.length == 0 ? shard.tenantIds() : named));
@@ -40,14 +39,10 @@ record UsageSurveys(Loop loop, GroupCalls groups) {
     /** With no tenant named, it is of all. */
     CompletableFuture<UsageSurvey> ask(List<Integer> shards, List<TenantEntry> tenants, long deadline) {
         var survey = new UsageSurvey(new ArrayList<>(), new HashSet<>());
+        List<Integer> ids = tenants.stream().map(TenantEntry::id).toList();
         return Futures.all(shards.stream()
                         .map(shard -> groups.toLeader(
-                                        shard,
-                                        Method.SURVEY_USAGE,
-                                        new ByteWriter()
-                                                .varint(shard)
-                                                .list(tenants, (tenant, out) -> out.varint(tenant.id())),
-                                        deadline)
+                                        shard, Method.SURVEY_USAGE, new SurveyUsage(shard, ids).encode(), deadline)
                                 .handle((answer, thrown) -> thrown == null
                                         ? survey.answers().add(answer)
                                         : survey.silentShards().add(shard)))

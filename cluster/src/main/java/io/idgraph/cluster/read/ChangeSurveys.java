@@ -7,6 +7,7 @@ import io.idgraph.cluster.history.FeedNews;
 import io.idgraph.cluster.history.FeedPage;
 import io.idgraph.cluster.history.History;
 import io.idgraph.cluster.history.SharedScan;
+import io.idgraph.cluster.read.ReadMessages.AwaitFeedNews;
 import io.idgraph.cluster.shard.Histories;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -44,13 +45,14 @@ public record ChangeSurveys(Loop loop, Shards shards, ReadMeter meter) {
 
     public void serve(Calls calls) {
         calls.serve(Method.SURVEY_CHANGES, (_, in) -> survey(ChangeSurvey.read(in)));
-        calls.serve(
-                Method.AWAIT_FEED_NEWS,
-                (_, in) -> shards.leader(in.smallVarint())
-                        .histories()
-                        .news()
-                        .after(FeedNews.Mark.read(in), loop, WAIT_MILLIS)
-                        .thenApply(report -> report.writeTo(new ByteWriter())));
+        calls.serve(Method.AWAIT_FEED_NEWS, (_, in) -> {
+            var request = AwaitFeedNews.read(in);
+            return shards.leader(request.shard())
+                    .histories()
+                    .news()
+                    .after(request.after(), loop, WAIT_MILLIS)
+                    .thenApply(report -> report.writeTo(new ByteWriter()));
+        });
     }
 
     private CompletableFuture<ByteWriter> survey(ChangeSurvey survey) {

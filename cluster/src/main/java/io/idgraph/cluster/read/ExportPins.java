@@ -1,6 +1,9 @@
 package io.idgraph.cluster.read;
 
 import io.idgraph.cluster.admission.ReadMeter;
+import io.idgraph.cluster.read.ReadMessages.KeepExport;
+import io.idgraph.cluster.read.ReadMessages.PinExport;
+import io.idgraph.cluster.read.ReadMessages.PullExport;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
@@ -44,21 +47,21 @@ public final class ExportPins {
         this.loop = loop;
         this.groups = groups;
         this.calls = calls;
-        calls.serve(
-                Method.PIN_EXPORT,
-                (_, in) -> questions
-                        .sliceAtExactly(Address.read(in), in.varint(), in.varint())
-                        .thenApply(tenant -> pinSlice(tenant, in.i64()).writeTo(new ByteWriter())));
+        calls.serve(Method.PIN_EXPORT, (_, in) -> {
+            var request = PinExport.read(in);
+            return questions
+                    .sliceAtExactly(request.address(), request.epoch(), request.position())
+                    .thenApply(tenant -> pinSlice(tenant, request.export()).writeTo(new ByteWriter()));
+        });
         calls.serve(Method.KEEP_EXPORT, (_, in) -> {
-            for (long id : in.list(ByteReader::i64)) {
+            for (long id : KeepExport.read(in).pins()) {
                 pinned.computeIfPresent(id, this::keepAlive);
             }
             return CompletableFuture.completedFuture(new ByteWriter());
         });
         calls.serve(Method.PULL_EXPORT, (_, in) -> {
-            long id = in.i64();
-            int page = in.smallVarint();
-            return meter.runAfterRest(require(id).tenant, () -> pull(id, page));
+            var request = PullExport.read(in);
+            return meter.runAfterRest(require(request.pin()).tenant, () -> pull(request.pin(), request.page()));
         });
         calls.serve(Method.CLOSE_EXPORT, (_, in) -> {
             release(in.i64());
@@ -77,15 +80,13 @@ public final class ExportPins {
         long export = loop.random().nextLong();
         pins.add(CompletableFuture.completedFuture(pin(tenant, home.rules().giants(), export)));
         for (int shard : home.view().placement().shards()) {
-            var request = new Address(shard, tenant.ref().id())
-                    .request()
-                    .varint(home.view().epochOf(shard))
-                    .varint(home.rules().position())
-                    .i64(export);
+            var address = new Address(shard, tenant.ref().id());
+            var request = new PinExport(
+                    address, home.view().epochOf(shard), home.rules().position(), export);
             pins.add(
                     shard == homeShard
                             ? Futures.attempt(() -> CompletableFuture.completedFuture(pinSlice(tenant, export)))
-                            : groups.toLeader(shard, Method.PIN_EXPORT, request, deadline)
+                            : groups.toLeader(shard, Method.PIN_EXPORT, request.encode(), deadline)
                                     .thenApply(Pin::read));
         }
         return Futures.all(pins)

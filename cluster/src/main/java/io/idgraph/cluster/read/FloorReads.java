@@ -21,10 +21,12 @@ import java.util.concurrent.CompletableFuture;
 /** Tells readers of the log, the archive's keeper and recoveries of a home's floors. */
 public record FloorReads(Shards shards) {
     public void serve(Calls calls) {
-        calls.serve(
-                Method.LIST_FLOORS,
-                (_, in) -> home(Address.read(in))
-                        .thenApply(home -> new ByteWriter().add(BarsPage.of(home, in.varint(), in.varint())::writeTo)));
+        calls.serve(Method.LIST_FLOORS, (_, in) -> {
+            var request = BarsPage.ListFloors.read(in);
+            return home(request.home())
+                    .thenApply(home ->
+                            new ByteWriter().add(BarsPage.of(home, request.after(), request.fromKey())::writeTo));
+        });
         calls.serve(Method.FIND_FLOORS, (_, in) -> home(Address.read(in)).thenApply(home -> find(home.erasures(), in)));
     }
 

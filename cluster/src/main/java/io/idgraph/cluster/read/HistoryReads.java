@@ -6,6 +6,7 @@ import io.idgraph.cluster.cold.ColdStore;
 import io.idgraph.cluster.history.FeedPage;
 import io.idgraph.cluster.history.History;
 import io.idgraph.cluster.history.HistoryRequest;
+import io.idgraph.cluster.read.ReadMessages.ReadFormerHistory;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
@@ -40,9 +41,10 @@ public final class HistoryReads {
         calls.serve(Method.READ_HISTORY, (_, in) -> fromHome(Address.read(in), HistoryRequest.read(in)));
         calls.serve(Method.ASK_HISTORY_STARTS, (_, in) -> starts(Address.read(in), in.bool()));
         calls.serve(Method.AWAIT_CHANGE, (_, in) -> awaitChange(Address.read(in), in.varint()));
-        calls.serve(
-                Method.READ_FORMER_HISTORY,
-                (_, in) -> fromFormerHome(Address.read(in), HistoryRequest.read(in), in.varint()));
+        calls.serve(Method.READ_FORMER_HISTORY, (_, in) -> {
+            var request = ReadFormerHistory.read(in);
+            return fromFormerHome(request.address(), request.wanted(), request.throughPosition());
+        });
     }
 
     /** Replies with where this shard's part begins. The home adds its former homes. */

@@ -6,6 +6,7 @@ import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.history.LogSource;
+import io.idgraph.cluster.read.ReadMessages.ReadFormerHistory;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.rpc.Failure;
@@ -62,9 +63,9 @@ record HomeLog(LeaderContext context, int tenant, HomeRemains home) implements L
         if (context.directory().nodesOf(part.shard()).isEmpty()) {
             return CompletableFuture.failedFuture(gone(after));
         }
-        ByteWriter request = new HistoryRequest(HistoryRequest.Feed.LOG, after, events)
-                .writeTo(new Address(part.shard(), tenant).request())
-                .varint(part.throughPosition());
+        var wanted = new HistoryRequest(HistoryRequest.Feed.LOG, after, events);
+        ByteWriter request =
+                new ReadFormerHistory(new Address(part.shard(), tenant), wanted, part.throughPosition()).encode();
         return context.groups()
                 .toLeader(part.shard(), Method.READ_FORMER_HISTORY, request, context.deadline())
                 .thenApply(reply -> {

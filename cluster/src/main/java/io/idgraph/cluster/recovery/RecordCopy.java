@@ -2,6 +2,8 @@ package io.idgraph.cluster.recovery;
 
 import io.idgraph.cluster.epoch.ChunkSender;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.recovery.RecoveryMessages.CopyRecords;
+import io.idgraph.cluster.recovery.RecoveryMessages.CopySlice;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
@@ -34,9 +36,9 @@ record RecordCopy(LeaderContext context, Shards shards) {
 
     void serve(Calls calls) {
         calls.serve(Method.COPY_RECORDS, (_, in) -> {
-            var address = Address.read(in);
-            Shard shard = shards.leader(address.shard());
-            return new Step(context, shard, address.tenant(), in.smallVarint(), TenantRef.read(in))
+            var request = CopyRecords.read(in);
+            Shard shard = shards.leader(request.home().shard());
+            return new Step(context, shard, request.home().tenant(), request.target(), request.standIn())
                     .take()
                     .thenApply(reached -> new ByteWriter().zigzag(reached));
         });
@@ -79,8 +81,7 @@ record RecordCopy(LeaderContext context, Shards shards) {
         }
 
         private CompletableFuture<Long> copyRange(int source, boolean isNeeded) {
-            ByteWriter request =
-                    standIn.writeTo(new Address(source, tenant).request()).bool(isNeeded);
+            ByteWriter request = new CopySlice(new Address(source, tenant), standIn, isNeeded).encode();
             return context.groups()
                     .toLeader(source, Method.COPY_SLICE, request, context.deadline())
                     .thenApply(ByteReader::zigzag);

@@ -5,6 +5,7 @@ import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.cluster.recovery.RecoveryMessages.Recover;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
@@ -46,7 +47,7 @@ public final class Recoveries {
     /** Begins the recovery unless it is under way, and gives its progress after a while. From any node. */
     public static CompletableFuture<RecoveryProgress> ask(
             GroupCalls groups, TenantEntry tenant, RecoveryRequest request, long deadline) {
-        ByteWriter call = request.writeTo(new ByteWriter().string(tenant.name()));
+        ByteWriter call = new Recover(tenant.name(), request).encode();
         return groups.toLeader(ShardEntry.CONTROL_GROUP, Method.RECOVER, call, deadline)
                 .thenApply(RecoveryProgress::read);
     }
@@ -57,13 +58,13 @@ public final class Recoveries {
         new RecordCopy(context, shards).serve(calls);
         new SliceCopy(context, shards).serve(calls);
         calls.serve(Method.RECOVER, (_, in) -> {
-            String name = in.string();
-            var request = RecoveryRequest.read(in);
+            var call = Recover.read(in);
+            String name = call.tenant();
             return GroupCalls.requireLeader(replicas.group(ShardEntry.CONTROL_GROUP))
                     .readBarrier()
                     .thenCompose(_ -> context.directory().refresh(context.deadline()))
                     .thenCompose(_ -> context.directory().tenant(name, context.deadline()))
-                    .thenCompose(tenant -> watch(name, jobFor(tenant, request)))
+                    .thenCompose(tenant -> watch(name, jobFor(tenant, call.request())))
                     .thenApply(progress -> progress.writeTo(new ByteWriter()));
         });
     }

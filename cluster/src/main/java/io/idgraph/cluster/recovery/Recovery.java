@@ -6,6 +6,7 @@ import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.LogSource;
 import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.cluster.recovery.RecoveryMessages.CopyRecords;
 import io.idgraph.cluster.replay.LaterBars;
 import io.idgraph.cluster.replay.Replay;
 import io.idgraph.cluster.snapshot.NewEras;
@@ -231,8 +232,8 @@ final class Recovery {
     }
 
     private CompletableFuture<TenantEntry> copy(TenantEntry made, HomeRemains home) {
-        ByteWriter call = new TenantRef(made.id(), made.seed())
-                .writeTo(new Address(home.shard(), tenant.id()).request().varint(made.home()));
+        var standIn = new TenantRef(made.id(), made.seed());
+        ByteWriter call = new CopyRecords(new Address(home.shard(), tenant.id()), made.home(), standIn).encode();
         return patience.with(
                         () -> context.groups().toLeader(home.shard(), Method.COPY_RECORDS, call, context.deadline()))
                 .thenApply(ByteReader::zigzag)

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.recovery;
 
+import io.idgraph.cluster.recovery.RecoveryMessages.StopHome;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.HomeReplica;
@@ -72,7 +73,7 @@ record Remains(SortedMap<Integer, ShardRemains> shards) {
             GroupCalls groups, TenantEntry tenant, Method method, Collection<Integer> shards, long deadline) {
         return Futures.all(shards.stream()
                 .map(shard -> groups.toLeader(
-                        shard, method, new Address(shard, tenant.id()).request().i64(tenant.seed()), deadline))
+                        shard, method, new StopHome(new Address(shard, tenant.id()), tenant.seed()).encode(), deadline))
                 .toList());
     }
 

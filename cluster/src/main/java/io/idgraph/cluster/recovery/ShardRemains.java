@@ -1,5 +1,6 @@
 package io.idgraph.cluster.recovery;
 
+import io.idgraph.cluster.recovery.RecoveryMessages.StopHome;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -8,7 +9,6 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
-import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Method;
@@ -50,15 +50,15 @@ record ShardRemains(
         });
         // No write is acknowledged after this, even if a new release could run the tenant again.
         calls.serve(Method.STOP_HOME, (_, in) -> {
-            var address = Address.read(in);
-            return shards.leader(address.shard())
-                    .setAside(new TenantRef(address.tenant(), in.i64()), "its recovery has begun and not ended")
+            var request = StopHome.read(in);
+            return shards.leader(request.address().shard())
+                    .setAside(request.tenant(), "its recovery has begun and not ended")
                     .thenApply(_ -> new ByteWriter());
         });
         calls.serve(Method.FREE_RECORDS, (_, in) -> {
-            var address = Address.read(in);
-            var drop = Command.of(Command.Kind.DROP, new TenantRef(address.tenant(), in.i64()), new ByteWriter(0));
-            return shards.leader(address.shard()).propose(drop).thenApply(_ -> new ByteWriter());
+            var request = StopHome.read(in);
+            var drop = Command.of(Command.Kind.DROP, request.tenant(), new ByteWriter(0));
+            return shards.leader(request.address().shard()).propose(drop).thenApply(_ -> new ByteWriter());
         });
     }
 

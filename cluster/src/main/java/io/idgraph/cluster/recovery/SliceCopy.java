@@ -2,6 +2,7 @@ package io.idgraph.cluster.recovery;
 
 import io.idgraph.cluster.epoch.ChunkSender;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.recovery.RecoveryMessages.CopySlice;
 import io.idgraph.cluster.replay.Replayer;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -24,8 +25,10 @@ import java.util.concurrent.CompletableFuture;
 record SliceCopy(LeaderContext context, Shards shards) {
     void serve(Calls calls) {
         calls.serve(Method.COPY_SLICE, (_, in) -> {
-            var address = Address.read(in);
-            return copyNextRange(shards.leader(address.shard()), address.tenant(), TenantRef.read(in), in.bool())
+            var request = CopySlice.read(in);
+            Address address = request.slice();
+            return copyNextRange(
+                            shards.leader(address.shard()), address.tenant(), request.standIn(), request.isNeeded())
                     .thenApply(epoch -> new ByteWriter().zigzag(epoch));
         });
     }

@@ -4,6 +4,11 @@ import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.history.LogSource;
+import io.idgraph.cluster.replay.ReplayMessages.BarStandIn;
+import io.idgraph.cluster.replay.ReplayMessages.FinishStandIn;
+import io.idgraph.cluster.replay.ReplayMessages.ReplayRecords;
+import io.idgraph.cluster.replay.ReplayMessages.ReplayRepairs;
+import io.idgraph.cluster.replay.ReplayMessages.SweepStandIn;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
@@ -21,7 +26,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +65,10 @@ public record Replay(Loop loop, GroupCalls groups) {
                     LogEntry.encode(last.policy(), false).reader());
             return sendLast(standIn, record, reached.position())
                     .thenCompose(_ -> remove(standIn, later))
-                    .thenCompose(_ -> call(standIn, Method.FINISH_STAND_IN, out -> out.varint(last.position())))
+                    .thenCompose(_ -> call(
+                            standIn,
+                            Method.FINISH_STAND_IN,
+                            (home, ref) -> new FinishStandIn(home, ref, last.position()).encode()))
                     .thenApply(_ -> last);
         });
     }
@@ -77,7 +85,7 @@ public record Replay(Loop loop, GroupCalls groups) {
                                     : call(
                                             standIn,
                                             Method.BAR_STAND_IN,
-                                            out -> bars.writeTo(out.varint(later.after())));
+                                            (home, ref) -> new BarStandIn(home, ref, later.after(), bars).encode());
                         }))
                 .thenCompose(_ -> sweep(standIn, highest[0]));
     }
@@ -85,7 +93,7 @@ public record Replay(Loop loop, GroupCalls groups) {
     private CompletableFuture<Void> sweep(TenantEntry standIn, Horizons horizons) {
         return horizons.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : call(standIn, Method.SWEEP_STAND_IN, horizons::writeTo)
+                : call(standIn, Method.SWEEP_STAND_IN, (home, ref) -> new SweepStandIn(home, ref, horizons).encode())
                         .thenCompose(isDone ->
                                 isDone.bool() ? CompletableFuture.completedFuture(null) : sweep(standIn, horizons));
     }
@@ -108,14 +116,13 @@ public record Replay(Loop loop, GroupCalls groups) {
         return call(
                         standIn,
                         Method.REPLAY_RECORDS,
-                        out -> out.list(shards, (shard, to) -> to.varint(shard)).list(records, HistoryRecord::writeTo))
+                        (home, ref) -> new ReplayRecords(home, ref, shards, records).encode())
                 .thenApply(Reached::read);
     }
 
-    private CompletableFuture<ByteReader> call(TenantEntry standIn, Method method, Consumer<ByteWriter> body) {
-        ByteWriter request = new TenantRef(standIn.id(), standIn.seed())
-                .writeTo(new ByteWriter().varint(standIn.home()))
-                .add(body);
+    private CompletableFuture<ByteReader> call(
+            TenantEntry standIn, Method method, BiFunction<Integer, TenantRef, ByteWriter> body) {
+        ByteWriter request = body.apply(standIn.home(), new TenantRef(standIn.id(), standIn.seed()));
         return new Patience(loop, PATIENCE_MILLIS)
                 .with(() -> groups.toLeader(standIn.home(), method, request, loop.millis() + CALL_MILLIS));
     }
@@ -177,7 +184,10 @@ public record Replay(Loop loop, GroupCalls groups) {
         private CompletableFuture<?> end(boolean isEndOfLog) {
             long position = Math.max(repairedBefore.get(), isEndOfLog ? log.repairedBefore() : 0);
             return position > 0
-                    ? replay.call(standIn, Method.REPLAY_REPAIRS, out -> out.varint(position))
+                    ? replay.call(
+                            standIn,
+                            Method.REPLAY_REPAIRS,
+                            (home, ref) -> new ReplayRepairs(home, ref, position).encode())
                     : CompletableFuture.completedFuture(null);
         }
     }

@@ -5,7 +5,12 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.epoch.LoneEpochs;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.replay.ReplayMessages.FinishStandIn;
+import io.idgraph.cluster.replay.ReplayMessages.ReplayRecords;
+import io.idgraph.cluster.replay.ReplayMessages.ReplayRepairs;
 import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.Commands.RepairedBefore;
+import io.idgraph.cluster.shard.Commands.ReplayRecord;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.state.HomeReplica;
@@ -18,7 +23,6 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,19 +52,20 @@ public final class Replayer {
     public void serve(Calls calls) {
         new StandInSweeps(context, shards).serve(calls);
         calls.serve(Method.REPLAY_RECORDS, (_, in) -> {
-            var call = new Call(shards.leader(in.smallVarint()), TenantRef.read(in), in.list(ByteReader::smallVarint));
-            return call.run(in.list(HistoryRecord::read)).thenApply(reached -> reached.writeTo(new ByteWriter()));
+            var request = ReplayRecords.read(in);
+            var call = new Call(shards.leader(request.shard()), request.standIn(), request.slices());
+            return call.run(request.records()).thenApply(reached -> reached.writeTo(new ByteWriter()));
         });
         calls.serve(Method.REPLAY_REPAIRS, (_, in) -> {
-            Shard shard = shards.leader(in.smallVarint());
-            var standIn = TenantRef.read(in);
-            var body = new ByteWriter().varint(in.varint());
-            return shard.propose(Command.of(Command.Kind.REPAIRED_BEFORE, standIn, body))
+            var request = ReplayRepairs.read(in);
+            return shards.leader(request.shard())
+                    .propose(new RepairedBefore(request.repairedBefore()).commandFor(request.standIn()))
                     .thenApply(_ -> new ByteWriter());
         });
-        calls.serve(
-                Method.FINISH_STAND_IN,
-                (_, in) -> finish(shards.leader(in.smallVarint()), TenantRef.read(in), in.varint()));
+        calls.serve(Method.FINISH_STAND_IN, (_, in) -> {
+            var request = FinishStandIn.read(in);
+            return finish(shards.leader(request.shard()), request.standIn(), request.end());
+        });
     }
 
     /** Throws if a stand-in may grow no more on this shard. */
@@ -179,8 +184,7 @@ public final class Replayer {
             List<CompletableFuture<?>> proposed = new ArrayList<>();
             long after = position;
             for (HistoryRecord record : records) {
-                ByteWriter body = new ByteWriter().varint(after).add(record::writeTo);
-                proposed.add(shard.propose(Command.of(Command.Kind.REPLAY, standIn, body)));
+                proposed.add(shard.propose(new ReplayRecord(after, record).commandFor(standIn)));
                 after = record.lastPosition();
             }
             return Futures.all(proposed);

@@ -5,7 +5,9 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.epoch.LoneEpochs;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
-import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.replay.ReplayMessages.BarStandIn;
+import io.idgraph.cluster.replay.ReplayMessages.SweepStandIn;
+import io.idgraph.cluster.shard.Commands.ReplayRecord;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
@@ -17,7 +19,6 @@ import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.placement.Placement;
-import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.sweep.SweepSearch;
@@ -51,19 +52,20 @@ final class StandInSweeps {
     /** The answer says whether the sweep is done. */
     void serve(Calls calls) {
         calls.serve(Method.BAR_STAND_IN, (_, in) -> {
-            var log = new Log(shards.leader(in.smallVarint()), TenantRef.read(in));
-            long keptThrough = in.varint();
-            Bars bars = Bars.read(in);
+            var request = BarStandIn.read(in);
+            var log = new Log(shards.leader(request.shard()), request.standIn());
             return log.whenStill(tenant -> {
                         Home home = tenant.ownership().require().rules();
-                        return log.append(bars.entriesFor(home.erasures(), keptThrough, home.position()));
+                        return log.append(
+                                request.bars().entriesFor(home.erasures(), request.keptThrough(), home.position()));
                     })
                     .thenApply(_ -> new ByteWriter());
         });
         calls.serve(Method.SWEEP_STAND_IN, (_, in) -> {
-            Shard shard = shards.leader(in.smallVarint());
-            var standIn = TenantRef.read(in);
-            var horizons = Horizons.read(in);
+            var request = SweepStandIn.read(in);
+            Shard shard = shards.leader(request.shard());
+            TenantRef standIn = request.standIn();
+            Horizons horizons = request.horizons();
             return latest(shard, standIn).thenCompose(tenant -> {
                 byStandIn.keySet().removeIf(id -> context.directory().cachedTenant(id) == null);
                 Sweep sweep = byStandIn.get(standIn.id());
@@ -165,10 +167,7 @@ final class StandInSweeps {
                         entries.count(),
                         LogEntry.encode(entries).reader());
                 CompletableFuture<?> saved = home.isWhole()
-                        ? shard.propose(Command.of(
-                                Command.Kind.REPLAY,
-                                standIn,
-                                new ByteWriter().varint(after).add(record::writeTo)))
+                        ? shard.propose(new ReplayRecord(after, record).commandFor(standIn))
                         : epochs.replay(home, home.view(), List.of(record));
                 return saved.thenCompose(_ -> whenStill(later -> {
                     int taken = (int) (later.ownership().require().view().position() - after);

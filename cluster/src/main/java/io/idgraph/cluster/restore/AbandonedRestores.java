@@ -1,6 +1,7 @@
 package io.idgraph.cluster.restore;
 
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.restore.RestoreMessages.KeepStandIns;
 import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
@@ -10,7 +11,6 @@ import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +38,7 @@ final class AbandonedRestores {
     void start(Calls calls, Supplier<List<Long>> building) {
         calls.serve(Method.KEEP_STAND_INS, (_, in) -> {
             GroupCalls.requireLeader(replicas.group(ShardEntry.CONTROL_GROUP));
-            in.list(ByteReader::i64).forEach(silentPeriods::remove);
+            KeepStandIns.read(in).lineages().forEach(silentPeriods::remove);
             return CompletableFuture.completedFuture(new ByteWriter());
         });
         context.loop().every(PERIOD_MILLIS, () -> {
@@ -49,7 +49,7 @@ final class AbandonedRestores {
 
     private void announce(List<Long> lineages) {
         if (!lineages.isEmpty()) {
-            var request = new ByteWriter().list(lineages, (lineage, out) -> out.i64(lineage));
+            var request = new KeepStandIns(lineages).encode();
             Futures.detach(context.groups()
                     .toLeader(ShardEntry.CONTROL_GROUP, Method.KEEP_STAND_INS, request, context.deadline()));
         }

@@ -7,6 +7,7 @@ import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.cluster.restore.RestoreMessages.AskRestore;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Replicas;
@@ -41,7 +42,10 @@ public final class Restores {
     }
 
     public void start(Calls calls, Replicas replicas) {
-        calls.serve(Method.ASK_RESTORE, (_, in) -> answer(in.string(), in.smallVarint()));
+        calls.serve(Method.ASK_RESTORE, (_, in) -> {
+            var request = AskRestore.read(in);
+            return answer(request.id(), request.after());
+        });
         new AbandonedRestores(context, replicas)
                 .start(
                         calls,
@@ -69,7 +73,7 @@ public final class Restores {
         if (!parts.matches() || !context.directory().backups().nodes().contains(parts.group(1))) {
             return CompletableFuture.failedFuture(unknown());
         }
-        var request = new ByteWriter().string(id).varint(after);
+        var request = new AskRestore(id, after).encode();
         return context.groups()
                 .toNode(parts.group(1), ShardEntry.CONTROL_GROUP, Method.ASK_RESTORE, request, deadline)
                 .thenApply(RestoreProgress::read)

@@ -2,6 +2,15 @@ package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.shard.Commands.AdoptAt;
+import io.idgraph.cluster.shard.Commands.Concealed;
+import io.idgraph.cluster.shard.Commands.CountLookups;
+import io.idgraph.cluster.shard.Commands.DigestRange;
+import io.idgraph.cluster.shard.Commands.Forget;
+import io.idgraph.cluster.shard.Commands.MoveGiantLine;
+import io.idgraph.cluster.shard.Commands.RepairedBefore;
+import io.idgraph.cluster.shard.Commands.ReplayRecord;
+import io.idgraph.cluster.shard.Commands.Yield;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeOwnership;
@@ -180,9 +189,24 @@ final class CommandRunner {
             case POLICY -> changePolicy(PolicyChange.read(body), body);
             case WRITE_SET -> slice.receive(Chunk.read(body), ownership.active() != null);
             case REPAIRS_DONE -> ownership.require().repairsDone(body);
-            case REPAIRED_BEFORE -> ownership.require().rules().repairs().dropSplitsBefore(body.varint());
-            case CONCEALED -> ownership.require().rules().erasures().noteConcealed(body.varint());
-            case MOVE_GIANT_LINE -> ownership.require().rules().giantLine().moveTo(body.smallVarint());
+            case REPAIRED_BEFORE ->
+                ownership
+                        .require()
+                        .rules()
+                        .repairs()
+                        .dropSplitsBefore(RepairedBefore.read(body).position());
+            case CONCEALED ->
+                ownership
+                        .require()
+                        .rules()
+                        .erasures()
+                        .noteConcealed(Concealed.read(body).through());
+            case MOVE_GIANT_LINE ->
+                ownership
+                        .require()
+                        .rules()
+                        .giantLine()
+                        .moveTo(MoveGiantLine.read(body).size());
             case REFILL_LARGEST -> ownership.require().rules().refillLargest(TopListRefill.Page.read(body));
             case HAND_OVER -> {
                 ownership.handOver(EpochHeader.read(body), slice);
@@ -190,23 +214,24 @@ final class CommandRunner {
             }
             case ADOPT -> ownership.adopt(Chunk.read(body), slice);
             case ADOPT_AT -> {
-                var nowSeconds = OptionalLong.of(body.varint());
-                ownership.adopt(Chunk.read(body), nowSeconds, slice);
+                var arrival = AdoptAt.read(body);
+                ownership.adopt(arrival.chunk(), OptionalLong.of(arrival.secondsSince2025()), slice);
             }
-            case DIGEST -> work += digests.run(body, tenant, slice, ownership.active());
-            case FORGET -> ownership.forget(body.smallVarint());
+            case DIGEST -> work += digests.run(DigestRange.read(body), tenant, slice, ownership.active());
+            case FORGET -> ownership.forget(Forget.read(body).move());
             case LEAP -> ownership.resumeAfterLoss(Leap.read(body), slice);
             case NEW_LEADER ->
                 Optional.ofNullable(ownership.active())
                         .ifPresent(home -> home.idGap().leaderChanged());
             case SKIP_EPOCHS -> ownership.require().skipEpochs(EpochHeader.read(body), body.varint(), slice);
             case GIVE_WAY -> giveWay(body.varint(), Standing.read(body));
-            case YIELD -> yieldTo(body.varint(), body.varint(), Standing.read(body));
+            case YIELD -> yieldTo(Yield.read(body));
             case FORGET_EPOCHS -> ownership.require().recent().forgetThrough(body.varint());
             case PURGE -> purge(Purges.Reach.read(body));
-            case COUNT_LOOKUPS -> ownership.require().chain().countLookups(body.varint());
+            case COUNT_LOOKUPS ->
+                ownership.require().chain().countLookups(CountLookups.read(body).lookups());
             case NOTE_PURGES -> ownership.require().notePurges(Purges.read(body));
-            case REPLAY -> replay(body.varint(), HistoryRecord.read(body), budget);
+            case REPLAY -> replay(ReplayRecord.read(body), budget);
             case SET_ASIDE, DROP, BEGIN_STAND_IN, FINISH_STAND_IN ->
                 throw new MalformedException("a command that is never queued");
         }
@@ -217,8 +242,7 @@ final class CommandRunner {
         if (command.kind() == Command.Kind.EVENTS) {
             return EventBatch.of(body);
         }
-        body.varint();
-        return Objects.requireNonNull(LogEntry.eventsOf(HistoryRecord.read(body)));
+        return Objects.requireNonNull(LogEntry.eventsOf(ReplayRecord.read(body).record()));
     }
 
     private void purge(Purges.Reach reach) {
@@ -237,11 +261,14 @@ final class CommandRunner {
         clearFor(winner, false);
     }
 
-    private void yieldTo(long lastMoveSeen, long epochSeen, Standing winner) {
-        if (ownership.lastMove() != lastMoveSeen || slice.epoch() != epochSeen) {
+    private void yieldTo(Yield order) {
+        if (ownership.lastMove() != order.lastMoveSeen() || slice.epoch() != order.epochSeen()) {
             throw new ServiceException(Failure.OVERTAKEN, "the tenant has changed here since the census asked");
         }
-        clearFor(winner, ownership.position() == 0 && lastMoveSeen >= winner.lastMoveFrom(shard));
+        clearFor(
+                order.winner(),
+                ownership.position() == 0
+                        && order.lastMoveSeen() >= order.winner().lastMoveFrom(shard));
     }
 
     private void clearFor(Standing winner, boolean hasItsLog) {
@@ -258,7 +285,8 @@ final class CommandRunner {
         }
     }
 
-    private void replay(long after, HistoryRecord record, long budget) {
+    private void replay(ReplayRecord replayed, long budget) {
+        HistoryRecord record = replayed.record();
         if (ownership.active() == null && slice.epoch() > 0) {
             throw new ServiceException(Failure.OVERTAKEN, "the tenant is being copied");
         }
@@ -266,7 +294,9 @@ final class CommandRunner {
         EventBatch events = LogEntry.eventsOf(record);
         if (isBetweenCommands()) {
             home.prepareReplay(
-                    after, record.lastPosition() - (events == null ? 1 : events.count()), List.of(record.link()));
+                    replayed.after(),
+                    record.lastPosition() - (events == null ? 1 : events.count()),
+                    List.of(record.link()));
         }
         if (events != null) {
             readyForEvents().idGap().leaveThrough(LogEntry.endOfIdGap(record), home.rules());

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.shard.Commands.DigestRange;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.graph.slice.RangeDigest;
@@ -44,10 +45,7 @@ public final class Digests {
     }
 
     public static Command command(TenantReplica tenant, long round, long from, long to) {
-        return Command.of(
-                Command.Kind.DIGEST,
-                tenant.ref(),
-                new ByteWriter().i64(round).varint(from).varint(to));
+        return new DigestRange(round, from, to).commandFor(tenant.ref());
     }
 
     public Tally of(long round) {
@@ -55,10 +53,10 @@ public final class Digests {
     }
 
     /** Returns the work done. */
-    long run(ByteReader command, int tenant, SliceReplica slice, @Nullable HomeReplica home) {
-        long round = command.i64();
-        long from = command.varint();
-        long to = Math.min(command.varint(), Keys.END);
+    long run(DigestRange range, int tenant, SliceReplica slice, @Nullable HomeReplica home) {
+        long round = range.round();
+        long from = range.from();
+        long to = Math.min(range.to(), Keys.END);
         var digest = new RangeDigest();
         digest.add(slice.records(), from, to);
         digest.add(new ByteWriter().varint(tenant).varint(slice.epoch()).toBytes());

@@ -3,6 +3,7 @@ package io.idgraph.cluster.shard;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.request.MixedBatch;
 import io.idgraph.cluster.request.WriteCall;
+import io.idgraph.cluster.shard.Commands.SetAside;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
@@ -213,9 +214,7 @@ public final class Shard implements StateMachine {
 
     /** The same, with the policy of a home that is lost, for the tenant's recovery. */
     public CompletableFuture<Void> setAside(TenantRef tenant, String cause, @Nullable Policy policy) {
-        var body = new ByteWriter().string(cause);
-        return propose(Command.of(Command.Kind.SET_ASIDE, tenant, policy == null ? body : body.add(policy::writeTo)))
-                .thenAccept(_ -> {});
+        return propose(new SetAside(cause, policy).commandFor(tenant)).thenAccept(_ -> {});
     }
 
     /** What {@link #propose(WriteCall, BitSet)} gave an earlier copy of the call, or null if none is known to be logged. */

@@ -1,13 +1,13 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.request.Receipts;
+import io.idgraph.cluster.shard.Commands.SetAside;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.policy.Edition;
-import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
@@ -240,10 +240,11 @@ public final class TenantReplica extends WorkScheduler.Worker {
     void accept(Job job) {
         Command command = job.command;
         if (command.kind() == Command.Kind.SET_ASIDE || command.kind() == Command.Kind.DROP) {
-            ByteReader body = command.body();
-            setAsideForGood(command.kind() == Command.Kind.DROP ? REPLACED : body.string());
-            if (body.hasMore()) {
-                ownership.notePolicyElsewhere(Policy.read(body));
+            SetAside order =
+                    command.kind() == Command.Kind.DROP ? new SetAside(REPLACED, null) : SetAside.read(command.body());
+            setAsideForGood(order.cause());
+            if (order.policy() != null) {
+                ownership.notePolicyElsewhere(order.policy());
             }
             job.end(List.of());
             return;

@@ -2,6 +2,9 @@ package io.idgraph.cluster.snapshot;
 
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.snapshot.SnapshotMessages.LoadHome;
+import io.idgraph.cluster.snapshot.SnapshotMessages.LoadRecords;
+import io.idgraph.cluster.snapshot.SnapshotMessages.ObjectLoad;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.state.View;
 import io.idgraph.control.api.TenantEntry;
@@ -96,10 +99,9 @@ public record SnapshotLoader(LeaderContext context) {
             if (done == objects.size()) {
                 return CompletableFuture.completedFuture(done);
             }
-            ByteWriter request = request(shard, objects.get(done))
-                    .varint(done + 1)
-                    .varint(snapshot.position())
-                    .add(placement::writeTo);
+            ByteWriter request = new LoadRecords(
+                            loadOf(shard, objects.get(done)), done + 1L, snapshot.position(), placement)
+                    .encode();
             return step(shard, Method.LOAD_RECORDS, request).thenCompose(_ -> loadRecords(shard, done + 1));
         }
 
@@ -107,11 +109,11 @@ public record SnapshotLoader(LeaderContext context) {
             if (done == objects.size()) {
                 return CompletableFuture.completedFuture(null);
             }
-            ByteWriter request = request(standIn.home(), objects.get(done))
-                    .varint(nextChunk)
-                    .bool(done == objects.size() - 1)
-                    .add(out -> view().writeTo(out, View.NO_PLACEMENT_KNOWN))
-                    .blob(snapshot.head().continuity());
+            ObjectLoad load = loadOf(standIn.home(), objects.get(done));
+            boolean isLast = done == objects.size() - 1;
+            ByteWriter request = new LoadHome(
+                            load, nextChunk, isLast, view(), snapshot.head().continuity())
+                    .encode();
             return step(standIn.home(), Method.LOAD_HOME, request)
                     .thenCompose(reply -> loadHome(objects, done + 1, reply.smallVarint()));
         }
@@ -122,11 +124,8 @@ public record SnapshotLoader(LeaderContext context) {
             return new View(snapshot.position(), Collections.max(epochs.values()), 0, placement, epochs);
         }
 
-        private ByteWriter request(int shard, SnapshotObject object) {
-            return new TenantRef(standIn.id(), standIn.seed())
-                    .writeTo(new ByteWriter().varint(shard))
-                    .string(url)
-                    .add(object::writeTo);
+        private ObjectLoad loadOf(int shard, SnapshotObject object) {
+            return new ObjectLoad(shard, new TenantRef(standIn.id(), standIn.seed()), url, object);
         }
 
         private CompletableFuture<ByteReader> step(int shard, Method method, ByteWriter request) {

@@ -7,9 +7,11 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.snapshot.SnapshotMessages.LoadHome;
+import io.idgraph.cluster.snapshot.SnapshotMessages.LoadRecords;
+import io.idgraph.cluster.snapshot.SnapshotMessages.ObjectLoad;
 import io.idgraph.cluster.state.LoadedTenant;
 import io.idgraph.cluster.state.TenantRef;
-import io.idgraph.cluster.state.View;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.graph.placement.Placement;
@@ -37,7 +39,7 @@ public final class SnapshotLoads {
     private final ObjectBudget budget;
 
     private interface Commit {
-        CompletableFuture<ByteWriter> of(Shard shard, TenantRef standIn, ByteReader content, ByteReader request);
+        CompletableFuture<ByteWriter> of(Shard shard, ByteReader content);
     }
 
     public SnapshotLoads(LeaderContext context, Shards shards, Archives archives) {
@@ -48,19 +50,24 @@ public final class SnapshotLoads {
     }
 
     public void serve(Calls calls) {
-        calls.serve(Method.LOAD_RECORDS, (_, in) -> Setbacks.carry(load(in, this::commitRecords)));
-        calls.serve(Method.LOAD_HOME, (_, in) -> Setbacks.carry(load(in, SnapshotLoads::commitHome)));
+        calls.serve(Method.LOAD_RECORDS, (_, in) -> {
+            var request = LoadRecords.read(in);
+            return Setbacks.carry(load(request.load(), (shard, content) -> commitRecords(shard, content, request)));
+        });
+        calls.serve(Method.LOAD_HOME, (_, in) -> {
+            var request = LoadHome.read(in);
+            return Setbacks.carry(load(request.load(), (shard, content) -> commitHome(shard, content, request)));
+        });
     }
 
-    private CompletableFuture<ByteWriter> load(ByteReader in, Commit commit) {
-        int shard = shards.leader(in.smallVarint()).id();
-        var standIn = TenantRef.read(in);
-        Archive archive = archives.open(in.string());
-        var object = SnapshotObject.read(in);
+    private CompletableFuture<ByteWriter> load(ObjectLoad load, Commit commit) {
+        int shard = shards.leader(load.shard()).id();
+        TenantRef standIn = load.standIn();
+        Archive archive = archives.open(load.url());
+        SnapshotObject object = load.object();
         return budget.holding(object.aboutBytes(), () -> {
             requireRoom(shard, standIn);
-            return archive.get(object.name())
-                    .thenCompose(content -> commit.of(shards.leader(shard), standIn, content, in));
+            return archive.get(object.name()).thenCompose(content -> commit.of(shards.leader(shard), content));
         });
     }
 
@@ -74,27 +81,24 @@ public final class SnapshotLoads {
         }
     }
 
-    private CompletableFuture<ByteWriter> commitRecords(
-            Shard shard, TenantRef standIn, ByteReader content, ByteReader request) {
-        long epoch = request.varint();
-        long position = request.varint();
-        var placement = Placement.read(request);
+    private CompletableFuture<ByteWriter> commitRecords(Shard shard, ByteReader content, LoadRecords request) {
+        long epoch = request.epoch();
+        Placement placement = request.placement();
         boolean keepsLookups = LoadedTenant.keepsLookupTable(placement);
         ByteWriter records = ScanFilter.keep(
                 content,
                 (table, key) -> placement.shardOfKey(key) == shard.id() && (keepsLookups || table != Table.LOOKUP));
-        var writeSet = new ArrayDeque<>(List.of(LoadedTenant.writeSet(epoch, position, records.reader())));
-        return new ChunkSender(context, standIn, shard.id(), Method.DELIVER_WRITE_SET, epoch)
+        var writeSet = new ArrayDeque<>(List.of(LoadedTenant.writeSet(epoch, request.position(), records.reader())));
+        return new ChunkSender(context, request.load().standIn(), shard.id(), Method.DELIVER_WRITE_SET, epoch)
                 .send(writeSet::poll)
                 .thenApply(_ -> new ByteWriter());
     }
 
     /** Replies with the index of the next chunk. */
-    private static CompletableFuture<ByteWriter> commitHome(
-            Shard shard, TenantRef standIn, ByteReader content, ByteReader request) {
-        int index = request.smallVarint();
-        boolean isLastObject = request.bool();
-        var loaded = new LoadedTenant(View.read(request, null), request.blob());
+    private static CompletableFuture<ByteWriter> commitHome(Shard shard, ByteReader content, LoadHome request) {
+        TenantRef standIn = request.load().standIn();
+        int index = request.firstChunk();
+        var loaded = new LoadedTenant(request.view(), request.continuity());
         List<CompletableFuture<?>> proposed = new ArrayList<>();
         List<Fragments.Fragment> fragments = new ArrayList<>();
         if (index == 0) {
@@ -105,13 +109,14 @@ public final class SnapshotLoads {
             boolean endsArray = content.bool();
             fragments.add(new Fragments.Fragment(content.blob(), endsArray));
         }
-        if (isLastObject && !LoadedTenant.keepsLookupTable(loaded.view().placement())) {
+        if (request.isLastObject()
+                && !LoadedTenant.keepsLookupTable(loaded.view().placement())) {
             fragments.add(new Fragments.Fragment(Home.chunkOf(LookupCoverage.NONE), true));
         }
         for (int i = 0; i < fragments.size(); i++) {
             Fragments.Fragment fragment = fragments.get(i);
             Chunk.Ends ends = fragment.endsArray() ? Chunk.Ends.ARRAY : Chunk.Ends.NOTHING;
-            boolean isLast = isLastObject && i == fragments.size() - 1;
+            boolean isLast = request.isLastObject() && i == fragments.size() - 1;
             var chunk = new Chunk(LoadedTenant.MOVE, 0, index++, isLast ? Chunk.Ends.TRANSFER : ends, fragment.bytes());
             proposed.add(shard.propose(Command.of(Command.Kind.ADOPT, standIn, chunk.writeTo(new ByteWriter()))));
         }

@@ -6,6 +6,7 @@ import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.snapshot.SnapshotMessages.UploadSnapshot;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Failure;
@@ -57,8 +58,7 @@ public record SnapshotTaker(LeaderContext context, Archives archives) {
         SnapshotPart[] parts = new SnapshotPart[pins.size()];
         var hasEnded = new AtomicBoolean();
         return Sweep.over(IntStream.range(0, parts.length).boxed().toList(), parts.length, i -> {
-                    ByteWriter request =
-                            new ByteWriter().i64(pins.get(i).id()).string(url).add(id::writeTo);
+                    ByteWriter request = new UploadSnapshot(pins.get(i).id(), url, id).encode();
                     return await(pins.get(i).node(), tenant.home(), request, hasEnded)
                             .thenAccept(part -> parts[i] = part);
                 })

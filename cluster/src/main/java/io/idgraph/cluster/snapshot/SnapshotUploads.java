@@ -8,6 +8,8 @@ import io.idgraph.cluster.home.Sequencers;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.snapshot.SnapshotMessages.PinSnapshot;
+import io.idgraph.cluster.snapshot.SnapshotMessages.UploadSnapshot;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.transfer.Fragments;
@@ -73,13 +75,16 @@ public final class SnapshotUploads {
 
     public void serve(Calls calls) {
         calls.serve(Method.OPEN_SNAPSHOT, (_, in) -> open(Address.read(in)));
-        calls.serve(
-                Method.PIN_SNAPSHOT,
-                (_, in) -> context.questions()
-                        .sliceAtExactly(Address.read(in), in.varint(), in.varint())
-                        .thenApply(tenant -> new ByteWriter().add(pinSlice(tenant)::writeTo)));
-        calls.serve(
-                Method.UPLOAD_SNAPSHOT, (_, in) -> Setbacks.carry(poll(in.i64(), in.string(), SnapshotId.read(in))));
+        calls.serve(Method.PIN_SNAPSHOT, (_, in) -> {
+            var request = PinSnapshot.read(in);
+            return context.questions()
+                    .sliceAtExactly(request.address(), request.epoch(), request.position())
+                    .thenApply(tenant -> new ByteWriter().add(pinSlice(tenant)::writeTo));
+        });
+        calls.serve(Method.UPLOAD_SNAPSHOT, (_, in) -> {
+            var request = UploadSnapshot.read(in);
+            return Setbacks.carry(poll(request.pin(), request.url(), request.snapshot()));
+        });
     }
 
     /** Replies with the head, the home's pin and the slices'. */
@@ -102,15 +107,14 @@ public final class SnapshotUploads {
         var reply = new ByteWriter().add(SnapshotHead.of(home)::writeTo).add(pinHome(home)::writeTo);
         List<CompletableFuture<Pin>> pins = new ArrayList<>();
         for (int shard : home.view().placement().shards()) {
-            var request = new Address(shard, address.tenant())
-                    .request()
-                    .varint(home.view().epochOf(shard))
-                    .varint(home.rules().position());
+            var slice = new Address(shard, address.tenant());
+            var request = new PinSnapshot(
+                    slice, home.view().epochOf(shard), home.rules().position());
             pins.add(
                     shard == address.shard()
                             ? CompletableFuture.completedFuture(pinSlice(tenant))
                             : context.groups()
-                                    .toLeader(shard, Method.PIN_SNAPSHOT, request, context.deadline())
+                                    .toLeader(shard, Method.PIN_SNAPSHOT, request.encode(), context.deadline())
                                     .thenApply(Pin::read));
         }
         return Futures.all(pins)

@@ -7,6 +7,7 @@ import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,14 +34,22 @@ public record BarsPage(Bars bars, long nextKey) {
         return new BarsPage(new Bars(home.horizons(), floors), nextKey);
     }
 
+    /** The body of the call that asks for a page. */
+    public record ListFloors(Address home, long after, long fromKey) {
+        public static ListFloors read(ByteReader in) {
+            return new ListFloors(Address.read(in), in.varint(), in.varint());
+        }
+
+        public ByteWriter encode() {
+            return new ByteWriter().add(home::writeTo).varint(after).varint(fromKey);
+        }
+    }
+
     /** A home answers even if it is set aside. */
     public static CompletableFuture<BarsPage> ask(
             GroupCalls groups, Address home, long after, long fromKey, long deadline) {
         return groups.toLeader(
-                        home.shard(),
-                        Method.LIST_FLOORS,
-                        home.request().varint(after).varint(fromKey),
-                        deadline)
+                        home.shard(), Method.LIST_FLOORS, new ListFloors(home, after, fromKey).encode(), deadline)
                 .thenApply(in -> new BarsPage(Bars.read(in), in.varint()));
     }
 

@@ -1,0 +1,42 @@
+package io.idgraph.cluster.purge;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+
+/** The bodies of the calls of a purge, each named after its {@code Method}. */
+public final class PurgeMessages {
+    private PurgeMessages() {}
+
+    /** Also for {@code WAVE_ENDED}, which lists the orders that all shards have carried out. */
+    record PurgeShard(int shard, List<Wave.Order> orders) {
+        static PurgeShard read(ByteReader in) {
+            return new PurgeShard(in.smallVarint(), in.list(Wave.Order::read));
+        }
+
+        ByteWriter encode() {
+            return new ByteWriter().varint(shard).list(orders, Wave.Order::writeTo);
+        }
+    }
+
+    /** The reply says whether every replica has reached that number. */
+    record AwaitRewrites(int shard, long rewrites) {
+        static AwaitRewrites read(ByteReader in) {
+            return new AwaitRewrites(in.smallVarint(), in.varint());
+        }
+
+        ByteWriter encode() {
+            return new ByteWriter().varint(shard).varint(rewrites);
+        }
+    }
+
+    public record ArchivePruned(int shard, long beforeMillis, List<Integer> exceptTenants) {
+        public static ArchivePruned read(ByteReader in) {
+            return new ArchivePruned(in.smallVarint(), in.zigzag(), in.list(ByteReader::smallVarint));
+        }
+
+        public ByteWriter encode() {
+            return new ByteWriter().varint(shard).zigzag(beforeMillis).list(exceptTenants, (id, out) -> out.varint(id));
+        }
+    }
+}

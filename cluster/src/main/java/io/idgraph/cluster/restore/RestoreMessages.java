@@ -1,0 +1,30 @@
+package io.idgraph.cluster.restore;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+
+/** The bodies of the calls about restores, each named after its {@code Method}. */
+final class RestoreMessages {
+    private RestoreMessages() {}
+
+    record AskRestore(String id, int after) {
+        static AskRestore read(ByteReader in) {
+            return new AskRestore(in.string(), in.smallVarint());
+        }
+
+        ByteWriter encode() {
+            return new ByteWriter().string(id).varint(after);
+        }
+    }
+
+    record KeepStandIns(List<Long> lineages) {
+        static KeepStandIns read(ByteReader in) {
+            return new KeepStandIns(in.list(ByteReader::i64));
+        }
+
+        ByteWriter encode() {
+            return new ByteWriter().list(lineages, (id, out) -> out.i64(id));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.state.Standing;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** The bodies of commands that have no type elsewhere, each named after its {@link Command.Kind}. They are stored. */
+public final class Commands {
+    private Commands() {}
+
+    /** It is void unless the shard is still as the census saw it. */
+    public record Yield(long lastMoveSeen, long epochSeen, Standing winner) {
+        public static Yield read(ByteReader in) {
+            return new Yield(in.varint(), in.varint(), Standing.read(in));
+        }
+
+        public Command commandFor(TenantRef tenant) {
+            return Command.of(Command.Kind.YIELD, tenant, writeTo(new ByteWriter()));
+        }
+
+        public ByteWriter writeTo(ByteWriter out) {
+            return out.varint(lastMoveSeen).varint(epochSeen).add(winner::writeTo);
+        }
+    }
+
+    /** For {@code REPLAY}: a record of another tenant's log, and the position that it follows. */
+    public record ReplayRecord(long after, HistoryRecord record) {
+        public static ReplayRecord read(ByteReader in) {
+            return new ReplayRecord(in.varint(), HistoryRecord.read(in));
+        }
+
+        public Command commandFor(TenantRef tenant) {
+            return Command.of(
+                    Command.Kind.REPLAY, tenant, new ByteWriter().varint(after).add(record::writeTo));
+        }
+    }
+
+    /** For {@code DIGEST}. */
+    record DigestRange(long round, long from, long to) {
+        static DigestRange read(ByteReader in) {
+            return new DigestRange(in.i64(), in.varint(), in.varint());
+        }
+
+        Command commandFor(TenantRef tenant) {
+            return Command.of(
+                    Command.Kind.DIGEST,
+                    tenant,
+                    new ByteWriter().i64(round).varint(from).varint(to));
+        }
+    }
+
+    public record AdoptAt(long secondsSince2025, Chunk chunk) {
+        public static AdoptAt read(ByteReader in) {
+            return new AdoptAt(in.varint(), Chunk.read(in));
+        }
+
+        public Command commandFor(TenantRef tenant) {
+            return Command.of(
+                    Command.Kind.ADOPT_AT,
+                    tenant,
+                    new ByteWriter().varint(secondsSince2025).add(chunk::writeTo));
+        }
+    }
+
+    public record Forget(int move) {
+        public static Forget read(ByteReader in) {
+            return new Forget(in.smallVarint());
+        }
+
+        public Command commandFor(TenantRef tenant) {
+            return Command.of(Command.Kind.FORGET, tenant, new ByteWriter().varint(move));
+        }
+    }
+
+    public record MoveGiantLine(int size) {
+        public static MoveGiantLine read(ByteReader in) {
+            return new MoveGiantLine(in.smallVarint());
+        }
+
+        public Command commandFor(TenantRef tenant) {
+            return Command.of(Command.Kind.MOVE_GIANT_LINE, tenant, new ByteWriter().varint(size));
+        }
+    }
+
+    public record RepairedBefore(long position) {
+        public static RepairedBefore read(ByteReader in) {
+            return new RepairedBefore(in.varint());
+        }
+
+        public Command commandFor(TenantRef tenant) {
+            return Command.of(Command.Kind.REPAIRED_BEFORE, tenant, new ByteWriter().varint(position));
+        }
+    }
+
+    public record Concealed(long through) {
+        public static Concealed read(ByteReader in) {
+            return new Concealed(in.varint());
+        }
+
+        public Command commandFor(TenantRef tenant) {
+            return Command.of(Command.Kind.CONCEALED, tenant, new ByteWriter().varint(through));
+        }
+    }
+
+    public record CountLookups(long lookups) {
+        public static CountLookups read(ByteReader in) {
+            return new CountLookups(in.varint());
+        }
+
+        public Command commandFor(TenantRef tenant) {
+            return Command.of(Command.Kind.COUNT_LOOKUPS, tenant, new ByteWriter(Long.BYTES).varint(lookups));
+        }
+    }
+
+    /** Only a lost home's policy is given. */
+    record SetAside(String cause, @Nullable Policy policy) {
+        static SetAside read(ByteReader in) {
+            return new SetAside(in.string(), in.hasMore() ? Policy.read(in) : null);
+        }
+
+        Command commandFor(TenantRef tenant) {
+            var body = new ByteWriter().string(cause);
+            return Command.of(Command.Kind.SET_ASIDE, tenant, policy == null ? body : body.add(policy::writeTo));
+        }
+    }
+}
