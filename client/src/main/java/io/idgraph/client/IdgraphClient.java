@@ -183,7 +183,7 @@ public final class IdgraphClient {
 
         /** Trusts the authorities in this PEM file in place of the JVM's. */
         public Builder caFile(Path pem) {
-            this.tls = Trust.only(pem);
+            this.tls = TlsTrust.only(pem);
             return this;
         }
 

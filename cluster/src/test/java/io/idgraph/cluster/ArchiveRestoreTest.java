@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
-import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
@@ -246,7 +246,7 @@ class ArchiveRestoreTest {
             RestoreFixture early = source.elsewhere();
             early.store().names().stream()
                     .filter(name -> name.endsWith(
-                            "." + Layout.number(source.describe(shop).position())))
+                            "." + ArchivePaths.number(source.describe(shop).position())))
                     .forEach(early.store()::lose);
             assertThat(early.export(early.restore(RestoreRequest.ofAll(URL)))).isEqualTo(source.export(shop));
         }

@@ -3,8 +3,8 @@ package io.idgraph.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Eras;
-import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.control.api.KeyEntry;
@@ -52,14 +52,14 @@ class ArchivedKeysTest extends BackupFixture {
 
         assertThat(status().areKeysArchived()).isTrue();
         assertThat(registers().find("t", 0).getFirst().keys()).containsExactly(kept);
-        assertThat(objects(Layout.registers(id))).hasSize(2);
+        assertThat(objects(ArchivePaths.registers(id))).hasSize(2);
     }
 
     @Test
     void aDamagedRegisterIsNeverReplacedByAnOlderOneAndIsWrittenAgain() {
         assertThat(revoke(leaked)).contains(true);
         now(null, null);
-        List<String> copies = objects(Layout.registers(id));
+        List<String> copies = objects(ArchivePaths.registers(id));
 
         store.damage(copies.getFirst());
         assertThat(registers().revoked()).containsExactly(leaked.hash());

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.api.JobProgress;
-import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.TenantEntry;
@@ -109,7 +109,8 @@ class BackupScheduleTest extends BackupFixture {
         write(tenant, 3);
         now(null, null);
         store.cutShort(
-                objects(Layout.parts(snapshots(id, tenant).getLast().id())).getFirst());
+                objects(ArchivePaths.parts(snapshots(id, tenant).getLast().id()))
+                        .getFirst());
 
         jumpClocks(Duration.ofHours(2));
         awaitProblem("archive_damaged");
@@ -252,8 +253,9 @@ class BackupScheduleTest extends BackupFixture {
         write(tenant, 10);
         long id = set(WEEK);
         eventually(() -> snapshots(id, tenant).size() == 1);
-        String part =
-                objects(Layout.parts(snapshots(id, tenant).getFirst().id())).getLast();
+        String part = objects(
+                        ArchivePaths.parts(snapshots(id, tenant).getFirst().id()))
+                .getLast();
         store.damage(part);
 
         assertThat(verify(null).failures()).singleElement().asString().contains(part + " fails its checksum");
@@ -287,7 +289,7 @@ class BackupScheduleTest extends BackupFixture {
         eventually(() -> snapshots(second, tenant).size() == 1);
         jumpClocks(WEEK);
         assertThat(second).isGreaterThan(first);
-        assertThat(objects(Layout.number(first))).isEqualTo(before);
+        assertThat(objects(ArchivePaths.number(first))).isEqualTo(before);
         assertThat(registers().find("t", 0).getFirst().cluster()).isEqualTo(second);
     }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.api.JobProgress;
 import io.idgraph.cluster.api.RestoreRequest;
-import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.cluster.shard.ShardSettings;
@@ -113,7 +113,7 @@ class BackupWindowTest extends BackupFixture {
             write(tenant, 2);
             cluster.world.runFor(6_000);
         }
-        List<String> log = objects(Layout.logs(id));
+        List<String> log = objects(ArchivePaths.logs(id));
 
         store.lose(log.getLast());
         assertThat(verify(null).failures()).singleElement().asString().contains("the log is missing up to position 7");

@@ -9,7 +9,7 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.JobProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.api.TenantInfo;
-import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
@@ -203,9 +203,9 @@ class SnapshotRestoreTest {
                 source.store().copyTo(target.store());
             }
         }
-        target.store().damage(Layout.manifest(snapshot.saved()));
+        target.store().damage(ArchivePaths.manifest(snapshot.saved()));
         assertThat(target.failureOf(one("shop", null, 0))).contains("damaged");
-        target.store().lose(Layout.manifest(snapshot.saved()));
+        target.store().lose(ArchivePaths.manifest(snapshot.saved()));
         assertThat(target.failureOf(one("shop", null, 0))).contains("no finished snapshot");
 
         target.cluster.world.runFor(20_000);

@@ -129,7 +129,7 @@ class DiskRuleTest {
         cluster.machine("a").kill();
         List<Message.Vote> votes = new ArrayList<>();
         cluster.drop((_, message) -> (message instanceof Message.VoteRequest request && request.startId() != 7)
-                || (message instanceof Message.Vote vote && !vote.isTrial() && votes.add(vote)));
+                || (message instanceof Message.Vote vote && !vote.isPreVote() && votes.add(vote)));
 
         cluster.sendAs("a", "b", voteRequest(40));
 
@@ -160,7 +160,7 @@ class DiskRuleTest {
         List<Message.VoteRequest> requests = new ArrayList<>();
         cluster.drop((_, message) -> message instanceof Message.VoteRequest request
                 && (cluster.sender().equals("c")
-                        || (request.ballot() != Message.Ballot.TRIAL && requests.add(request))));
+                        || (request.ballot() != Message.Ballot.PRE_VOTE && requests.add(request))));
         cluster.await("b standing", () -> !requests.isEmpty());
         Message.VoteRequest request = requests.getFirst();
 

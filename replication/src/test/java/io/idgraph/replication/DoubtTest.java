@@ -144,7 +144,7 @@ class DoubtTest {
 
     @Test
     void manyFailedElectionsAreToldTooAndLoseNothing() {
-        cluster.drop((_, message) -> message instanceof Message.Vote vote && !vote.isTrial());
+        cluster.drop((_, message) -> message instanceof Message.Vote vote && !vote.isPreVote());
         cluster.machine("a").kill();
         cluster.world.runFor(120_000);
         cluster.drop((_, _) -> false);

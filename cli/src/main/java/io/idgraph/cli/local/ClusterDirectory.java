@@ -25,7 +25,7 @@ public final class ClusterDirectory {
     private static final String FORMAT = "1";
 
     /** What {@code up} was last asked for, so that it need not be told again. */
-    record Layout(int port, int nodes) {}
+    record LocalLayout(int port, int nodes) {}
 
     private final Path path;
 
@@ -91,7 +91,7 @@ public final class ClusterDirectory {
         }
     }
 
-    Optional<Layout> layout() throws IOException {
+    Optional<LocalLayout> layout() throws IOException {
         Path file = path.resolve(LAYOUT_FILE);
         if (!Files.exists(file)) {
             return Optional.empty();
@@ -103,10 +103,10 @@ public final class ClusterDirectory {
         if (!FORMAT.equals(saved.getProperty("format")) || !port.matches("\\d{1,5}") || !nodes.matches("\\d{1,4}")) {
             throw new IOException(file + " is damaged, or was written by a newer idgraph");
         }
-        return Optional.of(new Layout(Integer.parseInt(port), Integer.parseInt(nodes)));
+        return Optional.of(new LocalLayout(Integer.parseInt(port), Integer.parseInt(nodes)));
     }
 
-    void save(Layout layout) throws IOException {
+    void save(LocalLayout layout) throws IOException {
         String text = "format=" + FORMAT + "\nport=" + layout.port() + "\nnodes=" + layout.nodes() + "\n";
         OwnerOnly.write(path, LAYOUT_FILE, text);
     }

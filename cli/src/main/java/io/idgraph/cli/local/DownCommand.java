@@ -19,7 +19,7 @@ public final class DownCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ClusterDirectory directory = local.directory();
-        Optional<ClusterDirectory.Layout> layout = directory.layout();
+        Optional<ClusterDirectory.LocalLayout> layout = directory.layout();
         if (layout.isEmpty()) {
             terminal.say("There is no cluster in " + directory.path());
         } else {

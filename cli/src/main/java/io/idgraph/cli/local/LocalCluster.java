@@ -57,7 +57,7 @@ public final class LocalCluster implements AutoCloseable {
     public LocalCluster(Path dir, int basePort) throws IOException {
         this.directory = new ClusterDirectory(dir);
         this.ports = new Ports(basePort);
-        this.size = directory.layout().map(ClusterDirectory.Layout::nodes).orElse(0);
+        this.size = directory.layout().map(ClusterDirectory.LocalLayout::nodes).orElse(0);
         this.firstNew = size;
     }
 
@@ -121,7 +121,7 @@ public final class LocalCluster implements AutoCloseable {
             wasRestored = markIfCopied();
             firstNew = size;
             size = Math.max(size, nodes);
-            directory.save(new ClusterDirectory.Layout(ports.base(), size));
+            directory.save(new ClusterDirectory.LocalLayout(ports.base(), size));
             for (int node : stopped) {
                 start(node);
             }

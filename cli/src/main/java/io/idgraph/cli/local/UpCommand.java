@@ -21,7 +21,8 @@ import picocli.CommandLine.Parameters;
                     + " have."
         })
 public final class UpCommand implements Callable<Integer> {
-    private static final ClusterDirectory.Layout DEFAULT = new ClusterDirectory.Layout(7400, LocalCluster.FOUNDERS);
+    private static final ClusterDirectory.LocalLayout DEFAULT =
+            new ClusterDirectory.LocalLayout(7400, LocalCluster.FOUNDERS);
 
     @Option(names = "--nodes", paramLabel = "N", description = "A larger number adds nodes. Default: as before, or 3.")
     private @Nullable Integer nodes;
@@ -50,7 +51,7 @@ public final class UpCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ClusterDirectory directory = local.directory();
-        ClusterDirectory.Layout before = directory.layout().orElse(DEFAULT);
+        ClusterDirectory.LocalLayout before = directory.layout().orElse(DEFAULT);
         int count = Objects.requireNonNullElse(nodes, before.nodes());
         LocalCluster cluster = new LocalCluster(directory.path(), Objects.requireNonNullElse(port, before.port()))
                 .nodeOptions(_ -> nodeOptions)

@@ -94,7 +94,7 @@ public final class Archive {
 
     /** The IDs of the clusters that have written here, in the order in which they began. */
     public CompletableFuture<List<Long>> clusters() {
-        return list("").thenApply(Layout::numbersAmong);
+        return list("").thenApply(ArchivePaths::numbersAmong);
     }
 
     /** Draws an ID that sorts after every other here. Nothing can be written under an ID that was not claimed. */
@@ -102,17 +102,17 @@ public final class Archive {
         return clusters().thenCompose(earlier -> {
             long turn = earlier.isEmpty() ? 1 : (earlier.getLast() >>> Integer.SIZE) + 1;
             long cluster = turn << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
-            return put(Layout.claim(cluster), new ByteWriter()).thenApply(_ -> cluster);
+            return put(ArchivePaths.claim(cluster), new ByteWriter()).thenApply(_ -> cluster);
         });
     }
 
     public CompletableFuture<SnapshotListing> snapshots(long cluster, long lineage) {
-        return list(Layout.tenant(cluster, lineage))
+        return list(ArchivePaths.tenant(cluster, lineage))
                 .thenApply(children -> SnapshotListing.of(cluster, lineage, children));
     }
 
     public CompletableFuture<Void> deleteParts(SnapshotId snapshot) {
-        String folder = Layout.parts(snapshot);
+        String folder = ArchivePaths.parts(snapshot);
         return list(folder).thenCompose(parts -> Sweep.over(parts, part -> delete(folder + part)));
     }
 
@@ -123,10 +123,10 @@ public final class Archive {
 
     /** A node whose shared directory is not mounted would otherwise fill its own disk, and take that for the archive. */
     private CompletableFuture<?> requireClaim(String name) {
-        List<Long> cluster = Layout.numbersAmong(List.of(name.substring(0, name.indexOf('/') + 1)));
-        return cluster.isEmpty() || name.equals(Layout.claim(cluster.getFirst()))
+        List<Long> cluster = ArchivePaths.numbersAmong(List.of(name.substring(0, name.indexOf('/') + 1)));
+        return cluster.isEmpty() || name.equals(ArchivePaths.claim(cluster.getFirst()))
                 ? CompletableFuture.completedFuture(null)
-                : store.get(Layout.claim(cluster.getFirst()));
+                : store.get(ArchivePaths.claim(cluster.getFirst()));
     }
 
     private ByteReader open(String name, byte[] object) {

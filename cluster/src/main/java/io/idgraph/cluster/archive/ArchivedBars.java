@@ -70,8 +70,8 @@ public record ArchivedBars(Archive archive, long cluster, long lineage) {
     }
 
     public CompletableFuture<Void> add(long position, Kind kind, ByteWriter pages, RandomGenerator random) {
-        String name = Layout.number(position) + "-" + kind.name().toLowerCase(Locale.ROOT) + "-"
-                + Layout.number(random.nextLong());
+        String name = ArchivePaths.number(position) + "-" + kind.name().toLowerCase(Locale.ROOT) + "-"
+                + ArchivePaths.number(random.nextLong());
         return archive.put(folder() + name, new ByteWriter().u8(FORMAT).raw(pages.array(), 0, pages.size()));
     }
 
@@ -138,6 +138,6 @@ public record ArchivedBars(Archive archive, long cluster, long lineage) {
     }
 
     private String folder() {
-        return Layout.removals(cluster, lineage);
+        return ArchivePaths.removals(cluster, lineage);
     }
 }

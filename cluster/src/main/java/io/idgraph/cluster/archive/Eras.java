@@ -17,12 +17,12 @@ public final class Eras {
      * era that the caller has on record. Its place within the claim follows the clock, for restores from two copies of one archive.
      */
     public static CompletableFuture<Long> claim(Archive archive, long least, long onRecord, RandomGenerator random) {
-        return archive.list(Layout.ERAS).thenCompose(children -> {
-            List<Long> claimed = Layout.numbersAmong(children);
+        return archive.list(ArchivePaths.ERAS).thenCompose(children -> {
+            List<Long> claimed = ArchivePaths.numbersAmong(children);
             long highest = Math.max(onRecord, claimed.isEmpty() ? 0 : claimed.getLast() + MARGIN);
             // Two callers that listed at once then want the same claim, or ones with a whole margin between them.
             long era = Math.ceilDiv(Math.max(least, highest + MARGIN), 2 * MARGIN) * 2 * MARGIN;
-            return archive.create(Layout.era(era), new ByteWriter().i64(random.nextLong()))
+            return archive.create(ArchivePaths.era(era), new ByteWriter().i64(random.nextLong()))
                     .thenCompose(isOurs -> isOurs
                             ? CompletableFuture.completedFuture(era + least % MARGIN)
                             : claim(archive, least, era, random));

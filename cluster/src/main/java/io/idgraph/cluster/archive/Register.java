@@ -59,23 +59,25 @@ public record Register(
                         out.string(tenant.name()).add(tenant.lineage()::writeTo).add(tenant.quota()::writeTo));
         content.list(keys, KeyEntry::writeTo).list(revoked, KeyHash::writeTo).list(deleted, Deletion::writeTo);
         List<String> copies = random.longs(COPIES)
-                .mapToObj(nonce -> Layout.register(cluster, version, nonce))
+                .mapToObj(nonce -> ArchivePaths.register(cluster, version, nonce))
                 .toList();
-        String folder = Layout.registers(cluster);
+        String folder = ArchivePaths.registers(cluster);
         return Futures.all(
                         copies.stream().map(copy -> archive.put(copy, content)).toList())
                 .thenCompose(_ -> archive.list(folder))
                 .thenCompose(children -> Futures.all(children.stream()
-                        .filter(child -> child.compareTo(Layout.number(version)) < 0 && Layout.isRegister(child))
+                        .filter(child ->
+                                child.compareTo(ArchivePaths.number(version)) < 0 && ArchivePaths.isRegister(child))
                         .map(child -> archive.delete(folder + child))
                         .toList()))
                 .thenApply(_ -> copies);
     }
 
     private static CompletableFuture<Optional<Register>> fetch(Archive archive, long cluster, int listingsLeft) {
-        String folder = Layout.registers(cluster);
+        String folder = ArchivePaths.registers(cluster);
         return archive.list(folder).thenCompose(children -> {
-            List<String> all = children.stream().filter(Layout::isRegister).toList();
+            List<String> all =
+                    children.stream().filter(ArchivePaths::isRegister).toList();
             if (all.isEmpty()) {
                 return listingsLeft > 1
                         ? fetch(archive, cluster, listingsLeft - 1)
@@ -105,9 +107,9 @@ public record Register(
 
     /** A register is written before any snapshot. */
     private static CompletableFuture<Optional<Register>> requireNoTenants(Archive archive, long cluster) {
-        return archive.list(Layout.tenants(cluster)).thenApply(tenants -> {
+        return archive.list(ArchivePaths.tenants(cluster)).thenApply(tenants -> {
             if (!tenants.isEmpty()) {
-                throw archive.damaged(Layout.registers(cluster) + " is empty, so revoked keys cannot be told");
+                throw archive.damaged(ArchivePaths.registers(cluster) + " is empty, so revoked keys cannot be told");
             }
             return Optional.empty();
         });

@@ -160,17 +160,17 @@ public final class Registers {
         if (ranBeside.getOrDefault(earlier, List.of()).contains(latest)) {
             throw new ServiceException(
                     Failure.CONFLICT,
-                    "the clusters " + Layout.number(earlier) + " and " + Layout.number(latest) + " both archived "
-                            + what + " at the same time; choose with --cluster");
+                    "the clusters " + ArchivePaths.number(earlier) + " and " + ArchivePaths.number(latest)
+                            + " both archived " + what + " at the same time; choose with --cluster");
         }
     }
 
     private CompletableFuture<Void> fetch(Archive archive, long cluster) {
         return Register.fetch(archive, cluster)
                 .thenAccept(register -> register.ifPresent(it -> byCluster.put(cluster, it)))
-                .thenCompose(_ -> archive.list(Layout.rivals(cluster)))
-                .thenAccept(rivals -> ranBeside.put(cluster, Layout.numbersAmong(rivals)))
-                .thenCompose(_ -> archive.has(Layout.closed(cluster)))
+                .thenCompose(_ -> archive.list(ArchivePaths.rivals(cluster)))
+                .thenAccept(rivals -> ranBeside.put(cluster, ArchivePaths.numbersAmong(rivals)))
+                .thenCompose(_ -> archive.has(ArchivePaths.closed(cluster)))
                 .thenAccept(isClosed -> {
                     if (isClosed) {
                         closed.add(cluster);

@@ -45,7 +45,7 @@ public record SnapshotId(long cluster, long lineage, long begunMillis, int relea
     }
 
     String name() {
-        return Layout.number(begunMillis) + "-r" + release + "-"
+        return ArchivePaths.number(begunMillis) + "-r" + release + "-"
                 + HexFormat.of().toHexDigits(nonce);
     }
 }

@@ -20,7 +20,7 @@ public record SnapshotListing(List<SavedSnapshot> saved, List<SnapshotId> unfini
                 SnapshotId.parse(cluster, lineage, child.substring(0, child.length() - 1))
                         .ifPresent(unfinished::add);
             } else if (dot > 0) {
-                for (long position : Layout.numbersAmong(List.of(child.substring(dot + 1)))) {
+                for (long position : ArchivePaths.numbersAmong(List.of(child.substring(dot + 1)))) {
                     SnapshotId.parse(cluster, lineage, child.substring(0, dot))
                             .ifPresent(id -> saved.add(new SavedSnapshot(id, position)));
                 }

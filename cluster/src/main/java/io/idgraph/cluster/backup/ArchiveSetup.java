@@ -3,7 +3,7 @@ package io.idgraph.cluster.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.archive.Archive;
-import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.backup.BackupMessages.CheckArchive;
 import io.idgraph.control.api.BackupSetting;
@@ -34,7 +34,7 @@ final class ArchiveSetup {
             var request = CheckArchive.read(in);
             return context.archives()
                     .open(request.url())
-                    .get(Layout.claim(request.cluster()))
+                    .get(ArchivePaths.claim(request.cluster()))
                     .handle((_, thrown) -> new ByteWriter()
                             .optionalString(
                                     thrown == null
@@ -78,7 +78,7 @@ final class ArchiveSetup {
      */
     private CompletableFuture<Boolean> change(BackupSetting old, BackupSetting next, long deadline) {
         CompletableFuture<Boolean> closing = old.writes() && old.cluster() != next.cluster()
-                ? context.archives().open(old.url()).create(Layout.closed(old.cluster()), new ByteWriter())
+                ? context.archives().open(old.url()).create(ArchivePaths.closed(old.cluster()), new ByteWriter())
                 : completedFuture(false);
         return Waits.until(
                         context.loop(),
@@ -90,7 +90,7 @@ final class ArchiveSetup {
     /** The cluster keeps its ID only where it has been writing all along. A refusal is final, so clients show it at once. */
     private CompletableFuture<Long> clusterAt(Archive archive, BackupSetting old) {
         boolean isSame = old.writes() && old.url().equals(archive.url());
-        return (isSame ? archive.has(Layout.claim(old.cluster())) : completedFuture(false))
+        return (isSame ? archive.has(ArchivePaths.claim(old.cluster())) : completedFuture(false))
                 .thenCompose(goesOn -> goesOn ? completedFuture(old.cluster()) : claimForAll(archive))
                 .exceptionally(thrown -> {
                     throw new ServiceException(
@@ -104,7 +104,7 @@ final class ArchiveSetup {
             return Sweep.over(nodes, nodes.size(), node -> requireSeenBy(node, archive.url(), cluster))
                     .whenComplete((_, thrown) -> {
                         if (thrown != null) {
-                            Futures.detach(archive.delete(Layout.claim(cluster)));
+                            Futures.detach(archive.delete(ArchivePaths.claim(cluster)));
                         }
                     })
                     .thenApply(_ -> cluster);

@@ -1,8 +1,8 @@
 package io.idgraph.cluster.backup;
 
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Archives.Destination;
-import io.idgraph.cluster.archive.Layout;
 import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteWriter;
@@ -19,7 +19,7 @@ final class Findings {
 
     Findings(Destination destination) {
         archive = destination.archive();
-        note = Layout.damage(destination.cluster());
+        note = ArchivePaths.damage(destination.cluster());
         Futures.onSuccess(archive.get(note), in -> latest = isChecked ? latest : in.string());
     }
 

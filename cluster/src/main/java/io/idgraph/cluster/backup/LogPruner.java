@@ -1,8 +1,8 @@
 package io.idgraph.cluster.backup;
 
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Archives.Destination;
-import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.archive.SnapshotListing;
@@ -110,9 +110,9 @@ final class LogPruner {
     }
 
     private CompletableFuture<Void> pruneGone(Retention retention) {
-        return archive.list(Layout.tenants(cluster))
+        return archive.list(ArchivePaths.tenants(cluster))
                 .thenCompose(children -> Sweep.over(
-                        Layout.numbersAmong(children).stream()
+                        ArchivePaths.numbersAmong(children).stream()
                                 .filter(lineage -> schedule.find(lineage) == null)
                                 .toList(),
                         1,

@@ -1,7 +1,7 @@
 package io.idgraph.cluster.backup;
 
 import io.idgraph.cluster.archive.Archive;
-import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.purge.PurgeMessages.ArchivePruned;
 import io.idgraph.control.api.TenantEntry;
@@ -33,8 +33,8 @@ record PruningNews(BackupContext context, Archive archive, long cluster) {
         return archive.clusters()
                 .thenCompose(all -> Sweep.over(
                         all.stream().filter(other -> other != cluster).toList(),
-                        other -> archive.list(Layout.tenants(other))
-                                .thenAccept(found -> lineages.addAll(Layout.numbersAmong(found)))))
+                        other -> archive.list(ArchivePaths.tenants(other))
+                                .thenAccept(found -> lineages.addAll(ArchivePaths.numbersAmong(found)))))
                 .thenApply(_ -> context.catalog().tenants().stream()
                         .filter(tenant -> lineages.contains(tenant.lineage().id())
                                 || tenant.lineage().ancestors().stream().anyMatch(lineages::contains))

@@ -1,8 +1,8 @@
 package io.idgraph.cluster.backup;
 
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Archives.Destination;
-import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.control.api.BackupCatalog;
@@ -137,7 +137,8 @@ final class RegisterKeeper {
                         all.stream()
                                 .filter(other -> other > cluster && !rivals.contains(other))
                                 .toList(),
-                        other -> archive.put(Layout.rivals(cluster) + Layout.number(other), new ByteWriter())
+                        other -> archive.put(
+                                        ArchivePaths.rivals(cluster) + ArchivePaths.number(other), new ByteWriter())
                                 .thenRun(() -> rivals.add(other))));
     }
 }

@@ -1,7 +1,7 @@
 package io.idgraph.cluster.backup;
 
 import io.idgraph.cluster.archive.Archive;
-import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.archive.Sweep;
@@ -32,7 +32,7 @@ record SnapshotFiles(Archive archive) {
 
     /** The manifest first, so that no restore finds one without its parts. */
     CompletableFuture<Void> delete(SavedSnapshot snapshot) {
-        return archive.delete(Layout.manifest(snapshot)).thenCompose(_ -> deleteParts(snapshot.id()));
+        return archive.delete(ArchivePaths.manifest(snapshot)).thenCompose(_ -> deleteParts(snapshot.id()));
     }
 
     CompletableFuture<Void> deleteParts(SnapshotId snapshot) {

@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.ArchivedBars;
-import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.SavedSnapshot;
@@ -105,7 +105,7 @@ final class VerifyJob {
         }
 
         CompletableFuture<Void> check() {
-            return noting(archive.get(Layout.claim(cluster)))
+            return noting(archive.get(ArchivePaths.claim(cluster)))
                     .thenCompose(_ -> noting(Register.fetch(archive, cluster)
                             .thenAccept(register -> register.ifPresent(found -> tenants.addAll(found.tenants())))))
                     .thenRun(() -> tenants.removeIf(

@@ -129,12 +129,12 @@ final class ColdHistory {
     /** Sorts the oldest blocks' records by tenant, into a new file. */
     CompletableFuture<Void> fileOldest(Shard shard, long nowMillis) {
         History hot = shard.histories().of(feed);
-        Int2ObjectMap<Draft> open = new Int2ObjectOpenHashMap<>();
-        List<Draft> drafts = new ArrayList<>();
+        Int2ObjectMap<FileDraft> open = new Int2ObjectOpenHashMap<>();
+        List<FileDraft> drafts = new ArrayList<>();
         return hot.fileOldest(
                 record -> {
                     int tenant = record.tenant();
-                    Draft draft = open.get(tenant);
+                    FileDraft draft = open.get(tenant);
                     if (draft == null || draft.records.size() >= RUN_BYTES_WANTED) {
                         long after = Math.max(
                                 hot.droppedThrough().get(tenant),
@@ -143,7 +143,7 @@ final class ColdHistory {
                         if (replica == null || record.lastPosition() <= after) {
                             return;
                         }
-                        draft = new Draft(replica.ref(), after);
+                        draft = new FileDraft(replica.ref(), after);
                         open.put(tenant, draft);
                         drafts.add(draft);
                         draft.add(feed.after(record, after));
@@ -155,7 +155,9 @@ final class ColdHistory {
                         ? CompletableFuture.completedFuture(null)
                         : write(
                                         nowMillis,
-                                        () -> drafts.stream().map(Draft::finish).toList())
+                                        () -> drafts.stream()
+                                                .map(FileDraft::finish)
+                                                .toList())
                                 .thenAccept(this::add));
     }
 
@@ -259,13 +261,13 @@ final class ColdHistory {
         return (tenant == null || tenant.ref().seed() == run.seed()) && (home == null || !home.hasLost(run.through()));
     }
 
-    private static final class Draft {
+    private static final class FileDraft {
         final ByteWriter records = new ByteWriter();
         final TenantRef tenant;
         final long after;
         long through;
 
-        Draft(TenantRef tenant, long after) {
+        FileDraft(TenantRef tenant, long after) {
             this.tenant = tenant;
             this.after = after;
         }

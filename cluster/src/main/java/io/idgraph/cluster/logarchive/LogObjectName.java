@@ -1,7 +1,7 @@
 package io.idgraph.cluster.logarchive;
 
 import io.idgraph.cluster.archive.Archive;
-import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.wire.ByteWriter;
 import java.util.HexFormat;
 import java.util.List;
@@ -24,7 +24,7 @@ public record LogObjectName(long cluster, int shard, long millis, long sequence,
 
     /** Oldest first. Others may have put files there too. */
     public static CompletableFuture<List<LogObjectName>> list(Archive archive, long cluster, int shard) {
-        return archive.list(Layout.log(cluster, shard))
+        return archive.list(ArchivePaths.log(cluster, shard))
                 .thenApply(children -> children.stream()
                         .map(FORM::matcher)
                         .filter(Matcher::matches)
@@ -39,8 +39,8 @@ public record LogObjectName(long cluster, int shard, long millis, long sequence,
 
     /** The shards that have written any. */
     public static CompletableFuture<List<Integer>> shards(Archive archive, long cluster) {
-        return archive.list(Layout.logs(cluster))
-                .thenApply(children -> Layout.numbersAmong(children).stream()
+        return archive.list(ArchivePaths.logs(cluster))
+                .thenApply(children -> ArchivePaths.numbersAmong(children).stream()
                         .map(Long::intValue)
                         .toList());
     }
@@ -66,7 +66,7 @@ public record LogObjectName(long cluster, int shard, long millis, long sequence,
     }
 
     public String text() {
-        return Layout.log(cluster, shard) + Layout.number(millis) + "-" + sequence + "-"
+        return ArchivePaths.log(cluster, shard) + ArchivePaths.number(millis) + "-" + sequence + "-"
                 + HexFormat.of().toHexDigits(nonce);
     }
 }

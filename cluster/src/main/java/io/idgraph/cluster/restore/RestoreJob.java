@@ -3,9 +3,9 @@ package io.idgraph.cluster.restore;
 import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.ArchivedKeys;
 import io.idgraph.cluster.archive.Archives;
-import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
@@ -196,7 +196,7 @@ final class RestoreJob {
         if (!keys.isEmpty() && registers.isClosed(cluster) && !request.keepsKeys()) {
             throw new ServiceException(
                     Failure.CONFLICT,
-                    "cluster " + Layout.number(cluster) + " went on without this archive, so keys that it revoked"
+                    "cluster " + ArchivePaths.number(cluster) + " went on without this archive, so keys that it revoked"
                             + " later would work again. Add --keep-keys, and revoke those again");
         }
     }
@@ -300,6 +300,6 @@ final class RestoreJob {
     }
 
     private String ofCluster() {
-        return request.cluster() == 0 ? "" : " of cluster " + Layout.number(request.cluster());
+        return request.cluster() == 0 ? "" : " of cluster " + ArchivePaths.number(request.cluster());
     }
 }

@@ -3,8 +3,8 @@ package io.idgraph.cluster.restore;
 import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Archives;
-import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.restore.RestoreMessages.AskRestore;
@@ -60,7 +60,7 @@ public final class Restores {
         if (request.partitions() > 0) {
             context.directory().requireRoomFor("", request.partitions());
         }
-        String id = self + "-" + Layout.number(context.loop().random().nextLong());
+        String id = self + "-" + ArchivePaths.number(context.loop().random().nextLong());
         var job = new RestoreJob(tools, archive, request);
         keep(id, job);
         job.start();

@@ -1,7 +1,7 @@
 package io.idgraph.cluster.snapshot;
 
 import io.idgraph.cluster.archive.Archive;
-import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
@@ -31,7 +31,7 @@ public record SnapshotManifest(
     private static final int FORMAT = 5;
 
     public static CompletableFuture<SnapshotManifest> fetch(Archive archive, SavedSnapshot saved) {
-        return archive.get(Layout.manifest(saved)).thenApply(SnapshotManifest::read);
+        return archive.get(ArchivePaths.manifest(saved)).thenApply(SnapshotManifest::read);
     }
 
     public static SnapshotManifest read(ByteReader in) {

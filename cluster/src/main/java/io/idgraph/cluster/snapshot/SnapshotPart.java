@@ -1,6 +1,6 @@
 package io.idgraph.cluster.snapshot;
 
-import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -24,7 +24,7 @@ public record SnapshotPart(long id, int objects, long bytes, long memoryBytes) {
     }
 
     static String objectName(SnapshotId snapshot, long part, int number) {
-        return Layout.parts(snapshot) + Layout.number(part) + "-" + number;
+        return ArchivePaths.parts(snapshot) + ArchivePaths.number(part) + "-" + number;
     }
 
     List<SnapshotObject> objectsIn(SnapshotId snapshot) {

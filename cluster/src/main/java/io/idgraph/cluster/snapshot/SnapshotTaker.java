@@ -1,7 +1,7 @@
 package io.idgraph.cluster.snapshot;
 
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Archives;
-import io.idgraph.cluster.archive.Layout;
 import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.archive.Sweep;
@@ -36,7 +36,7 @@ public record SnapshotTaker(LeaderContext context, Archives archives) {
         return patience.with(() -> open(tenant))
                 .thenCompose(opened -> upload(tenant, url, id, logBefore, opened))
                 .thenCompose(manifest -> patience.with(() -> archives.open(url)
-                                .put(Layout.manifest(manifest.saved()), manifest.writeTo(new ByteWriter())))
+                                .put(ArchivePaths.manifest(manifest.saved()), manifest.writeTo(new ByteWriter())))
                         .thenApply(_ -> manifest));
     }
 

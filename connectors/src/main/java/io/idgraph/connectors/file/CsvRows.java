@@ -62,7 +62,7 @@ public final class CsvRows implements Rows {
             if (padded == null) {
                 return null;
             }
-            List<String> cells = padded.stream().map(Cells::text).toList();
+            List<String> cells = padded.stream().map(SpreadsheetCells::text).toList();
             if (shape.isBlankOrHeader(cells)) {
                 continue;
             }
@@ -105,7 +105,7 @@ public final class CsvRows implements Rows {
             if (column.mayNameBrand() && !cell.isEmpty()) {
                 brands.put(column.name(), cell);
             }
-            if (type == null || Cells.isMissing(cell)) {
+            if (type == null || SpreadsheetCells.isMissing(cell)) {
                 continue;
             }
             String problem = problemWith(cell, column);
@@ -128,7 +128,7 @@ public final class CsvRows implements Rows {
                 values.forEach(value -> identifiers.add(type + ":" + value));
             }
         }
-        if (header.columns().size() > 1 && Cells.isTotal(cells.getFirst()) && areTotals(identifiers)) {
+        if (header.columns().size() > 1 && SpreadsheetCells.isTotal(cells.getFirst()) && areTotals(identifiers)) {
             return new Row.Unusable(line, "this is a row of totals");
         }
         return identifiers.isEmpty()
@@ -142,23 +142,23 @@ public final class CsvRows implements Rows {
                 || (identifiers.size() > 1
                         && identifiers.stream()
                                 .map(identifier -> identifier.substring(identifier.indexOf(':') + 1))
-                                .allMatch(value -> Cells.isTotal(value) || Cells.isCount(value)));
+                                .allMatch(value -> SpreadsheetCells.isTotal(value) || SpreadsheetCells.isCount(value)));
     }
 
     private static @Nullable String problemWith(String cell, Column column) {
         if (TextFile.isGarbled(cell)) {
             return TextFile.WRONG_ENCODING;
-        } else if (Cells.isRounded(cell)) {
+        } else if (SpreadsheetCells.isRounded(cell)) {
             return "a spreadsheet has rounded this number to " + cell + "; save the column as text";
         } else if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
             return "the cell runs over several lines; is there a stray quote?";
-        } else if (!column.isVerbatim() && !column.isTime() && Cells.isDate(cell)) {
+        } else if (!column.isVerbatim() && !column.isTime() && SpreadsheetCells.isDate(cell)) {
             return "a spreadsheet seems to have made the date " + cell + " of this value; save the column as text,"
                     + " or keep such values with --accept '" + column.name() + "'";
         } else if (!column.isVerbatim()
                 && !column.isTime()
                 && !"phone".equals(column.type())
-                && Cells.isGrouped(cell)) {
+                && SpreadsheetCells.isGrouped(cell)) {
             return cell + " is formatted as a number with thousands separators; save the column as text,"
                     + " or keep such values with --accept '" + column.name() + "'";
         }

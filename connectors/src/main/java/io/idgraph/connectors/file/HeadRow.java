@@ -48,7 +48,8 @@ record HeadRow(int line, char delimiter, List<String> cells) {
         try (CSVParser parser = CSVParser.parse(fromHere, format())) {
             parser.stream()
                     .skip(1)
-                    .forEach(row -> rows.add(row.stream().map(Cells::text).toList()));
+                    .forEach(row ->
+                            rows.add(row.stream().map(SpreadsheetCells::text).toList()));
         } catch (IOException | UncheckedIOException endsInAQuote) {
             return rows;
         }
@@ -95,7 +96,7 @@ record HeadRow(int line, char delimiter, List<String> cells) {
         try (CSVParser parser = CSVParser.parse(text, format(delimiter))) {
             return parser.stream()
                     .limit(1)
-                    .flatMap(row -> row.stream().map(Cells::text))
+                    .flatMap(row -> row.stream().map(SpreadsheetCells::text))
                     .toList();
         } catch (IOException | UncheckedIOException notThisDelimiter) {
             return List.of();

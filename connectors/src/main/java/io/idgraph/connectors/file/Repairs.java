@@ -86,7 +86,7 @@ final class Repairs {
         if (value.length() > LONGEST || isPlain(type, value)) {
             return List.of(value);
         }
-        String text = Wrappings.unwrapped(Cells.text(Wrappings.visible(value)));
+        String text = Wrappings.unwrapped(SpreadsheetCells.text(Wrappings.visible(value)));
         if (type.equals("email")) {
             return addresses(text);
         }

@@ -70,7 +70,7 @@ public final class Routing {
                         line, "\"%s\" names two tenants, \"%s\" and \"%s\"".formatted(place, name, other));
             }
         }
-        if (place != null && Cells.isMissing(name)) {
+        if (place != null && SpreadsheetCells.isMissing(name)) {
             return new Row.Unusable(line, "the row names no tenant in \"" + place + "\"");
         }
         Route route = routes.get(name);

@@ -7,8 +7,8 @@ import io.idgraph.control.catalog.CatalogImage;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.Leaps;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.message.LeaderRoster;
 import io.idgraph.control.message.Report;
-import io.idgraph.control.message.Roster;
 import io.idgraph.control.placement.HomeChooser;
 import io.idgraph.control.placement.LeaderTransfer;
 import io.idgraph.control.placement.MoveWatch;
@@ -69,7 +69,7 @@ public final class Coordinator {
 
     private @Nullable CompletableFuture<Void> overtaking;
     private boolean accountedFor;
-    private Roster roster = Roster.NONE;
+    private LeaderRoster roster = LeaderRoster.NONE;
     private long nextRoster = Long.MIN_VALUE;
 
     Coordinator(Loop loop, ControlSettings settings, Group group, Catalog catalog, MoveWatch moves) {
@@ -188,10 +188,10 @@ public final class Coordinator {
     }
 
     /** Made afresh less often in a large cluster, where it costs more and more nodes ask. */
-    Roster roster() {
+    LeaderRoster roster() {
         if (loop.millis() >= nextRoster) {
             nextRoster = loop.millis() + catalog.nodes().size();
-            roster = Roster.of(reports.observeNodes(loop.millis()));
+            roster = LeaderRoster.of(reports.observeNodes(loop.millis()));
         }
         return roster;
     }

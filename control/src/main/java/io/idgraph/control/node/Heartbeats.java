@@ -3,8 +3,8 @@ package io.idgraph.control.node;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.LeaderRoster;
 import io.idgraph.control.message.Report;
-import io.idgraph.control.message.Roster;
 import io.idgraph.control.placement.LeaderTransfer;
 import io.idgraph.control.placement.Sizing;
 import io.idgraph.platform.Loop;
@@ -40,7 +40,7 @@ public final class Heartbeats {
     private volatile boolean up;
     private long answeredMillis = Long.MIN_VALUE;
     private @Nullable Report lastHeard;
-    private Roster roster = Roster.NONE;
+    private LeaderRoster roster = LeaderRoster.NONE;
     private boolean accountedFor;
     private boolean calling;
     private long restEnd;
@@ -77,7 +77,7 @@ public final class Heartbeats {
         return news.informed();
     }
 
-    Roster roster() {
+    LeaderRoster roster() {
         return roster;
     }
 

@@ -12,7 +12,7 @@ import java.util.List;
 /** The working memory for events that are not repeats. No result depends on what an earlier event left here. */
 public final class DraftBuffers {
     final End[] ends = new End[Event.IDENTIFIERS_MAX];
-    final List<Draft> drafts = new ArrayList<>();
+    final List<ProfileDraft> drafts = new ArrayList<>();
     final ProfileReader reader = new ProfileReader();
     final ByteWriter record = new ByteWriter(256);
     final LongArrayList candidates = new LongArrayList();

@@ -31,7 +31,7 @@ public final class End implements Party {
     public Kind kind = Kind.OTHER;
 
     @Nullable
-    Draft draft;
+    ProfileDraft draft;
 
     public int member;
 
@@ -52,7 +52,7 @@ public final class End implements Party {
         pointAt(packed, 0, packed.length, home.keys().identifier(packed), home.edition());
     }
 
-    public void pointAtMember(Draft in, int number, Edition edition) {
+    public void pointAtMember(ProfileDraft in, int number, Edition edition) {
         IdentifierList members = in.profile.members();
         pointAt(members.array(), members.offset(number), members.length(number), members.hash(number), edition);
         placeIn(in, number);
@@ -63,7 +63,7 @@ public final class End implements Party {
         length = 0;
     }
 
-    public void placeIn(Draft newDraft, int newMember) {
+    public void placeIn(ProfileDraft newDraft, int newMember) {
         draft = newDraft;
         member = newMember;
     }
@@ -82,7 +82,7 @@ public final class End implements Party {
     }
 
     /** For an end that {@link #exists}. */
-    public Draft draft() {
+    public ProfileDraft draft() {
         return Objects.requireNonNull(draft);
     }
 

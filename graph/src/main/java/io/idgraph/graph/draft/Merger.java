@@ -48,18 +48,18 @@ public final class Merger {
     }
 
     /** The smaller profile moves into the larger, whichever keeps its ID. */
-    public void merge(Draft a, Draft b, boolean aKeepsId) {
+    public void merge(ProfileDraft a, ProfileDraft b, boolean aKeepsId) {
         merge(a, b, aKeepsId, false);
     }
 
-    private void merge(Draft a, Draft b, boolean aKeepsId, boolean inSteps) {
+    private void merge(ProfileDraft a, ProfileDraft b, boolean aKeepsId, boolean inSteps) {
         boolean aIsHost = a.isUnborn() != b.isUnborn() ? b.isUnborn() : a.profile.size() >= b.profile.size();
-        Draft host = aIsHost ? a : b;
-        Draft guest = aIsHost ? b : a;
+        ProfileDraft host = aIsHost ? a : b;
+        ProfileDraft guest = aIsHost ? b : a;
 
         mergeIds(aKeepsId ? a : b, aKeepsId ? b : a);
         if (aKeepsId != aIsHost) {
-            Lineage surviving = guest.lineage;
+            IdLineage surviving = guest.lineage;
             guest.lineage = host.lineage;
             host.lineage = surviving;
         }
@@ -79,16 +79,16 @@ public final class Merger {
     }
 
     /** Whether so many members would have to move that the merge should go {@linkplain #mergeInSteps in steps}. */
-    public static boolean isLong(Draft a, Draft b) {
+    public static boolean isLong(ProfileDraft a, ProfileDraft b) {
         return Math.min(a.profile.size(), b.profile.size()) > Steps.ITEMS_PER_STEP && !a.isTwinOf(b);
     }
 
     /** Adds the steps of a merge. All the rest of the event must come in later steps. */
-    public void mergeInSteps(Draft a, Draft b, boolean aKeepsId) {
+    public void mergeInSteps(ProfileDraft a, ProfileDraft b, boolean aKeepsId) {
         merge(a, b, aKeepsId, true);
     }
 
-    private void moveInSteps(Draft guest, Draft host) {
+    private void moveInSteps(ProfileDraft guest, ProfileDraft host) {
         profiles.sliceOf(guest.handle).deleteProfile(guest.handle);
         steps.forRanges(
                 guest.profile.members().slots(),
@@ -100,7 +100,7 @@ public final class Merger {
     }
 
     /** Gives a stored profile a new ID when it is saved. The old one redirects. */
-    public void renewId(Draft draft) {
+    public void renewId(ProfileDraft draft) {
         profiles.redirectId(draft);
         draft.lineage.renew(draft.profile);
     }
@@ -109,7 +109,7 @@ public final class Merger {
         long position = home.counters().position;
         int changeBytes = changes.byteSize();
         for (int i = 0; i < workspace.draftCount(); i++) {
-            Draft draft = workspace.draft(i);
+            ProfileDraft draft = workspace.draft(i);
             boolean created = draft.isUnborn();
             if (created || draft.lineage.gainedCount > 0) {
                 draft.profile.setVersion(position);
@@ -118,7 +118,7 @@ public final class Merger {
             if (created) {
                 changes.created(position, draft.profile);
             } else if (draft.lineage.gainedCount > 0) {
-                Lineage lineage = draft.lineage;
+                IdLineage lineage = draft.lineage;
                 changes.grownOrMerged(
                         position,
                         lineage.formerIds,
@@ -162,7 +162,7 @@ public final class Merger {
         home.busiestHubs().rename(end.profile().age(end.member), end.identifier());
     }
 
-    private void mergeIds(Draft survivor, Draft loser) {
+    private void mergeIds(ProfileDraft survivor, ProfileDraft loser) {
         if (!loser.isUnborn()) {
             profiles.redirectId(loser);
         }

@@ -40,7 +40,7 @@ public final class ProfileStore {
     }
 
     /** For a big profile that had no room to become live. It is decoded and encoded for each event. */
-    public void keepAsBytes(Draft draft) {
+    public void keepAsBytes(ProfileDraft draft) {
         draft.staysBytes = true;
         work.addBytes(draft.profile.bytes());
     }
@@ -48,7 +48,7 @@ public final class ProfileStore {
     /** Returns false after a step of copying one of the event's giants for an open scan, if more are needed. */
     public boolean prepareGiants(Workspace workspace) {
         for (int i = 0; i < workspace.draftCount(); i++) {
-            Draft draft = workspace.draft(i);
+            ProfileDraft draft = workspace.draft(i);
             if (!draft.isUnborn()
                     && Slice.isGiant(draft.handle)
                     && !home.giants().prepareForChange(draft.handle)) {
@@ -60,7 +60,7 @@ public final class ProfileStore {
     }
 
     /** Must come before any change to a draft's profile, so that open scans can keep what a live one was. */
-    public void willChange(Draft draft) {
+    public void willChange(ProfileDraft draft) {
         if (!draft.changed && draft.isLive()) {
             sliceOf(draft.handle).beforeChange(draft.handle);
         }
@@ -68,7 +68,7 @@ public final class ProfileStore {
     }
 
     /** Gives the members of a profile from before the upgrade their seen times. No redelivery can be later. */
-    public void giveSeenTimes(Draft draft) {
+    public void giveSeenTimes(ProfileDraft draft) {
         if (home.edition() != Edition.FIRST && !draft.profile.hasSeen()) {
             willChange(draft);
             for (int member = 0; member < draft.profile.members().slots(); member++) {
@@ -78,14 +78,14 @@ public final class ProfileStore {
     }
 
     /** Has a profile saved, and so brought to the home, if an earlier edition left it in a slice though it is heavy. */
-    public void liftIfHeavy(Draft draft) {
+    public void liftIfHeavy(ProfileDraft draft) {
         if (!draft.isUnborn() && !Slice.isGiant(draft.handle) && GiantLine.isHeavy(draft.profile, home.edition())) {
             willChange(draft);
         }
     }
 
     /** Stores a draft if it has changed. Its member numbers mean nothing afterwards. */
-    public void save(Draft draft) {
+    public void save(ProfileDraft draft) {
         if (!draft.changed) {
             return;
         }
@@ -102,7 +102,7 @@ public final class ProfileStore {
         store(draft, profile.needsCompacting() ? profile.copy() : profile);
     }
 
-    private void store(Draft draft, Profile profile) {
+    private void store(ProfileDraft draft, Profile profile) {
         if (PackedProfile.fits(profile) || draft.staysBytes) {
             record.resize(0);
             profile.writeTo(record);
@@ -120,7 +120,7 @@ public final class ProfileStore {
     }
 
     /** Deletes a draft's record and points its members at another handle. */
-    public void dissolve(Draft draft, long newHandle) {
+    public void dissolve(ProfileDraft draft, long newHandle) {
         sliceOf(draft.handle).deleteProfile(draft.handle);
         relabel(draft.profile, 0, draft.profile.members().slots(), draft.handle, newHandle);
     }
@@ -146,7 +146,7 @@ public final class ProfileStore {
     }
 
     /** Ends an ID's life in a merge. From now on it follows its recorded owner. */
-    public void redirectId(Draft draft) {
+    public void redirectId(ProfileDraft draft) {
         if (home.edition().isAtLeast(Edition.FOURTH)) {
             willChange(draft);
             draft.profile.formerIds().add(draft.profile.memberAged(draft.lineage.recordedOwnerAge), draft.lineage.id);
@@ -155,7 +155,7 @@ public final class ProfileStore {
     }
 
     /** Ends a draft's ID for good. What is left of the draft gets a new one when it is saved. */
-    public void endId(Draft draft) {
+    public void endId(ProfileDraft draft) {
         slice.deleteId(draft.lineage.id);
         retireId(draft.lineage);
         draft.lineage.startNew();
@@ -176,21 +176,21 @@ public final class ProfileStore {
     }
 
     /** For a draft that has no members left. */
-    public void delete(Draft draft) {
+    public void delete(ProfileDraft draft) {
         sliceOf(draft.handle).deleteProfile(draft.handle);
     }
 
-    private void retireId(Lineage lineage) {
+    private void retireId(IdLineage lineage) {
         home.largestProfiles().remove(lineage.id, lineage.recordedSize);
         home.counters().profiles--;
     }
 
-    void giveId(Lineage lineage, long id) {
+    void giveId(IdLineage lineage, long id) {
         lineage.id = id;
         home.counters().profiles++;
     }
 
-    private void recordId(Lineage lineage, Profile profile) {
+    private void recordId(IdLineage lineage, Profile profile) {
         if (lineage.id == ProfileIds.NONE) {
             giveId(lineage, home.counters().newId());
         }
@@ -210,7 +210,7 @@ public final class ProfileStore {
         }
     }
 
-    public void recordOwner(Lineage lineage, Profile profile) {
+    public void recordOwner(IdLineage lineage, Profile profile) {
         int owner = home.edition().ownerOf(profile);
         long age = profile.age(owner);
         if (age != lineage.recordedOwnerAge) {

@@ -32,20 +32,20 @@ public final class Splitter {
     private final ProfileStore profiles;
     private final Changes.Writer changes;
     private final Work work;
-    private final Draft leaving;
+    private final ProfileDraft leaving;
     private final Steps steps;
     /** The members that lost an edge, by profile. */
-    private final Map<Draft, LooseEnds> looseEnds = new LinkedHashMap<>();
+    private final Map<ProfileDraft, LooseEnds> looseEnds = new LinkedHashMap<>();
 
     /** The members that have been removed, by profile. */
-    private final Map<Draft, Changes.Removed> removed = new LinkedHashMap<>();
+    private final Map<ProfileDraft, Changes.Removed> removed = new LinkedHashMap<>();
 
     private PieceWatcher watcher = (_, _) -> {};
     private boolean endsTogether;
 
     /** Hears of each piece just before it is saved. */
     public interface PieceWatcher {
-        void pieceMade(Profile piece, Draft source);
+        void pieceMade(Profile piece, ProfileDraft source);
     }
 
     /** Each member once, in the order in which they came loose. */
@@ -61,7 +61,7 @@ public final class Splitter {
         profiles = decision.profiles();
         changes = decision.changes();
         work = decision.work();
-        leaving = new Draft(home);
+        leaving = new ProfileDraft(home);
     }
 
     /** Notes that the end has lost an edge. */
@@ -96,7 +96,7 @@ public final class Splitter {
         watcher = pieceWatcher;
         endsTogether = false;
         steps.repeat(workspace.draftCount(), i -> {
-            Draft draft = workspace.draft(i);
+            ProfileDraft draft = workspace.draft(i);
             LooseEnds loose = looseEnds.remove(draft);
             IntList members = loose == null ? new IntArrayList() : loose.members;
             Changes.Removed gone = removed.remove(draft);
@@ -114,7 +114,7 @@ public final class Splitter {
         return endsTogether;
     }
 
-    private void findPieces(Draft draft, IntList loose, Consumer<Pieces> taker) {
+    private void findPieces(ProfileDraft draft, IntList loose, Consumer<Pieces> taker) {
         Pieces pieces = new Pieces(draft.profile, loose);
         steps.until(() -> {
             boolean allFound = pieces.search();
@@ -125,7 +125,7 @@ public final class Splitter {
     }
 
     /** A removed owner's ID passes only to a member of its class, so that no browser inherits a person's. */
-    private void shrink(Draft draft, IntList loose, Changes.Removed gone) {
+    private void shrink(ProfileDraft draft, IntList loose, Changes.Removed gone) {
         Profile profile = draft.profile;
         profile.replaceLostOwner();
         long heir = profile.size() == 0 ? NO_HEIR : home.edition().ownerRank(profile);
@@ -143,7 +143,7 @@ public final class Splitter {
     }
 
     /** Moves one twin out to a record of its own, as its cut would have. No answer changes. The workspace is spoilt. */
-    public void separate(Draft draft) {
+    public void separate(ProfileDraft draft) {
         Profile one = draft.profile;
         Profile other = Objects.requireNonNull(one.twin());
         boolean oneLeaves = one.size() == other.size() ? one.id() > other.id() : one.size() < other.size();
@@ -157,7 +157,7 @@ public final class Splitter {
         steps.once(() -> moveTwinOut(draft, stayer, leaver, members));
     }
 
-    private void moveTwinOut(Draft draft, Profile stayer, Profile leaver, IntList members) {
+    private void moveTwinOut(ProfileDraft draft, Profile stayer, Profile leaver, IntList members) {
         draft.openStored(draft.handle, stayer);
         profiles.willChange(draft);
         leaving.openEmpty();
@@ -178,7 +178,7 @@ public final class Splitter {
         });
     }
 
-    private void split(Draft draft, Pieces pieces) {
+    private void split(ProfileDraft draft, Pieces pieces) {
         if (pieces.leavingCount() == 0) {
             profiles.save(draft);
             endsTogether |= countEnds(draft) > 1;
@@ -193,7 +193,7 @@ public final class Splitter {
      * each other piece the same ID, so those go by rank, and the owner's goes unused. One new piece needs only the next ID,
      * and earlier editions gave them out as the pieces were saved.
      */
-    private void savePieces(Draft draft, Pieces pieces, long ownerRank) {
+    private void savePieces(ProfileDraft draft, Pieces pieces, long ownerRank) {
         if (pieces.leavingCount() <= (ownerRank == NO_HEIR ? 0 : 1)
                 || home.edition().compareTo(Edition.FOURTH) < 0) {
             savePieces(draft, pieces, ownerRank, _ -> ProfileIds.NONE);
@@ -208,7 +208,7 @@ public final class Splitter {
         savePieces(draft, pieces, ownerRank, piece -> first + ranks.of(piece));
     }
 
-    private void savePieces(Draft draft, Pieces pieces, long ownerRank, IntToLongFunction ids) {
+    private void savePieces(ProfileDraft draft, Pieces pieces, long ownerRank, IntToLongFunction ids) {
         steps.repeat(
                 pieces.leavingCount(), i -> splitOff(draft, pieces, pieces.leaving(i), ownerRank, ids.applyAsLong(i)));
         if (draft.profile.isGiant()) {
@@ -226,7 +226,7 @@ public final class Splitter {
         });
     }
 
-    private void splitOff(Draft draft, Pieces pieces, IntList members, long ownerRank, long reservedId) {
+    private void splitOff(ProfileDraft draft, Pieces pieces, IntList members, long ownerRank, long reservedId) {
         leaving.openEmpty();
         if (pieces.leavingCount() == 1 && mayBeTwins(draft, members.size())) {
             leaveAsTwin(draft, members);
@@ -240,7 +240,7 @@ public final class Splitter {
     }
 
     /** In steps, so that whoever asks next need not look for them at one stroke. */
-    private void findOwnersOfGiant(Draft draft) {
+    private void findOwnersOfGiant(ProfileDraft draft) {
         steps.once(() -> {
             Profile giant = draft.profile;
             if (giant.hasLostOwner() || !giant.seniors().knowsOwner()) {
@@ -252,14 +252,14 @@ public final class Splitter {
         });
     }
 
-    private boolean mayBeTwins(Draft draft, int leavingSize) {
+    private boolean mayBeTwins(ProfileDraft draft, int leavingSize) {
         // The copy that a packed profile needs would close the holes of a removal, and so renumber the members.
         return Slice.isGiant(draft.handle)
                 && home.counters().lastRemoval != home.position()
                 && home.giantLine().allowsTwinOf(Math.min(leavingSize, draft.profile.size() - leavingSize));
     }
 
-    private void leaveAsTwin(Draft draft, IntList members) {
+    private void leaveAsTwin(ProfileDraft draft, IntList members) {
         if (!draft.isLive()) {
             draft.profile = draft.profile.copy();
         }
@@ -295,11 +295,11 @@ public final class Splitter {
         });
     }
 
-    private void saveLeaving(Draft draft, long ownerRank, long reservedId) {
+    private void saveLeaving(ProfileDraft draft, long ownerRank, long reservedId) {
         endsTogether |= releaseMovedEnds(draft) > 1;
         boolean keepsId = home.edition().ownerRank(leaving.profile) == ownerRank;
         if (keepsId) {
-            Lineage owners = draft.lineage;
+            IdLineage owners = draft.lineage;
             draft.lineage = leaving.lineage;
             leaving.lineage = owners;
         }
@@ -309,13 +309,13 @@ public final class Splitter {
         }
     }
 
-    private void relabelLeaving(Draft source) {
+    private void relabelLeaving(ProfileDraft source) {
         steps.forRanges(
                 leaving.profile.members().slots(),
                 (from, to) -> profiles.relabel(leaving.profile, from, to, source.handle, leaving.handle));
     }
 
-    private void savePiece(Draft piece, Draft source, boolean keepsId, long reservedId) {
+    private void savePiece(ProfileDraft piece, ProfileDraft source, boolean keepsId, long reservedId) {
         if (!keepsId && reservedId != ProfileIds.NONE) {
             profiles.giveId(piece.lineage, reservedId);
         }
@@ -332,7 +332,7 @@ public final class Splitter {
     }
 
     /** Detaches the event's identifiers that have just left this profile, and returns how many they are. */
-    private int releaseMovedEnds(Draft draft) {
+    private int releaseMovedEnds(ProfileDraft draft) {
         int moved = 0;
         for (int i = 0; i < workspace.endCount(); i++) {
             End end = workspace.end(i);
@@ -344,7 +344,7 @@ public final class Splitter {
         return moved;
     }
 
-    private int countEnds(Draft draft) {
+    private int countEnds(ProfileDraft draft) {
         int count = 0;
         for (int i = 0; i < workspace.endCount(); i++) {
             count += draft.equals(workspace.end(i).draft) ? 1 : 0;

@@ -25,7 +25,7 @@ public final class Workspace {
     private final LongArrayList candidates;
     private final End[] ends;
     /** The first {@link #draftCount} are in use. */
-    private final List<Draft> drafts;
+    private final List<ProfileDraft> drafts;
 
     private int endCount;
     private int draftCount;
@@ -75,9 +75,9 @@ public final class Workspace {
     }
 
     /** A twin that must be separated before the event, which could cut it or pour it into a larger profile. */
-    public @Nullable Draft twinInTheWay(boolean eventCuts) {
+    public @Nullable ProfileDraft twinInTheWay(boolean eventCuts) {
         for (int i = 0; i < draftCount; i++) {
-            Draft draft = drafts.get(i);
+            ProfileDraft draft = drafts.get(i);
             Profile twin = draft.profile.twin();
             if (twin != null
                     && (eventCuts || mayMeetLarger(draft.handle, Math.min(draft.profile.size(), twin.size())))) {
@@ -99,13 +99,13 @@ public final class Workspace {
         return draftCount;
     }
 
-    public Draft draft(int i) {
+    public ProfileDraft draft(int i) {
         return drafts.get(i);
     }
 
     /** Brings an identifier into being, alone in a profile that is not stored yet. */
     public void create(End end, long age) {
-        Draft draft = takeDraft();
+        ProfileDraft draft = takeDraft();
         draft.openEmpty();
         end.placeIn(draft, draft.profile.add(end.array, end.offset, end.length, age));
         if (home.edition().isAtLeast(Edition.FOURTH)) {
@@ -114,7 +114,7 @@ public final class Workspace {
     }
 
     /** Moves all of one draft's members into another, and drops the emptied one. */
-    public void pour(Draft guest, Draft host) {
+    public void pour(ProfileDraft guest, ProfileDraft host) {
         boolean renumbered = host.profile.makeRoomFor(guest.profile);
         int base = host.profile.members().slots();
         host.profile.absorb(guest.profile);
@@ -122,7 +122,7 @@ public final class Workspace {
     }
 
     /** The same as steps, for a guest that is not the host's twin. */
-    void pourInSteps(Draft guest, Draft host, Steps steps, Work work) {
+    void pourInSteps(ProfileDraft guest, ProfileDraft host, Steps steps, Work work) {
         boolean renumbered = host.profile.makeRoomFor(guest.profile);
         int base = host.profile.members().slots();
         var absorption = new Absorption(host.profile, guest.profile);
@@ -133,7 +133,7 @@ public final class Workspace {
         steps.once(() -> moveEnds(guest, host, base, renumbered));
     }
 
-    private void moveEnds(Draft guest, Draft host, int base, boolean renumbered) {
+    private void moveEnds(ProfileDraft guest, ProfileDraft host, int base, boolean renumbered) {
         boolean inOrder = guest.profile.members().slots() == guest.profile.size();
         for (int i = 0; i < endCount; i++) {
             End end = ends[i];
@@ -153,7 +153,7 @@ public final class Workspace {
             if (open >= 0) {
                 placeIfMember(end, drafts.get(open));
             } else if (reader.fetch(store.sliceOf(handle), handle)) {
-                Draft draft = takeDraft();
+                ProfileDraft draft = takeDraft();
                 Profile profile = reader.unpack(draft.spare);
                 draft.openStored(handle, profile);
                 if (reader.isBigAsBytes()) {
@@ -189,7 +189,7 @@ public final class Workspace {
         return others > 0 && others + endCount >= size;
     }
 
-    private static void placeIfMember(End end, Draft draft) {
+    private static void placeIfMember(End end, ProfileDraft draft) {
         int member = draft.profile.members().indexOf(end.array, end.offset, end.length);
         if (member != IdentifierList.ABSENT) {
             end.placeIn(draft, member);
@@ -204,9 +204,9 @@ public final class Workspace {
         return i;
     }
 
-    private Draft takeDraft() {
+    private ProfileDraft takeDraft() {
         if (draftCount == drafts.size()) {
-            drafts.add(new Draft(home));
+            drafts.add(new ProfileDraft(home));
         }
         return drafts.get(draftCount++).in(home);
     }

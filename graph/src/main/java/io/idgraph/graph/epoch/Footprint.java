@@ -2,7 +2,7 @@ package io.idgraph.graph.epoch;
 
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
-import io.idgraph.graph.profile.Roster;
+import io.idgraph.graph.profile.MemberRoster;
 import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.Keys;
@@ -112,7 +112,7 @@ public final class Footprint {
 
     /** Returns whether an index entry leads to a giant. */
     private static boolean forEachMember(Keys keys, ByteReader readSetPart, LongConsumer action) {
-        Roster profile = new Roster(keys);
+        MemberRoster profile = new MemberRoster(keys);
         boolean giants = false;
         for (var mutation = new MutationCursor(readSetPart); mutation.next(); ) {
             if (mutation.meaning() == MutationCursor.Meaning.POINTS_AT_HANDLE) {

@@ -10,9 +10,9 @@ import io.idgraph.graph.lookup.LookupEntry.Pointer;
 import io.idgraph.graph.lookup.LookupHasher;
 import io.idgraph.graph.lookup.LookupKey;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.MemberRoster;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileRecord;
-import io.idgraph.graph.profile.Roster;
 import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.ScratchSlice;
@@ -52,7 +52,7 @@ final class LookupWrites {
     private final int copiedSizeMax;
     private final LongFunction<ByteWriter> streamOfKey;
     private final LookupHasher hasher;
-    private final Roster roster;
+    private final MemberRoster roster;
     private final ProfileReader reader = new ProfileReader();
     private final ByteWriter entry = new ByteWriter(32);
     private final Queue<LongSupplier> steps;
@@ -71,7 +71,7 @@ final class LookupWrites {
         this.streamOfKey = streamOfKey;
         keys = home.keys();
         hasher = new LookupHasher(keys);
-        roster = new Roster(keys);
+        roster = new MemberRoster(keys);
     }
 
     /** Steps for an epoch of events that has run. Copies and removals come last, so that they replace any pointer. */
@@ -247,11 +247,11 @@ final class LookupWrites {
         return profile.size() <= copiedSizeMax;
     }
 
-    private boolean isSmall(Roster profile) {
+    private boolean isSmall(MemberRoster profile) {
         return profile.size() <= copiedSizeMax;
     }
 
-    private static Copy copyOf(Roster profile) {
+    private static Copy copyOf(MemberRoster profile) {
         return new Copy(profile.id(), profile.version(), profile.size());
     }
 

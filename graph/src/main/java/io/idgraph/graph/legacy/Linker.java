@@ -1,9 +1,9 @@
 package io.idgraph.graph.legacy;
 
 import io.idgraph.graph.draft.Decision;
-import io.idgraph.graph.draft.Draft;
 import io.idgraph.graph.draft.End;
 import io.idgraph.graph.draft.Merger;
+import io.idgraph.graph.draft.ProfileDraft;
 import io.idgraph.graph.draft.ProfileStore;
 import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventCursor;
@@ -111,11 +111,11 @@ final class Linker {
     }
 
     /** The better owner's ID survives, and the other follows the owner that it has at this moment. */
-    private void merge(Draft a, Draft b) {
+    private void merge(ProfileDraft a, ProfileDraft b) {
         boolean aKeepsId = a.isUnborn() != b.isUnborn()
                 ? b.isUnborn()
                 : home.edition().ownerRank(a.profile) < home.edition().ownerRank(b.profile);
-        Draft loser = aKeepsId ? b : a;
+        ProfileDraft loser = aKeepsId ? b : a;
         if (!loser.isUnborn()) {
             profiles.recordOwner(loser.lineage, loser.profile);
         }

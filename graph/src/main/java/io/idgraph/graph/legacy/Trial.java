@@ -16,8 +16,8 @@ import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.UnlinkedPairs;
+import io.idgraph.graph.result.EmailTrust;
 import io.idgraph.graph.result.HoldReason;
-import io.idgraph.graph.result.Trust;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
 import java.util.Set;
@@ -93,12 +93,12 @@ final class Trial {
         }
         long block =
                 reason == HoldReason.BLOCKED ? blockInTheWay(a, b, before) : before.wasLinked() ? before.block() : 0;
-        Trust trust = trustAfter(event, a, b, before, reason);
+        EmailTrust trust = trustAfter(event, a, b, before, reason);
         return before.heldAgain(reason, mark, trust, block, reserves(a, b, before, reason, trust));
     }
 
     /** A pair reserves its ends from its first try, for as long as nothing but a block or a wait holds it. */
-    private boolean reserves(End a, End b, PairRecord before, HoldReason reason, Trust trust) {
+    private boolean reserves(End a, End b, PairRecord before, HoldReason reason, EmailTrust trust) {
         if (before.isHeld() && !before.reserves()) {
             return false;
         }
@@ -106,7 +106,7 @@ final class Trial {
             return before.reserves() || waits.isGivenByACustomer(a, b, trust) || waits.isGivenByACustomer(b, a, trust);
         }
         return reason == HoldReason.SHARED
-                && (before.reserves() || (trust != Trust.DOUBTED && waits.isFirstClaim(a, b)))
+                && (before.reserves() || (trust != EmailTrust.DOUBTED && waits.isFirstClaim(a, b)))
                 && reasonBetween(a.profile(), b.profile(), true) == null;
     }
 
@@ -115,7 +115,7 @@ final class Trial {
         return isThird()
                 && link.is(Flags.CONFIRMED)
                 && pair.isHeld()
-                && pair.trust() != Trust.CONFIRMED
+                && pair.trust() != EmailTrust.CONFIRMED
                 // The link may be the very one that a block has undone.
                 && !pair.wasLinked()
                 && link.ts() > pair.retractedAt();
@@ -131,19 +131,21 @@ final class Trial {
         return inDoubt && !isConfirmed(event, before) && !(isRetry && before.wasLinked());
     }
 
-    private Trust trustAfter(EventCursor event, End a, End b, PairRecord before, HoldReason reason) {
+    private EmailTrust trustAfter(EventCursor event, End a, End b, PairRecord before, HoldReason reason) {
         if (isConfirmed(event, before)) {
-            return Trust.CONFIRMED;
+            return EmailTrust.CONFIRMED;
         }
         if (reason == HoldReason.UNCONFIRMED || wasInDoubt(before)) {
-            return Trust.DOUBTED;
+            return EmailTrust.DOUBTED;
         }
         if (event.op() == Op.RETRY) {
             return before.trust();
         }
         boolean followsAnEmail = !before.isHeld() && blockedBuyers.followsAHeldEmail(b, a);
         boolean comesWithAGift = !before.wasLinked() && blockedBuyers.mayBringARecipient(b, a);
-        return followsAnEmail || comesWithAGift || mayBeAFriends(a) || mayBeAFriends(b) ? Trust.DOUBTED : Trust.PLAIN;
+        return followsAnEmail || comesWithAGift || mayBeAFriends(a) || mayBeAFriends(b)
+                ? EmailTrust.DOUBTED
+                : EmailTrust.PLAIN;
     }
 
     /** Whether the event offers this end as a second email. Its pair with the buyer's browser is then no better. */
@@ -176,7 +178,7 @@ final class Trial {
     }
 
     private boolean isConfirmed(EventCursor event, PairRecord before) {
-        return before.trust() == Trust.CONFIRMED
+        return before.trust() == EmailTrust.CONFIRMED
                 || event.op() == Op.RELEASE
                 || (event.op() == Op.LINK && (event.is(Flags.CONFIRMED) || comesAnotherDay(event, before)));
     }

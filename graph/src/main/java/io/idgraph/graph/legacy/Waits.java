@@ -8,8 +8,8 @@ import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.UnlinkedPairs;
+import io.idgraph.graph.result.EmailTrust;
 import io.idgraph.graph.result.HoldReason;
-import io.idgraph.graph.result.Trust;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
 import java.util.List;
@@ -66,8 +66,8 @@ final class Waits {
     }
 
     /** Whether a new pair with a blocked end gives a customer something personal, which no login has yet. */
-    boolean isGivenByACustomer(End blocked, End given, Trust trust) {
-        if (trust == Trust.DOUBTED
+    boolean isGivenByACustomer(End blocked, End given, EmailTrust trust) {
+        if (trust == EmailTrust.DOUBTED
                 || !PersonalTies.isPersonalType(given.kind, given.array, given.offset, home.limits())
                 || given.profile().count(Kind.LOGIN) > 0
                 || given.isBlockedIn(home)) {

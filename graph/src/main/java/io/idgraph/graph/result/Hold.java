@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param wasLinked whether it was linked until a block cut it
  * @param block the position at which the block began that cut or holds it, or 0 if that was not recorded
  */
-public record Hold(HeldPair pair, @Nullable Long ts, boolean wasLinked, Trust trust, long block) {
+public record Hold(HeldPair pair, @Nullable Long ts, boolean wasLinked, EmailTrust trust, long block) {
     public static Hold read(ByteReader in) {
         HeldPair pair = new HeldPair(Identifier.read(in), Identifier.read(in), in.constant(HoldReason.values()));
-        return new Hold(pair, in.optional(ByteReader::zigzag), in.bool(), in.constant(Trust.values()), in.varint());
+        return new Hold(
+                pair, in.optional(ByteReader::zigzag), in.bool(), in.constant(EmailTrust.values()), in.varint());
     }
 
     public void writeTo(ByteWriter out) {

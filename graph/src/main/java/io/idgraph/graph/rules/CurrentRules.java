@@ -1,8 +1,8 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.draft.Decision;
-import io.idgraph.graph.draft.Draft;
 import io.idgraph.graph.draft.End;
+import io.idgraph.graph.draft.ProfileDraft;
 import io.idgraph.graph.draft.Rulebook;
 import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventCursor;
@@ -97,7 +97,7 @@ final class CurrentRules implements Rulebook {
     }
 
     /** Brings a profile of an earlier edition, and its twin, into this one's form. Nothing is judged. */
-    private void upgrade(Draft draft) {
+    private void upgrade(ProfileDraft draft) {
         if (draft.profile.hasHistories()) {
             return;
         }

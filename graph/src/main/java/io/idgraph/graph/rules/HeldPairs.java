@@ -1,9 +1,9 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.draft.Decision;
-import io.idgraph.graph.draft.Draft;
 import io.idgraph.graph.draft.DraftBuffers;
 import io.idgraph.graph.draft.End;
+import io.idgraph.graph.draft.ProfileDraft;
 import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.IdentifierList;
@@ -22,7 +22,7 @@ final class HeldPairs {
 
     private final Decision event;
     private final Claims claims;
-    private final Consumer<Draft> upgrade;
+    private final Consumer<ProfileDraft> upgrade;
     private final PartnerRate partnerRate;
 
     /** Has one partner's profile at a time. */
@@ -35,7 +35,7 @@ final class HeldPairs {
         void dropping(End partner, long mark);
     }
 
-    HeldPairs(Decision event, Claims claims, Consumer<Draft> upgrade) {
+    HeldPairs(Decision event, Claims claims, Consumer<ProfileDraft> upgrade) {
         this.event = event;
         this.claims = claims;
         this.upgrade = upgrade;
@@ -95,7 +95,7 @@ final class HeldPairs {
 
     private boolean findNearby(Identifier partner) {
         for (int i = 0; i < event.workspace().draftCount(); i++) {
-            Draft draft = event.workspace().draft(i);
+            ProfileDraft draft = event.workspace().draft(i);
             int member = draft.profile.members().indexOf(partner);
             if (member != IdentifierList.ABSENT) {
                 nearby.pointAtMember(draft, member, event.home().edition());

@@ -1,9 +1,9 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.draft.Decision;
-import io.idgraph.graph.draft.Draft;
 import io.idgraph.graph.draft.End;
 import io.idgraph.graph.draft.Merger;
+import io.idgraph.graph.draft.ProfileDraft;
 import io.idgraph.graph.draft.ProfileStore;
 import io.idgraph.graph.draft.Steps;
 import io.idgraph.graph.draft.Work;
@@ -83,7 +83,7 @@ final class Joiner {
     /** An ID follows its owner. So a profile whose owner is new gets a new ID, unless only browsers have brought one. */
     void saveAll() {
         for (int i = 0; i < workspace.draftCount(); i++) {
-            Draft draft = workspace.draft(i);
+            ProfileDraft draft = workspace.draft(i);
             long heir = draft.lineage.ownerRank;
             if (draft.lineage.gainedCount > 0
                     && !Seniors.isABrowsers(heir)
@@ -95,7 +95,7 @@ final class Joiner {
     }
 
     /** A profile that is about to gain more than uncut browsers may be somebody else's, so its cuts are judged anew. */
-    private void disturb(Draft draft, Profile gained) {
+    private void disturb(ProfileDraft draft, Profile gained) {
         if (draft.profile.mayHaveIntactCuts()
                 && (home.limits().highestLevel(gained, true) != Level.BROWSER || gained.hasCuts())) {
             profiles.willChange(draft);
@@ -119,7 +119,7 @@ final class Joiner {
     }
 
     /** Logins and emails that share a profile all have their matches, so only a profile with one of the two can lack any. */
-    private void match(Draft draft, Profile other) {
+    private void match(ProfileDraft draft, Profile other) {
         Profile profile = draft.profile;
         boolean hasLogin = profile.count(Kind.LOGIN) > 0;
         if (hasLogin == profile.count(Kind.EMAIL) > 0) {

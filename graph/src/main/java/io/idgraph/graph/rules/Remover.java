@@ -1,8 +1,8 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.draft.Decision;
-import io.idgraph.graph.draft.Draft;
 import io.idgraph.graph.draft.End;
+import io.idgraph.graph.draft.ProfileDraft;
 import io.idgraph.graph.draft.ProfileStore;
 import io.idgraph.graph.draft.Splitter;
 import io.idgraph.graph.draft.Steps;
@@ -83,7 +83,7 @@ final class Remover {
     }
 
     /** Adds the steps that remove all members, none of which has a held pair. Nothing is left whose edges would need mending. */
-    void removeAll(Draft draft) {
+    void removeAll(ProfileDraft draft) {
         profiles.willChange(draft);
         Edges edges = draft.profile.edges();
         Neighbours neighbours = edges.neighbours();
@@ -98,7 +98,7 @@ final class Remover {
     }
 
     /** Adds a step for each member. */
-    void forEachMember(Draft draft, Consumer<End> step) {
+    void forEachMember(ProfileDraft draft, Consumer<End> step) {
         End end = new End();
         steps.repeat(draft.profile.members().slots(), member -> {
             if (draft.profile.has(member)) {

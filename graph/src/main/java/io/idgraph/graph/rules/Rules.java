@@ -3,8 +3,8 @@ package io.idgraph.graph.rules;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.graph.draft.Decision;
-import io.idgraph.graph.draft.Draft;
 import io.idgraph.graph.draft.End;
+import io.idgraph.graph.draft.ProfileDraft;
 import io.idgraph.graph.draft.Rulebook;
 import io.idgraph.graph.draft.Splitter;
 import io.idgraph.graph.draft.Work;
@@ -182,7 +182,7 @@ public final class Rules {
             return;
         }
         // The rest of a repeat is a repeat.
-        if (Admission.admit(home, link, leftOut, outcomes)) {
+        if (Barring.admit(home, link, leftOut, outcomes)) {
             outcomes.add(Status.APPLIED);
         }
         work.addRepeat();
@@ -291,8 +291,8 @@ public final class Rules {
         if (opHash != null && !event.is(Flags.IF_ONE_PERSON)) {
             slice.addOp(opHash);
         }
-        leftOut = home.mayRemove() ? Admission.screen(home, event, home.leftOutOf(event)) : 0;
-        if (leftOut != 0 && !Admission.admit(home, event, leftOut, outcomes)) {
+        leftOut = home.mayRemove() ? Barring.screen(home, event, home.leftOutOf(event)) : 0;
+        if (leftOut != 0 && !Barring.admit(home, event, leftOut, outcomes)) {
             return;
         }
         if (decision == null) {
@@ -318,7 +318,7 @@ public final class Rules {
             outcomes.add(Status.APPLIED);
             return;
         }
-        Draft twin = decision.workspace().twinInTheWay(event.op().cuts());
+        ProfileDraft twin = decision.workspace().twinInTheWay(event.op().cuts());
         if (twin != null) {
             new Splitter(decision).separate(twin);
             decision.steps().once(() -> loadAndApply(decision, event, identifierKeys));

@@ -1,7 +1,7 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.draft.Decision;
-import io.idgraph.graph.draft.Draft;
+import io.idgraph.graph.draft.ProfileDraft;
 import io.idgraph.graph.draft.Splitter;
 import io.idgraph.graph.draft.Steps;
 import io.idgraph.graph.draft.Work;
@@ -27,7 +27,7 @@ final class SplitRetries {
     private final Work work;
     private final Splitter splitter;
     /** The earliest split for which each of the event's profiles was waiting before it changed. */
-    private final Map<Draft, Long> waitingFrom = new HashMap<>();
+    private final Map<ProfileDraft, Long> waitingFrom = new HashMap<>();
 
     SplitRetries(Decision decision, Splitter splitter) {
         this.splitter = splitter;
@@ -47,7 +47,7 @@ final class SplitRetries {
     }
 
     /** Must come before a part or a removal takes anything from the profile. */
-    void noteWaiting(Draft draft) {
+    void noteWaiting(ProfileDraft draft) {
         Profile profile = draft.profile;
         long latestPossible = profile.holds().hasOwnSplits() ? home.position() : profile.splitAt();
         if (latestPossible >= home.repairs().retries().earliest()) {
@@ -64,7 +64,7 @@ final class SplitRetries {
         steps.once(waitingFrom::clear);
     }
 
-    private void passOn(Profile piece, Draft source) {
+    private void passOn(Profile piece, ProfileDraft source) {
         piece.setSplitAt(source.profile.splitAt());
         long from = waitingFrom.getOrDefault(source, NONE_WAITS);
         if (from == NONE_WAITS || !mayHaveRetries(piece)) {

@@ -3,10 +3,10 @@ package io.idgraph.graph.slice;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.MemberRoster;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileRecord;
-import io.idgraph.graph.profile.Roster;
 import io.idgraph.graph.table.RecordView;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -87,7 +87,7 @@ public final class ProfileReader {
     }
 
     /** Fills the roster from the profile fetched last. */
-    public Roster list(Roster roster) {
+    public MemberRoster list(MemberRoster roster) {
         return live != null ? roster.of(live) : roster.read(reader());
     }
 

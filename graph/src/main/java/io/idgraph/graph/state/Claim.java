@@ -4,10 +4,10 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Partners;
+import io.idgraph.graph.result.EmailTrust;
 import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.HoldReason;
-import io.idgraph.graph.result.Trust;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Arrays;
@@ -139,16 +139,18 @@ public record Claim(
         return new Claim(reason, mark, flags, block, cutAt, ofOlder, ofYounger);
     }
 
-    private Trust trust() {
-        return is(LinkFlags.CONFIRMED) ? Trust.CONFIRMED : is(LinkFlags.DOUBTED) ? Trust.DOUBTED : Trust.PLAIN;
+    private EmailTrust trust() {
+        return is(LinkFlags.CONFIRMED)
+                ? EmailTrust.CONFIRMED
+                : is(LinkFlags.DOUBTED) ? EmailTrust.DOUBTED : EmailTrust.PLAIN;
     }
 
     /** A pair from before doubts were kept may be a gift's, if it has an email. */
     private static Claim from(PairRecord former, boolean hasEmail) {
-        boolean confirmed = former.trust() == Trust.CONFIRMED;
+        boolean confirmed = former.trust() == EmailTrust.CONFIRMED;
         boolean doubted = former.isDoubted()
                 || former.reason() == HoldReason.UNCONFIRMED
-                || (former.trust() == Trust.UNKNOWN && hasEmail && !former.wasLinked());
+                || (former.trust() == EmailTrust.UNKNOWN && hasEmail && !former.wasLinked());
         int flags = FORMER_FORM
                 | (confirmed ? LinkFlags.CONFIRMED : doubted ? LinkFlags.DOUBTED : 0)
                 | (former.wasLinked() ? CUT : 0)

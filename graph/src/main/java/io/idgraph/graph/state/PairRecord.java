@@ -5,10 +5,10 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.result.EmailTrust;
 import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.HoldReason;
-import io.idgraph.graph.result.Trust;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ public record PairRecord(
         @Nullable HoldReason reason,
         long mark,
         boolean wasLinked,
-        Trust trust,
+        EmailTrust trust,
         long retractedAt,
         boolean retractionIsAssumed,
         long block,
@@ -43,7 +43,7 @@ public record PairRecord(
 
     private static final PairState[] STATES = PairState.values();
     private static final HoldReason[] REASONS = HoldReason.values();
-    private static final Trust[] TRUSTS = Trust.values();
+    private static final EmailTrust[] TRUSTS = EmailTrust.values();
 
     // A byte that follows the mark unless it is 0.
     private static final int WAS_LINKED = 1;
@@ -56,7 +56,7 @@ public record PairRecord(
 
     /** As the first two editions hold a pair. */
     public static PairRecord held(HoldReason reason, long mark, boolean wasLinked) {
-        return new PairRecord(PairState.HELD, reason, mark, wasLinked, Trust.UNKNOWN, mark, true, 0, false, false);
+        return new PairRecord(PairState.HELD, reason, mark, wasLinked, EmailTrust.UNKNOWN, mark, true, 0, false, false);
     }
 
     public static PairRecord cut(long mark, long block, boolean partedAPerson) {
@@ -65,7 +65,7 @@ public record PairRecord(
                 HoldReason.BLOCKED,
                 mark,
                 true,
-                Trust.PLAIN,
+                EmailTrust.PLAIN,
                 Marks.NONE,
                 false,
                 block,
@@ -75,13 +75,22 @@ public record PairRecord(
 
     public static PairRecord retracted(PairState state, long mark, boolean doubted) {
         return new PairRecord(
-                state, null, mark, false, doubted ? Trust.DOUBTED : Trust.UNKNOWN, mark, false, 0, false, false);
+                state,
+                null,
+                mark,
+                false,
+                doubted ? EmailTrust.DOUBTED : EmailTrust.UNKNOWN,
+                mark,
+                false,
+                0,
+                false,
+                false);
     }
 
     /** This pair after a try that held it. */
     public PairRecord heldAgain(
-            HoldReason newReason, long newMark, Trust newTrust, long newBlock, boolean nowReserves) {
-        long retraction = isHeld() || newTrust == Trust.CONFIRMED ? retractedAt : mark;
+            HoldReason newReason, long newMark, EmailTrust newTrust, long newBlock, boolean nowReserves) {
+        long retraction = isHeld() || newTrust == EmailTrust.CONFIRMED ? retractedAt : mark;
         return new PairRecord(
                 PairState.HELD,
                 newReason,
@@ -125,7 +134,7 @@ public record PairRecord(
     }
 
     public boolean isDoubted() {
-        return trust == Trust.DOUBTED;
+        return trust == EmailTrust.DOUBTED;
     }
 
     /** The pair with this name and value in the pair table, in its canonical spelling, or null if it is retracted. */
@@ -163,11 +172,12 @@ public record PairRecord(
         HoldReason reason = state == PairState.HELD ? in.constant(REASONS) : null;
         long mark = in.zigzag();
         int flags = in.hasMore() ? in.u8() : 0;
-        Trust trust = TRUSTS[flags >> TRUST_SHIFT];
+        EmailTrust trust = TRUSTS[flags >> TRUST_SHIFT];
         long unstored = keepsRetraction(state, trust) ? Marks.NONE : mark;
         long retractedAt = (flags & HAS_RETRACTION) != 0 ? in.zigzag() : unstored;
         long block = (flags & HAS_BLOCK) != 0 ? in.varint() : 0;
-        boolean isAssumed = state == PairState.HELD && (trust == Trust.UNKNOWN || (flags & RETRACTION_IS_ASSUMED) != 0);
+        boolean isAssumed =
+                state == PairState.HELD && (trust == EmailTrust.UNKNOWN || (flags & RETRACTION_IS_ASSUMED) != 0);
         return new PairRecord(
                 state,
                 reason,
@@ -208,7 +218,7 @@ public record PairRecord(
         return (block != 0 ? out.varint(block) : out).toBytes();
     }
 
-    private static boolean keepsRetraction(PairState state, Trust trust) {
-        return state == PairState.HELD && trust != Trust.UNKNOWN;
+    private static boolean keepsRetraction(PairState state, EmailTrust trust) {
+        return state == PairState.HELD && trust != EmailTrust.UNKNOWN;
     }
 }

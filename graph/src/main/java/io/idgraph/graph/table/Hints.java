@@ -8,7 +8,7 @@ import java.util.Arrays;
  *
  * <p>Hints are never stored and differ between replicas. One that is found promises only this: it is the address of a
  * record that the table holds now. The caller must see whether that is the record it wants. The promise holds since
- * {@link Cells} clears the header of a cell that it frees, and tells of each block that it gives back, which may next
+ * {@link CellStack} clears the header of a cell that it frees, and tells of each block that it gives back, which may next
  * hold anything.
  *
  * <pre>
@@ -128,7 +128,7 @@ public final class Hints {
     boolean isCurrent(long hint, long cell) {
         long header = Native.getLong(cell);
         return Native.getInt(hint + Long.BYTES + Integer.BYTES) == generationOf(cell)
-                && Cells.isInUse(header)
+                && CellStack.isInUse(header)
                 && ((RecordTable.keyIn(header) ^ Native.getLong(hint)) & KEY_MASK) == 0;
     }
 

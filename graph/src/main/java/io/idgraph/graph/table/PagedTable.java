@@ -20,7 +20,7 @@ public final class PagedTable implements Records {
 
     private static final int HEADER_BYTES = Integer.BYTES + 1;
     private static final int RECORD_BYTES_MAX = 0xFF;
-    private static final int PAGE_BYTES_MAX = Cells.LARGEST_BYTES - Long.BYTES;
+    private static final int PAGE_BYTES_MAX = CellStack.LARGEST_BYTES - Long.BYTES;
     private static final int USUAL_RECORDS_PER_PAGE = 20;
     private static final int PAGES_PER_SPLIT = 64;
     private static final int ABSENT = -1;

@@ -28,7 +28,7 @@ public final class Prefetch {
     // Room for RecordTable.visit, shared so that no table needs its own.
     final long[] keys = new long[KEYS_MAX];
     final long[] values = new long[KEYS_MAX];
-    final byte[] record = new byte[Cells.LARGEST_BYTES];
+    final byte[] record = new byte[CellStack.LARGEST_BYTES];
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
     private int sum;

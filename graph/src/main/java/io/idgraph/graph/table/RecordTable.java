@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A map from hashed 48-bit keys to records of any length.
  *
  * <p>A {@link SlotTable} gives the address of a record's cell, which holds its key, its length and its bytes. The key
- * lets {@link Cells} move a record and the slot follow it. The few records too large for a cell are kept on the Java
+ * lets {@link CellStack} move a record and the slot follow it. The few records too large for a cell are kept on the Java
  * heap.
  */
 public final class RecordTable implements Records {
@@ -21,8 +21,8 @@ public final class RecordTable implements Records {
     private static final int HEADER_BYTES = Long.BYTES;
     private static final int LENGTH_BITS = Long.SIZE - Keys.BITS;
 
-    /** Added to the length, so that even an empty record is one that {@link Cells#isInUse}. */
-    private static final int IN_USE = 1 << (Cells.USE_BITS - 1);
+    /** Added to the length, so that even an empty record is one that {@link CellStack#isInUse}. */
+    private static final int IN_USE = 1 << (CellStack.USE_BITS - 1);
 
     private static final int ALIGNMENT_BITS = 2;
     private static final long ON_HEAP = 0;
@@ -30,7 +30,7 @@ public final class RecordTable implements Records {
 
     // Never changed. Most tables of a node with many tenants are empty.
     private static final Long2ObjectOpenHashMap<Counted> NO_LARGE = new Long2ObjectOpenHashMap<>(0);
-    private static final Cells[] NO_CELLS = {};
+    private static final CellStack[] NO_CELLS = {};
 
     private record Packed(byte[] content) implements LargeRecord {
         @Override
@@ -55,8 +55,8 @@ public final class RecordTable implements Records {
     private final Memory memory;
     private final SequenceLock lock;
 
-    private final Cells.MoveListener onMove = this::followMove;
-    private @Nullable Cells[] cellsBySize = NO_CELLS;
+    private final CellStack.MoveListener onMove = this::followMove;
+    private @Nullable CellStack[] cellsBySize = NO_CELLS;
     private Long2ObjectOpenHashMap<Counted> large = NO_LARGE;
 
     // The key used last and its slot's value. An event looks up the same record several times.
@@ -83,7 +83,7 @@ public final class RecordTable implements Records {
 
     /** Whether a record of this length is too large for a cell. */
     public static boolean keepsOnHeap(long length) {
-        return HEADER_BYTES + length > Cells.LARGEST_BYTES;
+        return HEADER_BYTES + length > CellStack.LARGEST_BYTES;
     }
 
     @Override
@@ -184,7 +184,7 @@ public final class RecordTable implements Records {
             return;
         }
         long old = valueOf(key);
-        Cells cells = cellsFor(recordBytes);
+        CellStack cells = cellsFor(recordBytes);
         boolean fits = old > ON_HEAP && cells.equals(cellsAt(cellOf(old)));
         long cell = fits ? old << ALIGNMENT_BITS : cells.take();
         lock.beforeWrite();
@@ -367,7 +367,7 @@ public final class RecordTable implements Records {
             hintNumber = Hints.NONE;
             memory.hints().leave();
         }
-        for (Cells cells : cellsBySize) {
+        for (CellStack cells : cellsBySize) {
             if (cells != null) {
                 cells.clear();
             }
@@ -419,18 +419,18 @@ public final class RecordTable implements Records {
         recentValue = value;
     }
 
-    private Cells cellsAt(long cell) {
+    private CellStack cellsAt(long cell) {
         return cellsFor(HEADER_BYTES + lengthAt(cell));
     }
 
-    private Cells cellsFor(int recordBytes) {
-        int sizeClass = Cells.sizeClassOf(recordBytes);
+    private CellStack cellsFor(int recordBytes) {
+        int sizeClass = CellStack.sizeClassOf(recordBytes);
         if (sizeClass >= cellsBySize.length) {
             cellsBySize = Arrays.copyOf(cellsBySize, sizeClass + 1);
         }
-        Cells cells = cellsBySize[sizeClass];
+        CellStack cells = cellsBySize[sizeClass];
         if (cells == null) {
-            cells = new Cells(memory, recordBytes, change -> cellBytes += change);
+            cells = new CellStack(memory, recordBytes, change -> cellBytes += change);
             cellsBySize[sizeClass] = cells;
         }
         return cells;

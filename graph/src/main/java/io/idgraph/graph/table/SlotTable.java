@@ -7,7 +7,7 @@ import java.util.Arrays;
 /**
  * A multimap from hashed 48-bit keys to 46-bit values, in which an entry may occur more than once.
  *
- * <p>The top bits of a key choose its {@link Segment}. A segment grows by a third at a time and splits in half at
+ * <p>The top bits of a key choose its {@link TableSegment}. A segment grows by a third at a time and splits in half at
  * about 16 pages, so no step copies more than some 300 KB, and the table is equally full at every size. Segments cover
  * ranges of keys, which is what lets a cursor walk the table while it changes.
  */
@@ -17,11 +17,11 @@ public final class SlotTable {
 
     private static final int SPLIT_ENTRIES = 14_000;
     private static final int DEEPEST = 20;
-    private static final Segment[] NO_SEGMENTS = {};
+    private static final TableSegment[] NO_SEGMENTS = {};
 
     private final Memory memory;
     private final SequenceLock lock;
-    private Segment[] directory = NO_SEGMENTS;
+    private TableSegment[] directory = NO_SEGMENTS;
     private int shift = Keys.BITS;
     private long size;
     private long bytes;
@@ -45,8 +45,8 @@ public final class SlotTable {
 
     /** One of the key's values, or {@link #ABSENT}. */
     public long get(long key) {
-        long place = find(key, Segment.ANY_VALUE);
-        return place == Segment.NOT_FOUND ? ABSENT : Group.value(place);
+        long place = find(key, TableSegment.ANY_VALUE);
+        return place == TableSegment.NOT_FOUND ? ABSENT : Group.value(place);
     }
 
     /** Replaces the list's content with all the key's values, in no particular order. */
@@ -61,8 +61,8 @@ public final class SlotTable {
     public boolean getAllShared(long key, LongArrayList out, SharedRead read) {
         out.clear();
         // The shift is worked out from the directory, since the two fields change apart.
-        Segment[] segments = directory;
-        Segment segment = segments.length == 0
+        TableSegment[] segments = directory;
+        TableSegment segment = segments.length == 0
                 ? null
                 : segments[(int) (key >>> (Keys.BITS - Integer.numberOfTrailingZeros(segments.length)))];
         try {
@@ -92,7 +92,7 @@ public final class SlotTable {
         open();
         double density = (double) count / (to - from);
         for (long key = from; key < to; ) {
-            Segment segment = segmentOf(key);
+            TableSegment segment = segmentOf(key);
             long end = Math.min(to, (key & -width(segment)) + width(segment));
             int more = (int) (density * (end - key));
             boolean tooWide = Math.max(density * width(segment), segment.size() + more) > SPLIT_ENTRIES * 1.25;
@@ -111,18 +111,18 @@ public final class SlotTable {
     public boolean replace(long key, long oldValue, long newValue) {
         checkValue(newValue);
         long place = find(key, oldValue);
-        if (place != Segment.NOT_FOUND) {
+        if (place != TableSegment.NOT_FOUND) {
             lock.beforeWrite();
             Group.set(place, key, newValue);
         }
-        return place != Segment.NOT_FOUND;
+        return place != TableSegment.NOT_FOUND;
     }
 
     /** Removes one occurrence of an entry, if there is one. */
     public void remove(long key, long value) {
         long place = find(key, value);
-        if (place != Segment.NOT_FOUND) {
-            Segment segment = segmentOf(key);
+        if (place != TableSegment.NOT_FOUND) {
+            TableSegment segment = segmentOf(key);
             lock.beforeWrite();
             segment.remove(place);
             size--;
@@ -140,7 +140,7 @@ public final class SlotTable {
         if (size == 0 || from >= to) {
             return to;
         }
-        Segment segment = segmentOf(from);
+        TableSegment segment = segmentOf(from);
         long width = width(segment);
         long limit = Math.min(to, (from & -width) + width);
         long end = limit;
@@ -166,7 +166,7 @@ public final class SlotTable {
         if (size == 0) {
             return to;
         }
-        Segment segment = segmentOf(from);
+        TableSegment segment = segmentOf(from);
         long end = Math.min(to, (from & -width(segment)) + width(segment));
         out.reserve(segment.size() + Group.ENTRIES);
         segment.collect(from, end, out);
@@ -233,51 +233,52 @@ public final class SlotTable {
     }
 
     private long find(long key, long value) {
-        return size == 0 ? Segment.NOT_FOUND : segmentOf(key).find(key, value);
+        return size == 0 ? TableSegment.NOT_FOUND : segmentOf(key).find(key, value);
     }
 
-    private Segment segmentOf(long key) {
+    private TableSegment segmentOf(long key) {
         return directory[(int) (key >>> shift)];
     }
 
     private void open() {
         if (directory.length == 0) {
-            directory = new Segment[] {new Segment(memory, 0, 0)};
+            directory = new TableSegment[] {new TableSegment(memory, 0, 0)};
             bytes = directory[0].bytes();
         }
     }
 
     private void grow(long key) {
-        Segment segment = segmentOf(key);
+        TableSegment segment = segmentOf(key);
         boolean splits = segment.size() >= SPLIT_ENTRIES && segment.depth < DEEPEST;
         rebuild(segment, key, splits ? segment.depth + 1 : segment.depth, 0);
     }
 
     /** Replaces a segment by one or two of this depth, with room for its entries and some more. */
-    private void rebuild(Segment old, long anyKey, int depth, int more) {
+    private void rebuild(TableSegment old, long anyKey, int depth, int more) {
         if (depth > Keys.BITS - shift) {
-            Segment[] shallower = directory;
-            directory = new Segment[shallower.length * 2];
+            TableSegment[] shallower = directory;
+            directory = new TableSegment[shallower.length * 2];
             Arrays.setAll(directory, i -> shallower[i / 2]);
             shift--;
         }
         long start = anyKey & -width(old);
         long half = width(old) / 2;
         int upperSize = depth == old.depth ? 0 : old.countWith(half);
-        Segment lower = place(start, new Segment(memory, depth, old.size() - upperSize + more));
-        Segment upper = depth == old.depth ? lower : place(start + half, new Segment(memory, depth, upperSize + more));
+        TableSegment lower = place(start, new TableSegment(memory, depth, old.size() - upperSize + more));
+        TableSegment upper =
+                depth == old.depth ? lower : place(start + half, new TableSegment(memory, depth, upperSize + more));
         old.copyTo(lower, upper, half);
         old.free(memory);
         bytes -= old.bytes();
     }
 
-    private Segment place(long firstKey, Segment segment) {
+    private TableSegment place(long firstKey, TableSegment segment) {
         Arrays.fill(directory, (int) (firstKey >>> shift), (int) ((firstKey + width(segment)) >>> shift), segment);
         bytes += segment.bytes();
         return segment;
     }
 
-    private static long width(Segment segment) {
+    private static long width(TableSegment segment) {
         return Keys.END >>> segment.depth;
     }
 

@@ -8,7 +8,7 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.Profile;
-import io.idgraph.graph.result.Trust;
+import io.idgraph.graph.result.EmailTrust;
 import io.idgraph.graph.rules.LocalTenant;
 import io.idgraph.graph.rules.OldLogs;
 import io.idgraph.graph.rules.Rules;
@@ -122,10 +122,10 @@ class EpochTest extends EpochFixture {
         assertThat(spread.settledRepeats).isEqualTo(2);
         submit(List.of(event(Op.BLOCK, 1, "login:a")));
         assertSameAsOneSlice("confirmed");
-        List<Trust> trust = new ArrayList<>();
+        List<EmailTrust> trust = new ArrayList<>();
         whole.walkPairs(
                 0, 10, (_, name, value) -> trust.add(Claim.hold(name, value).trust()));
-        assertThat(trust).containsExactly(Trust.CONFIRMED, Trust.CONFIRMED);
+        assertThat(trust).containsExactly(EmailTrust.CONFIRMED, EmailTrust.CONFIRMED);
     }
 
     @Test

@@ -111,12 +111,12 @@ class SharedReadTest {
         overtaken.begin(lock.stamp());
 
         assertThat(table.readShared(KEY, overtaken)).isEqualTo(Result.CHANGED);
-        assertThat(overtaken.copy.array().length).isLessThan(Cells.LARGEST_BYTES);
+        assertThat(overtaken.copy.array().length).isLessThan(CellStack.LARGEST_BYTES);
     }
 
     @Test
     void aSearchOfAFreedSegmentEndsWithinItsPages() {
-        var segment = new Segment(memory, 0, 0);
+        var segment = new TableSegment(memory, 0, 0);
         long pooled = memory.pooledBytes();
         segment.free(memory);
         assertThat(memory.pooledBytes()).isEqualTo(pooled);

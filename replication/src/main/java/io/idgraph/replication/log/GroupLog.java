@@ -180,7 +180,7 @@ public final class GroupLog {
     /** The segment that holds the entry after this index, or {@code Long.MAX_VALUE} if none does yet. */
     long segmentAfter(long index) {
         long next = Math.max(index, baseIndex) + 1;
-        Segment segment = next > lastIndex() ? null : get(next).segment;
+        LogSegment segment = next > lastIndex() ? null : get(next).segment;
         return segment == null ? Long.MAX_VALUE : segment.number;
     }
 

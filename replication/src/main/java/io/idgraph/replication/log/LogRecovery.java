@@ -30,7 +30,7 @@ final class LogRecovery {
     private final DiskRecord record;
     private final IntFunction<GroupStore> groups;
     private final NavigableSet<Long> numbers = new TreeSet<>();
-    private final List<Segment> chain = new ArrayList<>();
+    private final List<LogSegment> chain = new ArrayList<>();
     private int finishedSegments;
     private boolean isLastFrameDamaged;
     private boolean wasUnchecked;
@@ -46,13 +46,13 @@ final class LogRecovery {
     /** Follows the links back from the newest segment. */
     void open() throws IOException {
         disk.list().stream()
-                .map(Segment::numberOf)
-                .filter(n -> n != Segment.NO_NUMBER)
+                .map(LogSegment::numberOf)
+                .filter(n -> n != LogSegment.NO_NUMBER)
                 .forEach(numbers::add);
         for (long number : numbers.descendingSet()) {
             if (chain.isEmpty() || number == chain.getFirst().link.previousNumber()) {
                 try {
-                    chain.addFirst(Segment.open(disk, number));
+                    chain.addFirst(LogSegment.open(disk, number));
                 } catch (CorruptFileException e) {
                     damaged(number, e);
                 }
@@ -60,7 +60,7 @@ final class LogRecovery {
         }
         if (trust == Trust.PROVEN
                 && !chain.isEmpty()
-                && chain.getLast().link.identity() != Segment.directoryIdentity(disk)) {
+                && chain.getLast().link.identity() != LogSegment.directoryIdentity(disk)) {
             outOfDate("The data directory is a copy, or was marked as restored");
         }
     }
@@ -76,14 +76,14 @@ final class LogRecovery {
             }
             return false;
         }
-        Segment segment = chain.get(finishedSegments);
+        LogSegment segment = chain.get(finishedSegments);
         boolean isNewest = finishedSegments == chain.size() - 1;
         long end = isNewest
                 ? segment.file.size()
                 : chain.get(finishedSegments + 1).link.previousLength();
         try {
             long pauseAt = segment.length + STEP_BYTES;
-            while (segment.length < end || (isNewest && segment.length == Segment.RECORDS_OFFSET)) {
+            while (segment.length < end || (isNewest && segment.length == LogSegment.RECORDS_OFFSET)) {
                 replayFrame(segment);
                 if (segment.length >= pauseAt) {
                     return true;
@@ -104,7 +104,7 @@ final class LogRecovery {
         return trust;
     }
 
-    List<Segment> chain() {
+    List<LogSegment> chain() {
         return chain;
     }
 
@@ -116,13 +116,13 @@ final class LogRecovery {
     List<String> strays() {
         NavigableSet<Long> strays = new TreeSet<>(numbers);
         chain.forEach(segment -> strays.remove(segment.number));
-        return strays.stream().map(Segment::name).toList();
+        return strays.stream().map(LogSegment::name).toList();
     }
 
     /** Whether nothing follows the frame that could not be read, which may then be a torn write. */
-    private boolean endsInBadFrame(Segment segment) throws IOException {
+    private boolean endsInBadFrame(LogSegment segment) throws IOException {
         try {
-            if (segment.length == Segment.RECORDS_OFFSET || segment.file.hasFrameAfter(segment.length)) {
+            if (segment.length == LogSegment.RECORDS_OFFSET || segment.file.hasFrameAfter(segment.length)) {
                 return false;
             }
             isLastFrameDamaged = !segment.file.looksTorn(segment.length);
@@ -152,7 +152,7 @@ final class LogRecovery {
         trust = Trust.OLD;
     }
 
-    private void replayFrame(Segment segment) throws IOException {
+    private void replayFrame(LogSegment segment) throws IOException {
         byte[] frame = segment.file.readFrame(segment.length);
         long frameStart = segment.length + FrameFile.FRAME_HEADER_BYTES;
         ByteReader in = new ByteReader(frame);
@@ -188,7 +188,7 @@ final class LogRecovery {
         segment.length = frameStart + frame.length;
     }
 
-    private void cutAfterDamage(Segment segment, Exception cause) {
+    private void cutAfterDamage(LogSegment segment, Exception cause) {
         damaged(segment.number, cause);
         while (chain.size() > finishedSegments + 1) {
             chain.removeLast().file.close();
@@ -198,7 +198,7 @@ final class LogRecovery {
     private void damaged(long number, Exception cause) {
         LOG.warn(
                 "{} is damaged ({}); its groups will catch up from their peers",
-                Segment.name(number),
+                LogSegment.name(number),
                 cause.getMessage());
         trust = Trust.LOST;
     }

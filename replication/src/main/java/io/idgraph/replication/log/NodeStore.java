@@ -59,9 +59,9 @@ public final class NodeStore {
     private final List<Leaving> leavings = new ArrayList<>();
     private Trust trustInNewGroups = Trust.UNPROVEN;
     private Run run = new Run(Run.NONE, Run.NONE, 0);
-    private long lastDamagedSegment = Segment.NO_NUMBER;
+    private long lastDamagedSegment = LogSegment.NO_NUMBER;
     private boolean hasDamagedFiles;
-    private long lastLeftSegment = Segment.NO_NUMBER;
+    private long lastLeftSegment = LogSegment.NO_NUMBER;
     private long freeBytes;
     private long ownFreeBytes;
     private long draftBytes;
@@ -82,14 +82,14 @@ public final class NodeStore {
     public static CompletableFuture<Void> format(Disk disk, Predicate<String> isOtherFile) {
         return IoSteps.start(() -> {
             for (String name : disk.list()) {
-                if (Segment.numberOf(name) != Segment.NO_NUMBER || isOtherFile.test(name)) {
+                if (LogSegment.numberOf(name) != LogSegment.NO_NUMBER || isOtherFile.test(name)) {
                     throw new IOException("the data directory is already in use: it holds " + name);
                 }
             }
             SyncNote.erase(disk);
             ByteWriter frame = FrameFile.newFrame();
             new DiskRecord(Member.FOUNDER).write(frame);
-            Segment first = Segment.draft(disk, 0, FORMAT_SALT, Segment.NO_NUMBER, 0);
+            LogSegment first = LogSegment.draft(disk, 0, FORMAT_SALT, LogSegment.NO_NUMBER, 0);
             return first.publish(new DirectoryChanges(disk), frame).whenComplete((done, failure) -> first.file.close());
         });
     }
@@ -97,24 +97,24 @@ public final class NodeStore {
     /** Has the next start take the directory for a copy, by ending the file whose identity the log remembers. */
     public static CompletableFuture<Void> markRestored(Disk disk) {
         return IoSteps.start(() -> {
-            if (disk.list().stream().allMatch(name -> Segment.numberOf(name) == Segment.NO_NUMBER)) {
+            if (disk.list().stream().allMatch(name -> LogSegment.numberOf(name) == LogSegment.NO_NUMBER)) {
                 throw new IOException("the directory holds no node's data");
             }
-            disk.delete(Segment.IDENTITY_NAME);
+            disk.delete(LogSegment.IDENTITY_NAME);
             return disk.syncDirectory();
         });
     }
 
     /** Whether the next start would take the directory for a copy. */
     public static boolean isCopy(Disk disk) throws IOException {
-        long newest = disk.list().stream().mapToLong(Segment::numberOf).reduce(Segment.NO_NUMBER, Math::max);
-        if (newest == Segment.NO_NUMBER) {
+        long newest = disk.list().stream().mapToLong(LogSegment::numberOf).reduce(LogSegment.NO_NUMBER, Math::max);
+        if (newest == LogSegment.NO_NUMBER) {
             return false;
         }
         try {
-            Segment segment = Segment.open(disk, newest);
+            LogSegment segment = LogSegment.open(disk, newest);
             segment.file.close();
-            return segment.link.identity() != Segment.directoryIdentity(disk);
+            return segment.link.identity() != LogSegment.directoryIdentity(disk);
         } catch (CorruptFileException damaged) {
             return false;
         }
@@ -280,14 +280,14 @@ public final class NodeStore {
     public Stream<FileCheck> segmentChecks() {
         return log.segments().stream()
                 .map(segment -> new FileCheck(
-                        Segment.name(segment.number), segment.length, damage -> segmentDamaged(segment, damage)));
+                        LogSegment.name(segment.number), segment.length, damage -> segmentDamaged(segment, damage)));
     }
 
     /** Deletes the segments that hold no entry after the index that each group names. */
     public void tidy(ToLongFunction<GroupStore> keepAfter) {
         measureFreeSpace();
         List.copyOf(leavings).forEach(this::finishIfDue);
-        List<Segment> segments = log.segments();
+        List<LogSegment> segments = log.segments();
         if (segments.size() < 2 || log.isFailing()) {
             return;
         }
@@ -325,7 +325,7 @@ public final class NodeStore {
         }
         leavings.remove(leaving);
         changes.deleteDurably(name -> name.startsWith(DAMAGED_PREFIX)
-                        || (Segment.numberOf(name) != Segment.NO_NUMBER && Segment.numberOf(name) <= last))
+                        || (LogSegment.numberOf(name) != LogSegment.NO_NUMBER && LogSegment.numberOf(name) <= last))
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         leaving.done().complete(null);
@@ -335,11 +335,11 @@ public final class NodeStore {
                 });
     }
 
-    private void segmentDamaged(Segment segment, CorruptFileException damage) {
+    private void segmentDamaged(LogSegment segment, CorruptFileException damage) {
         if (segment.number < record.firstSegment) {
             return;
         }
-        LOG.warn("{} is damaged ({}) and will be replaced", Segment.name(segment.number), damage.getMessage());
+        LOG.warn("{} is damaged ({}) and will be replaced", LogSegment.name(segment.number), damage.getMessage());
         lastDamagedSegment = Math.max(lastDamagedSegment, segment.number);
         if (segment.equals(log.segments().getLast())) {
             log.leaveLastSegment();
@@ -451,8 +451,8 @@ public final class NodeStore {
         record.write(log.record());
         log.afterSync(() -> {
             while (log.segments().getFirst().number < number) {
-                Segment oldest = log.segments().removeFirst();
-                discard(Segment.name(oldest.number));
+                LogSegment oldest = log.segments().removeFirst();
+                discard(LogSegment.name(oldest.number));
                 oldest.file.close();
             }
         });
@@ -461,7 +461,7 @@ public final class NodeStore {
     /** Each start leaves a short segment. Giving those a least size keeps their number bounded too. */
     private long bytesFrom(long number) {
         long bytes = 0;
-        for (Segment segment : log.segments()) {
+        for (LogSegment segment : log.segments()) {
             bytes += segment.number >= number ? Math.max(segment.length, settings.segmentBytes() / 4) : 0;
         }
         return bytes;

@@ -46,16 +46,16 @@ public final class SharedLog {
     private final DirectoryChanges changes;
     private final EntryCache cache;
     private final SyncTimes syncTimes = new SyncTimes();
-    private final List<Segment> segments = new ArrayList<>();
+    private final List<LogSegment> segments = new ArrayList<>();
     private final List<Consumer<ByteWriter>> riders = new ArrayList<>();
 
     private Batch gathering = new Batch();
     private @Nullable Batch syncing;
     private @Nullable ByteWriter spareFrame;
-    private @Nullable Segment draft;
+    private @Nullable LogSegment draft;
     private @Nullable Appender appender;
     private long nextNumber;
-    private long leftSegment = Segment.NO_NUMBER;
+    private long leftSegment = LogSegment.NO_NUMBER;
     private boolean hasOwnSegment;
     private boolean failing;
     private boolean crowded;
@@ -80,7 +80,7 @@ public final class SharedLog {
     }
 
     /** Continues after recovered segments. They are never written to again. */
-    void resume(List<Segment> recovered, long firstFreeNumber) {
+    void resume(List<LogSegment> recovered, long firstFreeNumber) {
         segments.addAll(recovered);
         nextNumber = firstFreeNumber;
     }
@@ -156,7 +156,7 @@ public final class SharedLog {
     }
 
     /** Oldest first. */
-    List<Segment> segments() {
+    List<LogSegment> segments() {
         return segments;
     }
 
@@ -206,9 +206,9 @@ public final class SharedLog {
     }
 
     private CompletableFuture<Void> writeLastSegment(Batch batch) throws IOException {
-        Segment last = segments.getLast();
+        LogSegment last = segments.getLast();
         if (appender == null) {
-            appender = disk.appendTo(Segment.name(last.number), last.length);
+            appender = disk.appendTo(LogSegment.name(last.number), last.length);
         }
         last.file.seal(last.length, batch.frame);
         return appender.append(batch.frame.array(), batch.frame.size());
@@ -222,12 +222,12 @@ public final class SharedLog {
     }
 
     private CompletableFuture<Void> publishSegment(Batch batch) {
-        Segment last = segments.isEmpty() ? null : segments.getLast();
+        LogSegment last = segments.isEmpty() ? null : segments.getLast();
         long number = nextNumber;
         long salt = loop.random().nextLong();
-        long previousNumber = last == null ? Segment.NO_NUMBER : last.number;
+        long previousNumber = last == null ? LogSegment.NO_NUMBER : last.number;
         long previousLength = last == null ? 0 : last.length;
-        return changes.run(() -> Segment.draft(disk, number, salt, previousNumber, previousLength))
+        return changes.run(() -> LogSegment.draft(disk, number, salt, previousNumber, previousLength))
                 .thenCompose(made -> {
                     draft = made;
                     return made.publish(changes, batch.frame);
@@ -276,7 +276,7 @@ public final class SharedLog {
             nextNumber++;
             hasOwnSegment = true;
         }
-        Segment segment = segments.getLast();
+        LogSegment segment = segments.getLast();
         for (StoredEntry entry : batch.entries) {
             entry.segment = segment;
             entry.offset += segment.length;

@@ -19,7 +19,7 @@ public final class StoredEntry {
 
     /** Null until the entry is durable. */
     @Nullable
-    Segment segment;
+    LogSegment segment;
 
     /** Of the payload: in its frame until the entry is durable, then in its segment. */
     long offset;

@@ -33,7 +33,7 @@ final class SyncNote {
         disk.note(new byte[Disk.NOTE_BYTES]);
     }
 
-    void write(Segment newest) {
+    void write(LogSegment newest) {
         disk.note(new ByteWriter(Disk.NOTE_BYTES)
                 .i64(newest.link.identity())
                 .i32(Math.toIntExact(newest.number))
@@ -43,7 +43,7 @@ final class SyncNote {
                 .array());
     }
 
-    Verdict judge(List<Segment> chain) {
+    Verdict judge(List<LogSegment> chain) {
         ByteReader note = new ByteReader(disk.lastNote());
         long identity = note.i64();
         long number = note.i32();
@@ -65,8 +65,8 @@ final class SyncNote {
     }
 
     /** A node can be killed between writing a frame and noting it, and again at the first frame of each later start. */
-    private static boolean hasAtMostOneFrameAfter(Segment segment, long number, long length) {
+    private static boolean hasAtMostOneFrameAfter(LogSegment segment, long number, long length) {
         return segment.number < number
-                || segment.lastFrameOffset <= (segment.number == number ? length : Segment.RECORDS_OFFSET);
+                || segment.lastFrameOffset <= (segment.number == number ? length : LogSegment.RECORDS_OFFSET);
     }
 }

@@ -95,7 +95,7 @@ public record Envelope(int group, Run run, Message message) {
             case Vote m ->
                 out.constant(Kind.VOTE)
                         .varint(m.term())
-                        .bool(m.isTrial())
+                        .bool(m.isPreVote())
                         .bool(m.granted())
                         .i64(m.startId());
             case TakeOver m -> m.last().write(out.constant(Kind.TAKE_OVER).varint(m.term()));

@@ -40,7 +40,7 @@ public sealed interface Message {
     /** The vote echoes {@code startId}: a candidate whose disk went back may stand twice in one term. */
     record VoteRequest(int term, Ballot ballot, EntryId last, long startId) implements Raft {}
 
-    record Vote(int term, boolean isTrial, boolean granted, long startId) implements Raft {}
+    record Vote(int term, boolean isPreVote, boolean granted, long startId) implements Raft {}
 
     /** Tells a follower to stand for election at once. */
     record TakeOver(int term, EntryId last) implements Raft {}
@@ -48,7 +48,7 @@ public sealed interface Message {
     /** The kinds of election. */
     enum Ballot {
         /** Raft's pre-vote, which changes no term. */
-        TRIAL,
+        PRE_VOTE,
         ORDINARY,
         /** The leader asked for it, so voters do not wait for that leader to fall silent. */
         HANDOVER

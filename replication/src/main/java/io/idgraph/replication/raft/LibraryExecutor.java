@@ -16,7 +16,7 @@ final class LibraryExecutor implements RaftNodeExecutor {
     private final SharedLog log;
     private final Runnable afterTasks;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-    private Loop.Timer trialTimeout = () -> {};
+    private Loop.Timer preVoteTimeout = () -> {};
     private boolean running;
     private boolean stopped;
 
@@ -58,9 +58,9 @@ final class LibraryExecutor implements RaftNodeExecutor {
             long started = loop.millis();
             log.afterSync(() -> runLater(task, spread(millis + 2 * (loop.millis() - started))));
         } else if (task instanceof PreVoteTimeoutTask) {
-            // Each timeout begins another trial, so only the newest trial may have one.
-            trialTimeout.cancel();
-            trialTimeout = runLater(task, spread(millis / 2));
+            // Each timeout begins another pre-vote, so only the newest pre-vote may have one.
+            preVoteTimeout.cancel();
+            preVoteTimeout = runLater(task, spread(millis / 2));
         } else {
             runLater(task, millis);
         }

@@ -43,7 +43,7 @@ final class LibraryMessages {
                 new Message.Appended(term, m.getFlowControlSequenceNumber(), m.getLastLogIndex());
             case PreVoteRequest m ->
                 new Message.VoteRequest(
-                        term, Ballot.TRIAL, new EntryId(m.getLastLogTerm(), m.getLastLogIndex()), startId);
+                        term, Ballot.PRE_VOTE, new EntryId(m.getLastLogTerm(), m.getLastLogIndex()), startId);
             case VoteRequest m ->
                 new Message.VoteRequest(
                         term,
@@ -79,7 +79,7 @@ final class LibraryMessages {
                         .setLastLogIndex(m.lastIndex())
                         .build();
             case Message.VoteRequest m
-            when m.ballot() == Ballot.TRIAL ->
+            when m.ballot() == Ballot.PRE_VOTE ->
                 MODELS.createPreVoteRequestBuilder()
                         .setGroupId(group)
                         .setSender(sender)
@@ -97,7 +97,7 @@ final class LibraryMessages {
                         .setSticky(m.ballot() == Ballot.ORDINARY)
                         .build();
             case Message.Vote m
-            when m.isTrial() ->
+            when m.isPreVote() ->
                 MODELS.createPreVoteResponseBuilder()
                         .setGroupId(group)
                         .setSender(sender)

@@ -62,7 +62,7 @@ public final class RaftCore {
     private int syncedTerm;
     private int unsentBallots;
     private long standFromMillis;
-    private long trialCrossesUntilMillis = Long.MIN_VALUE;
+    private long preVoteCrossesUntilMillis = Long.MIN_VALUE;
     private long blocksRivalUntilMillis = Long.MIN_VALUE;
     private long nextHurryMillis = Long.MIN_VALUE;
 
@@ -189,7 +189,7 @@ public final class RaftCore {
         }
     }
 
-    /** A hint only: the trial vote fails while the others still hear the leader. */
+    /** A hint only: the pre-vote fails while the others still hear the leader. */
     public void suspect(String unreachable) {
         if (!isLeader() && unreachable.equals(leader())) {
             electionTimer.suspect();
@@ -222,11 +222,11 @@ public final class RaftCore {
     private void giveUpLeader() {
         if (state.role() == RaftRole.FOLLOWER) {
             clock.skipSilence();
-            beginTrial();
+            beginPreVote();
         }
     }
 
-    private void beginTrial() {
+    private void beginPreVote() {
         if (state.role() == RaftRole.FOLLOWER && node.isLeaderHeartbeatTimeoutElapsed() && mayStand()) {
             node.leader(null);
             node.runPreVote();
@@ -237,11 +237,11 @@ public final class RaftCore {
         if (message instanceof Message.Append append && append.term() >= state.term()) {
             electionTimer.heardFromLeader();
         }
-        // The rival may have refused this replica's trial a moment ago, before it gave the leader up.
+        // The rival may have refused this replica's pre-vote a moment ago, before it gave the leader up.
         if (message instanceof Message.VoteRequest request
-                && request.ballot() == Message.Ballot.TRIAL
+                && request.ballot() == Message.Ballot.PRE_VOTE
                 && (request.last().isBefore(store.log().last()) || losesTie(from, request))) {
-            executor.execute(this::beginTrial);
+            executor.execute(this::beginPreVote);
         }
         if (message instanceof Message.VoteRequest request
                 && request.last().isBefore(store.log().last())) {
@@ -254,8 +254,8 @@ public final class RaftCore {
                     sender.refused(from, m);
                 }
             }
-            // MicroRaft never learns a term from a refused trial vote, so two voters could stay leaderless for ever.
-            case Message.Vote m when m.isTrial() && m.term() > state.term() + 1 -> node.toFollower(m.term());
+            // MicroRaft never learns a term from a refused pre-vote, so two voters could stay leaderless for ever.
+            case Message.Vote m when m.isPreVote() && m.term() > state.term() + 1 -> node.toFollower(m.term());
             default -> {
                 if (admits(message) && !losesTie(from, message)) {
                     handling = message;
@@ -276,13 +276,13 @@ public final class RaftCore {
     private boolean admits(Message.Raft message) {
         return switch (message) {
             // Its own request is still waiting for the disk. Encouraging a rival now would split the vote.
-            case Message.VoteRequest m when m.ballot() == Message.Ballot.TRIAL && unsentBallots > 0 -> false;
+            case Message.VoteRequest m when m.ballot() == Message.Ballot.PRE_VOTE && unsentBallots > 0 -> false;
             // MicroRaft repeats a vote without looking at the log, which may have gone back since.
             case Message.VoteRequest m
-            when m.ballot() != Message.Ballot.TRIAL && m.term() == state.term() ->
+            when m.ballot() != Message.Ballot.PRE_VOTE && m.term() == state.term() ->
                 !m.last().isBefore(store.log().last());
             case Message.VoteRequest _ -> true;
-            case Message.Vote m -> m.startId() == startId && (!m.isTrial() || mayStand());
+            case Message.Vote m -> m.startId() == startId && (!m.isPreVote() || mayStand());
             case Message.TakeOver _ -> mayStand();
             case Message.Append m ->
                 owner.takesProposals() || m.entries().stream().noneMatch(entry -> entry.kind() == Entry.Kind.PROPOSAL);
@@ -291,11 +291,11 @@ public final class RaftCore {
         };
     }
 
-    /** Two equal voters whose trials cross would both stand, and split the vote. The first by name goes on alone. */
+    /** Two equal voters whose pre-votes cross would both stand, and split the vote. The first by name goes on alone. */
     private boolean losesTie(String rival, Message.Raft message) {
         return message instanceof Message.VoteRequest request
-                && request.ballot() == Message.Ballot.TRIAL
-                && loop.millis() < trialCrossesUntilMillis
+                && request.ballot() == Message.Ballot.PRE_VOTE
+                && loop.millis() < preVoteCrossesUntilMillis
                 && request.last().equals(store.log().last())
                 && self.compareTo(rival) < 0;
     }
@@ -402,7 +402,7 @@ public final class RaftCore {
                 case AppendEntriesSuccessResponse m when m.getFlowControlSequenceNumber() == 0 -> {}
                 case PreVoteRequest _ when !mayStand() -> {}
                 case PreVoteRequest _ -> {
-                    trialCrossesUntilMillis = loop.millis() + heartbeatMillis / 8;
+                    preVoteCrossesUntilMillis = loop.millis() + heartbeatMillis / 8;
                     owner.send(to, translate(message));
                 }
                 case PreVoteResponse _ -> owner.send(to, translate(message));

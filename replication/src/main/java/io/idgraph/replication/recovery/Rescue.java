@@ -22,7 +22,7 @@ public final class Rescue {
     private final NodeContext context;
     private final GroupStore store;
     private final RecoveryOwner owner;
-    private final Admission admission;
+    private final Readmission admission;
 
     private @Nullable Reopening reopening;
     private @Nullable Stall accepted;
@@ -31,7 +31,7 @@ public final class Rescue {
 
     private record Order(List<String> gone, long untilMillis) {}
 
-    public Rescue(NodeContext context, GroupStore store, RecoveryOwner owner, Admission admission) {
+    public Rescue(NodeContext context, GroupStore store, RecoveryOwner owner, Readmission admission) {
         this.context = context;
         this.store = store;
         this.owner = owner;

@@ -26,11 +26,11 @@ public final class Restarting {
     private final NodeContext context;
     private final GroupStore store;
     private final RecoveryOwner owner;
-    private final Admission admission;
+    private final Readmission admission;
     private @Nullable CommitPoint base;
     private int seconds;
 
-    public Restarting(NodeContext context, GroupStore store, RecoveryOwner owner, Admission admission) {
+    public Restarting(NodeContext context, GroupStore store, RecoveryOwner owner, Readmission admission) {
         this.context = context;
         this.store = store;
         this.owner = owner;

@@ -1,6 +1,6 @@
 /**
  * How a replica that may have forgotten something comes to count again. Start at
- * {@link io.idgraph.replication.recovery.Admission}.
+ * {@link io.idgraph.replication.recovery.Readmission}.
  *
  * <p>That rule makes any one rolled-back disk harmless, noticed or not. A disk is also known to have gone back, and no
  * operator can vouch for it, if it is empty, damaged, a copy or marked as restored, if its log ends before the note in

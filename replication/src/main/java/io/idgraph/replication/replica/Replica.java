@@ -16,9 +16,9 @@ import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.raft.RaftCore;
 import io.idgraph.replication.raft.RaftOwner;
-import io.idgraph.replication.recovery.Admission;
 import io.idgraph.replication.recovery.LogCopy;
 import io.idgraph.replication.recovery.Parting;
+import io.idgraph.replication.recovery.Readmission;
 import io.idgraph.replication.recovery.RecoveryOwner;
 import io.idgraph.replication.recovery.Rescue;
 import io.idgraph.replication.recovery.Restarting;
@@ -30,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's part in one group, and the wiring between its pieces. {@link Admission} says when Raft may run, Raft says
+ * This node's part in one group, and the wiring between its pieces. {@link Readmission} says when Raft may run, Raft says
  * what is committed, and the {@link Applier} follows at its own pace.
  */
 final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
@@ -39,7 +39,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     private final NodeContext context;
     private final GroupStore store;
     private final Applier applier;
-    private final Admission admission;
+    private final Readmission admission;
     private final Checkpoints checkpoints;
     private final Freshness freshness;
     private final Rescue rescue;
@@ -61,7 +61,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         this.store = store;
         this.freshness = new Freshness(context.loop());
         this.applier = new Applier(context, store, this, freshness);
-        this.admission = new Admission(context, store, this);
+        this.admission = new Readmission(context, store, this);
         this.checkpoints = new Checkpoints(context, store, this);
         this.rescue = new Rescue(context, store, this, admission);
         this.restarting = new Restarting(context, store, this, admission);

@@ -69,7 +69,7 @@ class LogRecordFuzzTest {
         var world = new World(1);
         Platform platform = world.addMachine("a").start();
         Disk disk = platform.disk();
-        Segment segment = Segment.draft(disk, 0, 1, Segment.NO_NUMBER, 0);
+        LogSegment segment = LogSegment.draft(disk, 0, 1, LogSegment.NO_NUMBER, 0);
         world.await(
                 segment.publish(new DirectoryChanges(disk), FrameFile.newFrame().raw(records)), 1000);
 

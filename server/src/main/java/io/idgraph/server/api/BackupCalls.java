@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.api.JobProgress;
-import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.server.http.Response;
@@ -114,7 +114,7 @@ record BackupCalls(BackupService backups) {
         json.writeStringField("state", setting.writes() ? "on" : setting.hasArchive() ? "read_only" : "off");
         json.writeStringField("url", setting.hasArchive() ? setting.url() : null);
         number(json, "keep_seconds", setting.writes() ? setting.keepMillis() / 1000 : null);
-        json.writeStringField("cluster", setting.writes() ? Layout.number(setting.cluster()) : null);
+        json.writeStringField("cluster", setting.writes() ? ArchivePaths.number(setting.cluster()) : null);
     }
 
     private static void write(JsonGenerator json, BackupStatus.Tenant tenant) throws IOException {

@@ -2,7 +2,7 @@ package io.idgraph.simulator;
 
 import io.idgraph.cluster.Node;
 import io.idgraph.cluster.api.TenantInfo;
-import io.idgraph.cluster.archive.Layout;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
@@ -137,7 +137,7 @@ final class Purging {
     private void deleteFoldersBut(long own) {
         var store = world.store(Cluster.ARCHIVE);
         store.names().stream()
-                .filter(name -> !name.startsWith(Layout.number(own)) && !name.startsWith(Layout.ERAS))
+                .filter(name -> !name.startsWith(ArchivePaths.number(own)) && !name.startsWith(ArchivePaths.ERAS))
                 .forEach(store::lose);
     }
 

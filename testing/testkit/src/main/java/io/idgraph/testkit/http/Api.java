@@ -34,7 +34,7 @@ public final class Api implements AutoCloseable {
         this.nodes = new CopyOnWriteArrayList<>(nodes);
         this.key = key;
         this.authorities = authorities;
-        this.tls = Trust.in(authorities);
+        this.tls = TlsTrust.in(authorities);
     }
 
     public List<URI> nodes() {

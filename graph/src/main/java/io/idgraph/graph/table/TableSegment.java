@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * One part of a {@link SlotTable}: a few pages of {@link Group}s. An entry goes in the first group with room, starting
  * from its home. The low bits of the key choose the home, since they are even whatever range of keys is held.
  */
-final class Segment {
+final class TableSegment {
     static final long NOT_FOUND = 0;
     static final long ANY_VALUE = -1;
 
@@ -26,7 +26,7 @@ final class Segment {
     private int size;
 
     /** An empty segment with room for this many entries and some more. */
-    Segment(Memory memory, int depth, int entries) {
+    TableSegment(Memory memory, int depth, int entries) {
         this.depth = depth;
         int wantedGroups = (int) (entries / FULL_AFTER_RESIZE / Group.ENTRIES) + 1;
         int blockBytes = Memory.blockBytesFor((long) wantedGroups * Group.BYTES);
@@ -145,8 +145,8 @@ final class Segment {
     }
 
     /** Adds each entry to the lower segment or, if its key has this bit, to the upper. */
-    void copyTo(Segment lower, Segment upper, long bit) {
-        Segment[] targets = {lower, upper};
+    void copyTo(TableSegment lower, TableSegment upper, long bit) {
+        TableSegment[] targets = {lower, upper};
         for (int group = 0; group < groups; group++) {
             long address = address(group);
             for (int i = Group.size(Group.header(address)) - 1; i >= 0; i--) {

@@ -7,7 +7,7 @@ import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.table.Keys;
 import org.junit.jupiter.api.Test;
 
-class LineageTest {
+class IdLineageTest {
     @Test
     void anIdThatIsLostKeepsNoCopyOfWhatItHadGained() {
         Profile giant = new Profile(new Keys(1));
@@ -15,9 +15,9 @@ class LineageTest {
             byte[] member = Identifier.of("cookie:member-" + i).packed();
             giant.add(member, 0, member.length, i);
         }
-        Lineage first = new Lineage();
-        Lineage second = new Lineage();
-        first.gain(new Lineage(), giant);
+        IdLineage first = new IdLineage();
+        IdLineage second = new IdLineage();
+        first.gain(new IdLineage(), giant);
 
         second.gain(first, giant);
 

@@ -14,7 +14,7 @@ import java.util.List;
  * A public ID, and what it has gained in the current event. It is kept apart from the profile because in a merge the
  * larger profile takes in the smaller, whichever of the two IDs survives.
  */
-public final class Lineage {
+public final class IdLineage {
     private static final long NO_OWNER = -1;
     private static final int GAINED_BYTES_KEPT_MAX = 16 << 10;
 
@@ -76,7 +76,7 @@ public final class Lineage {
     }
 
     /** A lost ID never comes back within an event, so all members of the losing side have moved for good. */
-    public void gain(Lineage lost, Profile lostProfile) {
+    public void gain(IdLineage lost, Profile lostProfile) {
         for (int i = 0; i < lost.formerIds.size(); i++) {
             formerIds.add(lost.formerIds.getLong(i));
         }

@@ -13,8 +13,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What horizons, floors and suppressions do to an event. A set of its identifiers has a bit for the place of each. */
-final class Admission {
-    private Admission() {}
+final class Barring {
+    private Barring() {}
 
     /** Adds to {@link Home#leftOutOf} what only an identifier that is no member can be left out for. */
     static int screen(Home home, EventCursor event, int leftOut) {

@@ -5,7 +5,7 @@ import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.state.Home;
 
 /** A profile that the current event is working on. Reused from one event, and tenant, to the next. */
-public final class Draft {
+public final class ProfileDraft {
     /** The handle of a profile that is not stored yet. */
     static final long UNBORN = 0;
 
@@ -15,7 +15,7 @@ public final class Draft {
     /** The spare, or the very object that a slice holds. */
     public Profile profile;
 
-    public Lineage lineage = new Lineage();
+    public IdLineage lineage = new IdLineage();
     long handle;
     boolean changed;
     /** Whether it is big, and yet kept as bytes for want of room. */
@@ -23,14 +23,14 @@ public final class Draft {
 
     private Edition edition;
 
-    public Draft(Home home) {
+    public ProfileDraft(Home home) {
         edition = home.edition();
         spare = new Profile(home.keys());
         profile = spare;
     }
 
     /** Must come before it is opened, unless it was last used for this tenant. */
-    public Draft in(Home home) {
+    public ProfileDraft in(Home home) {
         edition = home.edition();
         spare.members().useKeys(home.keys());
         return this;
@@ -61,7 +61,7 @@ public final class Draft {
         return handle == UNBORN;
     }
 
-    public boolean isTwinOf(Draft other) {
+    public boolean isTwinOf(ProfileDraft other) {
         return profile.equals(other.profile.twin());
     }
 

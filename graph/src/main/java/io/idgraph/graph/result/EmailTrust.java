@@ -1,7 +1,7 @@
 package io.idgraph.graph.result;
 
 /** What the events of a held pair have said of its emails. The ordinals are stored. */
-public enum Trust {
+public enum EmailTrust {
     /** It was held under an earlier edition of the rules, which kept nothing of this. */
     UNKNOWN,
     PLAIN,

@@ -4,7 +4,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** What spreadsheets do to values. Those that many rows end up sharing would merge strangers. */
-final class Cells {
+final class SpreadsheetCells {
     private static final Set<String> NO_VALUE = Set.of(
             "",
             "\\N",
@@ -39,7 +39,7 @@ final class Cells {
             Pattern.compile("[1-9]\\d{0,2}([ .,'\\u2019\\u00A0\\u202F])\\d{3}(\\1\\d{3})*([.,]00?)?");
     private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?(totals?|sum|summe|gesamt|totaal|totale):?");
 
-    private Cells() {}
+    private SpreadsheetCells() {}
 
     /** Without padding, or the {@code ="007"} that keeps a spreadsheet from dropping leading zeros. */
     static String text(String cell) {

@@ -13,8 +13,8 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /** TLS settings that trust only the authorities in one PEM file. */
-final class Trust {
-    private Trust() {}
+final class TlsTrust {
+    private TlsTrust() {}
 
     static SSLContext only(Path caFile) {
         try (InputStream pem = Files.newInputStream(caFile)) {

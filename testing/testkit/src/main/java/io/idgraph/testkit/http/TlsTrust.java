@@ -13,8 +13,8 @@ import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Which servers to believe over TLS. */
-final class Trust {
-    private Trust() {}
+final class TlsTrust {
+    private TlsTrust() {}
 
     /** Trusts only the authorities in a PEM file, or the system's if there is none. */
     static SSLContext in(@Nullable Path authorities) throws IOException {

@@ -14,21 +14,21 @@ import java.util.TreeMap;
  * Who leads each shard and which nodes are not up. It comes with the reply to a heartbeat whenever it has changed, so
  * no node has to ask for it.
  */
-public final class Roster {
-    public static final Roster NONE = of(Observations.NONE);
+public final class LeaderRoster {
+    public static final LeaderRoster NONE = of(Observations.NONE);
 
     private final byte[] bytes;
     private final int checksum;
 
-    private Roster(byte[] bytes) {
+    private LeaderRoster(byte[] bytes) {
         this.bytes = bytes;
         checksum = Checksum.of(bytes, 0, bytes.length);
     }
 
-    public static Roster of(Observations seen) {
+    public static LeaderRoster of(Observations seen) {
         var unwell = new TreeMap<>(seen.health());
         unwell.values().removeIf(Health.UP::equals);
-        return new Roster(new ByteWriter()
+        return new LeaderRoster(new ByteWriter()
                 .bool(!seen.health().isEmpty())
                 .list(
                         unwell.entrySet(),
@@ -49,9 +49,9 @@ public final class Roster {
     }
 
     /** This one, unless a newer was written. */
-    public Roster updatedBy(ByteReader in) {
+    public LeaderRoster updatedBy(ByteReader in) {
         byte[] newer = in.optional(ByteReader::blob);
-        return newer == null ? this : new Roster(newer);
+        return newer == null ? this : new LeaderRoster(newer);
     }
 
     public Observations observations(Catalog catalog) {

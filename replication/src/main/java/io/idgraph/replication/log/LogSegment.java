@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
 /** One file of the log. Its first frame is a {@link Link}; the others hold records. */
-final class Segment {
+final class LogSegment {
     static final long NO_NUMBER = -1;
     static final long RECORDS_OFFSET = FrameFile.HEADER_BYTES + FrameFile.FRAME_HEADER_BYTES + 3L * Long.BYTES;
 
@@ -36,14 +36,14 @@ final class Segment {
     /** Where recovery found the last frame of records. */
     long lastFrameOffset = RECORDS_OFFSET;
 
-    private Segment(long number, FrameFile file, Link link) {
+    private LogSegment(long number, FrameFile file, Link link) {
         this.number = number;
         this.file = file;
         this.link = link;
     }
 
     /** Starts a file that recovery ignores until it is {@linkplain #publish published}. */
-    static Segment draft(Disk disk, long number, long salt, long previousNumber, long previousLength)
+    static LogSegment draft(Disk disk, long number, long salt, long previousNumber, long previousLength)
             throws IOException {
         FrameFile file = FrameFile.create(disk, DRAFT_NAME, salt);
         try {
@@ -51,18 +51,18 @@ final class Segment {
             ByteWriter frame =
                     FrameFile.newFrame().i64(previousNumber).i64(previousLength).i64(link.identity());
             file.writeFrame(FrameFile.HEADER_BYTES, frame);
-            return new Segment(number, file, link);
+            return new LogSegment(number, file, link);
         } catch (IOException e) {
             file.close();
             throw e;
         }
     }
 
-    static Segment open(Disk disk, long number) throws IOException {
+    static LogSegment open(Disk disk, long number) throws IOException {
         FrameFile file = FrameFile.open(disk, name(number));
         try {
             ByteReader in = new ByteReader(file.readFrame(FrameFile.HEADER_BYTES));
-            return new Segment(number, file, new Link(in.i64(), in.i64(), in.i64()));
+            return new LogSegment(number, file, new Link(in.i64(), in.i64(), in.i64()));
         } catch (IOException e) {
             file.close();
             throw e;

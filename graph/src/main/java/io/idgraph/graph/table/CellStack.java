@@ -8,7 +8,7 @@ import java.util.function.IntConsumer;
  * So memory stays dense even when all records outgrow a size together, as they do in a backfill. The first blocks are
  * small and each is twice the last, up to a page, so few records take little room.
  */
-final class Cells {
+final class CellStack {
     static final int LARGEST_BYTES = 2048;
 
     /** These low bits of a cell's first word are clear once it is freed, since {@link Hints} may still lead there. */
@@ -39,7 +39,7 @@ final class Cells {
     private int holes;
 
     /** @param onResize is told of the bytes that it takes from the pool, or gives back */
-    Cells(Memory memory, int recordBytes, IntConsumer onResize) {
+    CellStack(Memory memory, int recordBytes, IntConsumer onResize) {
         this.onResize = onResize;
         this.memory = memory;
         int shift = stepShift(recordBytes);

@@ -20,12 +20,12 @@ import java.util.regex.Pattern;
  * CLUSTER/log/SHARD/...                      committed log records
  * </pre>
  */
-public final class Layout {
+public final class ArchivePaths {
     public static final String ERAS = "eras/";
 
     private static final Pattern NUMBER = Pattern.compile("[0-9a-f]{16}/?");
 
-    private Layout() {}
+    private ArchivePaths() {}
 
     public static String era(long era) {
         return ERAS + number(era);

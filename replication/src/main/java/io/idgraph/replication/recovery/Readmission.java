@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * <p>A proven replica calls the roll only when no leader speaks to it, to learn whether it was removed. Any roll call
  * also goes to where the nodes' {@linkplain Hint hints} have the group, since its old members may all be gone.
  */
-public final class Admission {
-    private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+public final class Readmission {
+    private static final Logger LOG = LoggerFactory.getLogger(Readmission.class);
     private static final int FIRST_COMPLAINT_HEARTBEATS = 20;
     private static final int COMPLAINT_HEARTBEATS = 120;
     private static final int DOUBT_SILENCES_MAX = 10;
@@ -53,7 +53,7 @@ public final class Admission {
     private int termAfterCopy;
     private int waitedHeartbeats;
 
-    public Admission(NodeContext context, GroupStore store, RecoveryOwner owner) {
+    public Readmission(NodeContext context, GroupStore store, RecoveryOwner owner) {
         this.context = context;
         this.store = store;
         this.owner = owner;

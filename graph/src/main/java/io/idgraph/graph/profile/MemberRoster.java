@@ -4,20 +4,20 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 
 /** A profile's members, ID and version. A packed record gives them for a fraction of what unpacking it costs. Reused. */
-public final class Roster {
+public final class MemberRoster {
     private final IdentifierList ofPacked;
     private IdentifierList members;
     private int size;
     private long id;
     private long version;
 
-    public Roster(Keys keys) {
+    public MemberRoster(Keys keys) {
         ofPacked = new IdentifierList(keys, 16, 512);
         members = ofPacked;
     }
 
     /** Takes those of a {@link ProfileRecord}. */
-    public Roster read(ByteReader record) {
+    public MemberRoster read(ByteReader record) {
         if (!PackedProfile.isPacked(record.array(), record.position())) {
             return of(Profile.read(ofPacked.keys(), record));
         }
@@ -30,7 +30,7 @@ public final class Roster {
         return this;
     }
 
-    public Roster of(Profile profile) {
+    public MemberRoster of(Profile profile) {
         members = profile.members();
         size = profile.size();
         id = profile.id();
