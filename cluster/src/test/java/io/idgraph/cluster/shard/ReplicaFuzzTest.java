@@ -178,7 +178,9 @@ class ReplicaFuzzTest {
             var random = new SplittableRandom(seed);
             Shard shard = new Shards(newNode()).create(1);
             shard.start((Group) Proxy.newProxyInstance(
-                    Group.class.getClassLoader(), new Class<?>[] {Group.class}, (_, _, _) -> 0L));
+                    Group.class.getClassLoader(),
+                    new Class<?>[] {Group.class},
+                    (_, method, _) -> method.getName().equals("isLeader") ? false : 0L));
             for (int id = 1; id <= 8; id++) {
                 var tenant = new TenantRef(id, id);
                 var policy = new ByteWriter().add(PolicyChange.NONE::writeTo).varint(0);
