@@ -11,6 +11,7 @@ The verdicts are model-labelled, by a reader who wrote none of the changes.
 | The Python fault test (aa66b580) | Yes. Every event must still appear unconcealed and in order. A link that first came after its erasure would be missing, and fail the comparison. It would miss only an invented event that names an erased login | Nothing |
 | `Cluster.lacksNoGroup` (bf9a2997) | Yes, for every shard that can hold data. It excuses one only if the catalog gave it up before it opened and that node knows no tenant on it. The checker still demands every acknowledged event | Nothing |
 | `LookupTest` (fe55f90f) | Yes. Its replies and assertions are the same. The two lanes now wait 6 and 6.5 seconds, so they can still be told apart | Nothing |
+| `LostColdFilesTest` (82c0e57d) | Yes for its subject, the abandoned cold files. It is a change of timing: a simulated second before the first kill. The old test also demanded that the last write keep its positions through an accepted loss of two disks, which is not promised | Nothing. It was read, and not run |
 | The search for purged values (08500cd4) | Yes. A whole value is still found, and the first step demands values in logs, scratch files, cold files and the archive. It does not demand them in a checkpoint, and a value cut by a block's end is missed, as it was before | A `grep` that was killed or overflowed its buffer counted as finished. It now fails the check |
 | Several loops in `faults` (6c6a81fa) | Yes. Its workload, faults and limits are the same. Nodes get one, two and three loops, and `--loops=1` still overrides that | Nothing |
 | Several loops in the seeds | Yes. Five of seven seeds keep one loop, and all have the same checks. But the seeds that purge are among those five, so **no seed purges on several loops** | Seeds 1 to 30 passed with both forced on, once. The erasure check covers it on real nodes, with `IDGRAPH_TEST_LOOPS` |
