@@ -47,7 +47,9 @@ public final class Epochs {
     /** Some 1,500 events, beside which an epoch's own cost is under a tenth. */
     private static final int PLENTY_BYTES = 96 << 10;
 
-    private static final int GROWTH_MAX = 3;
+    /** For writes that have gathered. Beyond this, a round of the draft would hold the loop for several milliseconds. */
+private static final int GATHERED_EVENTS_PER_SLICE = 9_000;
+
     private static final int DRAFTS_MAX = 3;
 
     /** One is committed while another runs. */
@@ -114,13 +116,11 @@ public final class Epochs {
     }
 
     /**
-     * What has gathered for a tick had best go in one epoch, but no round of its draft should hold the loop for long.
-     * Deliveries go one at a time and take a busy node several beats, so only larger epochs can work off a backlog.
+     * What has gathered goes in one epoch if it can. A second would have to be caught up on every replica, and its
+     * delivery would wait for the first's, which takes a busy node several beats.
      */
     private List<Write.Part> take(HomeReplica home) {
-        int growth = Math.clamp(1 + queue.bytes() / Math.max(1, rushBytes()), 1, GROWTH_MAX);
-        int events = (pace.gathers() ? 2 * growth : 1)
-                * EVENTS_PER_SLICE
+        int events = (pace.gathers() ? GATHERED_EVENTS_PER_SLICE : EVENTS_PER_SLICE)
                 * home.view().placement().shards().size();
         return queue.take(Math.min(eventsMax, events), BYTES_MAX, WEIGHT_MAX, home.spelling());
     }
