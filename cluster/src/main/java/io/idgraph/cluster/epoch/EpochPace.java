@@ -14,8 +14,8 @@ final class EpochPace {
 
     private static final int TICKS_PER_EPOCH = 2;
 
-    /** Drafts begin this part of a tick early, so that epochs run before the collectors' writes of that tick. */
-    private static final int DRAFT_ONE_IN = 3;
+    /** Drafts begin so early that an epoch has run, and its write sets have arrived, before the collectors' tick. */
+private static final int LEAD_THIRDS_OF_TICK = 2;
 
     private final Loop loop;
     private final Beat beat;
@@ -38,7 +38,7 @@ final class EpochPace {
         long period = periodMillis();
         if (wait == null && now - lastBegunAt < 2 * period) {
             long tick = period / TICKS_PER_EPOCH;
-            long delay = period - Math.floorMod(loop.wallMillis() + tick / DRAFT_ONE_IN, period);
+            long delay = period - Math.floorMod(loop.wallMillis() + tick * LEAD_THIRDS_OF_TICK / 3, period);
             wait = delay <= tick
                     ? loop.schedule(delay, this::fallDue)
                     : loop.schedule(delay - tick, () -> fallDueBy(now + delay));
