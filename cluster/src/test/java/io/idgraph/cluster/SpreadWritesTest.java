@@ -157,21 +157,21 @@ class SpreadWritesTest {
     }
 
     @Test
-void whatGathersForATickGoesInOneEpoch() {
-TenantEntry tenant = cluster.put("t", 2);
-cluster.world.runFor(10_000);
-keepWriting(tenant, 500);
-cluster.world.await(Futures.all(keepWriting(tenant, 1)), TestCluster.CALL_MILLIS);
-long epochsBefore = total(EpochCounts::epochs);
+    void whatGathersForATickGoesInOneEpoch() {
+        TenantEntry tenant = cluster.put("t", 2);
+        cluster.world.runFor(10_000);
+        keepWriting(tenant, 500);
+        cluster.world.await(Futures.all(keepWriting(tenant, 1)), TestCluster.CALL_MILLIS);
+        long epochsBefore = total(EpochCounts::epochs);
 
-var batch = EventBatch.of(Collections.nCopies(8_000, link(1, "cookie:visitor")));
-cluster.world.await(cluster.service("n0").write(tenant, "", batch), TestCluster.CALL_MILLIS);
+        var batch = EventBatch.of(Collections.nCopies(8_000, link(1, "cookie:visitor")));
+        cluster.world.await(cluster.service("n0").write(tenant, "", batch), TestCluster.CALL_MILLIS);
 
-assertThat(total(EpochCounts::epochs) - epochsBefore).isOne();
-}
+        assertThat(total(EpochCounts::epochs) - epochsBefore).isOne();
+    }
 
-@Test
-void aTenantWithPlentyTakesEveryTick() {
+    @Test
+    void aTenantWithPlentyTakesEveryTick() {
         TenantEntry tenant = cluster.put("t", 3);
         cluster.world.runFor(10_000);
         keepWriting(tenant, 500);

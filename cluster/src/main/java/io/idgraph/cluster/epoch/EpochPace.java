@@ -15,7 +15,7 @@ final class EpochPace {
     private static final int TICKS_PER_EPOCH = 2;
 
     /** Drafts begin so early that an epoch has run, and its write sets have arrived, before the collectors' tick. */
-private static final int LEAD_THIRDS_OF_TICK = 2;
+    private static final int LEAD_THIRDS_OF_TICK = 2;
 
     private final Loop loop;
     private final Beat beat;

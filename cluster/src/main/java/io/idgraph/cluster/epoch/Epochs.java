@@ -48,7 +48,7 @@ public final class Epochs {
     private static final int PLENTY_BYTES = 96 << 10;
 
     /** For writes that have gathered. Beyond this, a round of the draft would hold the loop for several milliseconds. */
-private static final int GATHERED_EVENTS_PER_SLICE = 9_000;
+    private static final int GATHERED_EVENTS_PER_SLICE = 9_000;
 
     private static final int DRAFTS_MAX = 3;
 

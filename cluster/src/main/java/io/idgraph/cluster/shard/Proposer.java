@@ -29,9 +29,9 @@ final class Proposer {
     private static final int COMMAND_BYTES_MAX = Group.ENTRY_BYTES_MAX - ENTRY_BYTES_WANTED;
 
     /** A larger one is worth an entry, and its tenant may have the next waiting behind it. */
-private static final int WAITING_WRITE_SET_BYTES_MAX = 128 << 10;
+    private static final int WAITING_WRITE_SET_BYTES_MAX = 128 << 10;
 
-private final Loop loop;
+    private final Loop loop;
     private final Beat beat;
     private final Senders collectors = new Senders();
     private final Group group;
@@ -62,11 +62,14 @@ private final Loop loop;
         if (lingering.stream().anyMatch(each -> each.hasPartOf(command.tenant().id()))) {
             endLinger();
         }
-        if (!waitsForTick(command)) { return enqueue(command.byteSize(), command::writeTo); }
-// It has its place in the order, and goes with whatever is flushed next.
-var proposal = new Proposal<List<Outcomes>>(command.byteSize(), command::writeTo, new CompletableFuture<>());
-waiting.add(proposal);
-return proposal.result(); }
+        if (!waitsForTick(command)) {
+            return enqueue(command.byteSize(), command::writeTo);
+        }
+        // It has its place in the order, and goes with whatever is flushed next.
+        var proposal = new Proposal<List<Outcomes>>(command.byteSize(), command::writeTo, new CompletableFuture<>());
+        waiting.add(proposal);
+        return proposal.result();
+    }
 
     CompletableFuture<byte[]> propose(WriteCall call, BitSet admitted) {
         int bytes = 1 + call.mixedBatchBytes(admitted);
@@ -91,10 +94,12 @@ return proposal.result(); }
     }
 
     private boolean waitsForTick(Command command) {
-return command.kind() == Command.Kind.WRITE_SET && command.byteSize() <= WAITING_WRITE_SET_BYTES_MAX && dueAt <= loop.millis() + beat.tickMillis() / 2;
-}
+        return command.kind() == Command.Kind.WRITE_SET
+                && command.byteSize() <= WAITING_WRITE_SET_BYTES_MAX
+                && dueAt <= loop.millis() + beat.tickMillis() / 2;
+    }
 
-private void endLinger() {
+    private void endLinger() {
         linger.cancel();
         lingering.forEach(each -> waiting.add(each.proposal()));
         lingering.clear();

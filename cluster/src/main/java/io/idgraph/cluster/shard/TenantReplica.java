@@ -337,7 +337,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
     /** Shows lookups the present state, if any are interested and it is a prefix of the log. Says whether it did. */
     boolean publish() {
         HomeReplica home = ownership.active();
-        if (!window.isOpen() || (home != null && home.isWhole() ? runner.isMidChange() : runner.isChangingSlice())) {
+        if (!window.isOpen() || ((home != null && home.isWhole()) ? runner.isMidChange() : runner.isChangingSlice())) {
             return false;
         }
         window.show(slice, home);
