@@ -24,7 +24,7 @@ public final class ReadWindow {
     private static final long PRIOR_MILLIS_MIN = 250;
 
     /** On an overloaded one the deliveries set the pace, so a few of the gaps between write sets are long enough. */
-    private static final int PRIOR_GAPS = 4;
+    private static final int PRIOR_GAPS = 6;
 
     private static final long PRIOR_MILLIS_MAX = 1_500;
 
