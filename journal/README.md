@@ -109,6 +109,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [storms](storms.md): keeping one tenant's storms from its neighbours.
 - [shares](shares.md): each tenant's share of a node.
 - [loops-and-admission](loops-and-admission.md): whom to charge for a request of many tenants.
+- [collapse](collapse.md): why the cluster stayed behind after a hiccup.
 - [write-window](write-window.md): admitting only what the cluster can save.
 - [quotas](quotas.md): one token bucket at each tenant's home.
 

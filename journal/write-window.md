@@ -97,3 +97,5 @@ the serial collector and no TLS. A driver in C sent field traffic with its looku
 
 Retries come on top of what is offered, and were dropped at the flood's end. The lookups' aim of 25 ms is missed, since 187,000 a second nearly fill the lookup threads.
 Nodes on busy hosts [saved about half as much](shared-questions.md#the-flood). Storms covers overload from one tenant.
+
+One busy loop no longer shrinks the windows, and refused parts count for less. [A later entry](collapse.md) says why.

@@ -55,7 +55,10 @@ final class WriteWindow implements Turns.Bound {
     /** So many events can be parsed and refused for the cost of saving one. */
     private static final int REFUSED_PER_SAVED = 16;
 
-    private static final long PERIOD_MILLIS = 200;
+    private static final long PROMPT_MILLIS = 200;
+private static final double PROMPT_SHARE_MIN = 0.8;
+
+private static final long PERIOD_MILLIS = 200;
     private static final double RATES_LAST_MILLIS = 600;
 
     private final Map<String, Long> unfinishedByAccount = new ConcurrentHashMap<>();
@@ -65,6 +68,7 @@ final class WriteWindow implements Turns.Bound {
     private long largestRequestBytes;
     private double savedBytesPerMilli;
     private double quickBytesPerMilli;
+private double promptBytesPerMilli;
     private Period period;
 
     private static final class Period {
@@ -72,6 +76,7 @@ final class WriteWindow implements Turns.Bound {
         long answeredBytes;
         long savedBytes;
         long quickBytes;
+long promptBytes;
         long backedUpBytes;
         long byteMillis;
         boolean hasNodeBehind;
@@ -114,7 +119,8 @@ final class WriteWindow implements Turns.Bound {
         noteAnswer(partBytes, Math.min(STALLED_MILLIS, now - beganAt), now);
         period.savedBytes += partBytes;
         period.backedUpBytes += now - beganAt > BACKED_UP_MILLIS ? partBytes : 0;
-        period.quickBytes += now - beganAt < STALLED_MILLIS ? partBytes : 0;
+        period.promptBytes += now - beganAt < PROMPT_MILLIS ? partBytes : 0;
+period.quickBytes += now - beganAt < STALLED_MILLIS ? partBytes : 0;
     }
 
     synchronized void noteRefused(long partBytes, long now) {
@@ -122,12 +128,14 @@ final class WriteWindow implements Turns.Bound {
         period.backedUpBytes += partBytes;
     }
 
-    /** Refused parts come back again and again. If they counted in full, one slow shard's would fill the window. */
-    synchronized long weightOfRefused(long partBytes) {
-        return 2 * quickBytesPerMilli > savedBytesPerMilli && quickBytesPerMilli * STALLED_MILLIS > BYTES_MIN
-                ? partBytes / REFUSED_PER_SAVED
-                : partBytes;
-    }
+    /**
+ * Refused parts come back again and again, so one slow shard's would fill the window. They count for little while the other parts
+ * are prompt. Otherwise parsing them would take CPU from the writes that they wait for.
+ */
+synchronized long weightOfRefused(long partBytes) {
+boolean hasTimeToSpare = promptBytesPerMilli > PROMPT_SHARE_MIN * quickBytesPerMilli && 2 * quickBytesPerMilli > savedBytesPerMilli && promptBytesPerMilli * STALLED_MILLIS > BYTES_MIN;
+return hasTimeToSpare ? partBytes / REFUSED_PER_SAVED : partBytes;
+}
 
     synchronized void noteNodeBehind() {
         period.hasNodeBehind = true;
@@ -147,7 +155,8 @@ final class WriteWindow implements Turns.Bound {
         double weight = 1 - Math.exp(-millis / RATES_LAST_MILLIS);
         savedBytesPerMilli += weight * ((double) period.savedBytes / millis - savedBytesPerMilli);
         quickBytesPerMilli += weight * ((double) period.quickBytes / millis - quickBytesPerMilli);
-        double wanted = Math.min(bytesByWaits(), Math.max(UNPROVEN_BYTES, savedBytesPerMilli * PROVEN_MILLIS));
+        promptBytesPerMilli += weight * ((double) period.promptBytes / millis - promptBytesPerMilli);
+double wanted = Math.min(bytesByWaits(), Math.max(UNPROVEN_BYTES, savedBytesPerMilli * PROVEN_MILLIS));
         if (period.backedUpBytes > period.answeredBytes / BACKED_UP_ONE_IN) {
             wanted = Math.min(wanted, Math.max(BACKED_UP_BYTES_MIN, savedBytesPerMilli * BACKED_UP_TARGET_MILLIS));
         }
