@@ -36,8 +36,8 @@ final class TenantReader {
     private static final int TRIES_BEFORE_PAUSING_WRITES = 4;
     private static final int IDLE_VISITS_MAX = 24;
 
-/** How long a lookup that meets a write set waits for the window, whose priors keep its {@code as_of} low. */
-private static final long WRITE_SET_MILLIS_MAX = 150;
+    /** How long a lookup that meets a write set waits for the window, whose priors keep its {@code as_of} low. */
+    private static final long WRITE_SET_MILLIS_MAX = 150;
 
     private final Readers.Context context;
     private final Loop loop;
@@ -142,7 +142,8 @@ private static final long WRITE_SET_MILLIS_MAX = 150;
     }
 
     /** The first try sees just what another thread would. */
-    private CompletableFuture<Resolution> lookUpOnLoop(List<Identifier> identifiers, long atLeast, long deadline, long waitedMillis) {
+    private CompletableFuture<Resolution> lookUpOnLoop(
+            List<Identifier> identifiers, long atLeast, long deadline, long waitedMillis) {
         keepWindowsOpen();
         keepProofsComing();
         LookupBatch batch = context.loopsBatch().fill(identifiers);
@@ -155,12 +156,15 @@ private static final long WRITE_SET_MILLIS_MAX = 150;
             return CompletableFuture.completedFuture(batch.toResolution());
         }
         if (outcome == LocalOutcome.BEING_WRITTEN && views.furthest() != null && waitedMillis < WRITE_SET_MILLIS_MAX) {
-long pause = 1 + waitedMillis / 4;
-return Futures.sleep(loop, pause).thenCompose(_ -> lookUpOnLoop(identifiers, atLeast, deadline, waitedMillis + pause));
-}
-ReadPoint behind = outcome == LocalOutcome.BEHIND ? views.pointFor(atLeast, loop.millis()) : null;
+            long pause = 1 + waitedMillis / 4;
+            return Futures.sleep(loop, pause)
+                    .thenCompose(_ -> lookUpOnLoop(identifiers, atLeast, deadline, waitedMillis + pause));
+        }
+        ReadPoint behind = outcome == LocalOutcome.BEHIND ? views.pointFor(atLeast, loop.millis()) : null;
         if (behind != null) {
-            return lookUpAfterRound(identifiers, behind.position(), deadline).thenApply(found -> found.asOf() > behind.position() ? orOlder(found, identifiers, atLeast) : found);
+            return lookUpAfterRound(identifiers, behind.position(), deadline)
+                    .thenApply(
+                            found -> found.asOf() > behind.position() ? orOlder(found, identifiers, atLeast) : found);
         }
         Resolution onHeap = outcome == LocalOutcome.LARGE_PROFILE && views.furthest() == null
                 ? local.withHeap(router.lastKnown(tenant).shard(), identifiers)
@@ -169,12 +173,12 @@ ReadPoint behind = outcome == LocalOutcome.BEHIND ? views.pointFor(atLeast, loop
     }
 
     /** A slice that is asked answers from its newest write set. By now the windows may have an answer that asks less of the others. */
-private Resolution orOlder(Resolution found, List<Identifier> identifiers, long atLeast) {
-LookupBatch batch = context.loopsBatch().fill(identifiers);
-return throughWindows(batch, atLeast) == LocalOutcome.ANSWERED ? batch.toResolution() : found;
-}
+    private Resolution orOlder(Resolution found, List<Identifier> identifiers, long atLeast) {
+        LookupBatch batch = context.loopsBatch().fill(identifiers);
+        return throughWindows(batch, atLeast) == LocalOutcome.ANSWERED ? batch.toResolution() : found;
+    }
 
-private @Nullable Resolution lookUpAt(ReadPoint point, List<Identifier> identifiers, long atLeast) {
+    private @Nullable Resolution lookUpAt(ReadPoint point, List<Identifier> identifiers, long atLeast) {
         keepWindowsOpen();
         LookupBatch batch = context.loopsBatch().fill(identifiers);
         LocalOutcome outcome = inSlices(batch, point, atLeast);

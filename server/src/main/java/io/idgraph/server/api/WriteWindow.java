@@ -56,9 +56,9 @@ final class WriteWindow implements Turns.Bound {
     private static final int REFUSED_PER_SAVED = 16;
 
     private static final long PROMPT_MILLIS = 200;
-private static final double PROMPT_SHARE_MIN = 0.8;
+    private static final double PROMPT_SHARE_MIN = 0.8;
 
-private static final long PERIOD_MILLIS = 200;
+    private static final long PERIOD_MILLIS = 200;
     private static final double RATES_LAST_MILLIS = 600;
 
     private final Map<String, Long> unfinishedByAccount = new ConcurrentHashMap<>();
@@ -68,7 +68,7 @@ private static final long PERIOD_MILLIS = 200;
     private long largestRequestBytes;
     private double savedBytesPerMilli;
     private double quickBytesPerMilli;
-private double promptBytesPerMilli;
+    private double promptBytesPerMilli;
     private Period period;
 
     private static final class Period {
@@ -76,7 +76,7 @@ private double promptBytesPerMilli;
         long answeredBytes;
         long savedBytes;
         long quickBytes;
-long promptBytes;
+        long promptBytes;
         long backedUpBytes;
         long byteMillis;
         boolean hasNodeBehind;
@@ -120,7 +120,7 @@ long promptBytes;
         period.savedBytes += partBytes;
         period.backedUpBytes += now - beganAt > BACKED_UP_MILLIS ? partBytes : 0;
         period.promptBytes += now - beganAt < PROMPT_MILLIS ? partBytes : 0;
-period.quickBytes += now - beganAt < STALLED_MILLIS ? partBytes : 0;
+        period.quickBytes += now - beganAt < STALLED_MILLIS ? partBytes : 0;
     }
 
     synchronized void noteRefused(long partBytes, long now) {
@@ -129,13 +129,15 @@ period.quickBytes += now - beganAt < STALLED_MILLIS ? partBytes : 0;
     }
 
     /**
- * Refused parts come back again and again, so one slow shard's would fill the window. They count for little while the other parts
- * are prompt. Otherwise parsing them would take CPU from the writes that they wait for.
- */
-synchronized long weightOfRefused(long partBytes) {
-boolean hasTimeToSpare = promptBytesPerMilli > PROMPT_SHARE_MIN * quickBytesPerMilli && 2 * quickBytesPerMilli > savedBytesPerMilli && promptBytesPerMilli * STALLED_MILLIS > BYTES_MIN;
-return hasTimeToSpare ? partBytes / REFUSED_PER_SAVED : partBytes;
-}
+     * Refused parts come back again and again, so one slow shard's would fill the window. They count for little while the other parts
+     * are prompt. Otherwise parsing them would take CPU from the writes that they wait for.
+     */
+    synchronized long weightOfRefused(long partBytes) {
+        boolean hasTimeToSpare = promptBytesPerMilli > PROMPT_SHARE_MIN * quickBytesPerMilli
+                && 2 * quickBytesPerMilli > savedBytesPerMilli
+                && promptBytesPerMilli * STALLED_MILLIS > BYTES_MIN;
+        return hasTimeToSpare ? partBytes / REFUSED_PER_SAVED : partBytes;
+    }
 
     synchronized void noteNodeBehind() {
         period.hasNodeBehind = true;
@@ -156,7 +158,7 @@ return hasTimeToSpare ? partBytes / REFUSED_PER_SAVED : partBytes;
         savedBytesPerMilli += weight * ((double) period.savedBytes / millis - savedBytesPerMilli);
         quickBytesPerMilli += weight * ((double) period.quickBytes / millis - quickBytesPerMilli);
         promptBytesPerMilli += weight * ((double) period.promptBytes / millis - promptBytesPerMilli);
-double wanted = Math.min(bytesByWaits(), Math.max(UNPROVEN_BYTES, savedBytesPerMilli * PROVEN_MILLIS));
+        double wanted = Math.min(bytesByWaits(), Math.max(UNPROVEN_BYTES, savedBytesPerMilli * PROVEN_MILLIS));
         if (period.backedUpBytes > period.answeredBytes / BACKED_UP_ONE_IN) {
             wanted = Math.min(wanted, Math.max(BACKED_UP_BYTES_MIN, savedBytesPerMilli * BACKED_UP_TARGET_MILLIS));
         }

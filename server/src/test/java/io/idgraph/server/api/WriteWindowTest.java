@@ -172,16 +172,17 @@ class WriteWindowTest {
     }
 
     @Test
-void refusalsCountInFullWhileTheOtherShardsAreBusyToo() {
-offer(35, 3);
-assertThat(window.weightOfRefused(BODY_BYTES)).isLessThan(BODY_BYTES / 10);
+    void refusalsCountInFullWhileTheOtherShardsAreBusyToo() {
+        offer(35, 3);
+        assertThat(window.weightOfRefused(BODY_BYTES)).isLessThan(BODY_BYTES / 10);
 
-Arrays.fill(delayMillis, 0, 3, 300);
-offer(35, 3);
-assertThat(window.weightOfRefused(BODY_BYTES)).isEqualTo(BODY_BYTES);
-}
+        Arrays.fill(delayMillis, 0, 3, 300);
+        offer(35, 3);
+        assertThat(window.weightOfRefused(BODY_BYTES)).isEqualTo(BODY_BYTES);
+    }
 
-@Test void littleIsParsedForAClusterThatRefusesAll() {
+    @Test
+    void littleIsParsedForAClusterThatRefusesAll() {
         refusingShards = SHARDS;
         offer(200, 2);
         offer(200, 10);
