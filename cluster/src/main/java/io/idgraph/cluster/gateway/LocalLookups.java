@@ -165,12 +165,11 @@ final class LocalLookups {
     }
 
     /** For a default lookup, once this node has proved that it leads the home. Gives null if it does not. */
-    CompletableFuture<@Nullable Resolution> inLeader(int homeShard, RoundPace pace, List<Identifier> identifiers) {
+    CompletableFuture<@Nullable Resolution> inLeader(int homeShard, List<Identifier> identifiers) {
         Shard shard = shards.replicaIfAny(homeShard);
         return shard == null || !shard.group().isLeader()
                 ? CompletableFuture.completedFuture(null)
-                : pace.nextDeparture()
-                        .thenCompose(_ -> shard.latest(tenantId))
+                : shard.latest(tenantId)
                         .handle((tenant, thrown) -> thrown == null ? withHeap(tenant, identifiers) : null);
     }
 

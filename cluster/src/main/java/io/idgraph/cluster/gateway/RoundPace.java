@@ -4,10 +4,9 @@ import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
- * Lets the rounds of this node's reads leave together, whatever their tenants. They then share a packet to each home's
+ * Lets this node's questions to spread tenants' homes leave together. They then share a packet to each home's
  * node, its proof that it leads, and the packet back. A round costs more than a lookup, so while readers come in crowds the
  * departures are spaced.
  */
@@ -34,26 +33,13 @@ final class RoundPace {
         return questions;
     }
 
-    /** For one that goes to a spread tenant's home. */
-    void askSoon(Runnable question) {
-        questions++;
-        soon(question);
-    }
-
     void countReader() {
         readers++;
     }
 
-    /** For a reader who needs only this node's proof that it leads. */
-    CompletableFuture<Void> nextDeparture() {
-        var departure = new CompletableFuture<Void>();
-        countReader();
-        soon(() -> departure.complete(null));
-        return departure;
-    }
-
-    private void soon(Runnable round) {
-        waiting.add(round);
+    void askSoon(Runnable question) {
+        questions++;
+        waiting.add(question);
         if (waiting.size() > 1) {
             return;
         }

@@ -117,7 +117,7 @@ final class TenantReader {
     }
 
     private CompletableFuture<Resolution> lookUpWhole(List<Identifier> identifiers, long deadline) {
-        return local.inLeader(router.lastKnown(tenant).shard(), context.pace(), identifiers)
+        return local.inLeader(router.lastKnown(tenant).shard(), identifiers)
                 .thenCompose(
                         here -> hereOrElse(here, identifiers, query -> read(query, IdentityService.LATEST, deadline)));
     }
