@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.terminal.Terminal;
+import io.idgraph.platform.system.TimeSlice;
 import io.idgraph.testkit.field.FieldBench;
 import io.idgraph.testkit.field.FieldFigures;
 import io.idgraph.testkit.field.FieldLoad;
@@ -118,6 +119,11 @@ final class FieldOptions {
                 "several drivers need one --start, and a --round after a backfill with --seconds 0");
         return target.run(terminal, (api, _, _) -> {
             var bench = new FieldBench(api, population, mix, terminal::remark);
+            // Its waits for a core, behind the threads that make events, would count as the cluster's.
+            bench.setUpLookupThreadsWith(() -> {
+                TimeSlice.shorten();
+                TimeSlice.raisePriority();
+            });
             if (traffic.round() == 0) {
                 bench.backfill(spread, load.schedule().driver(), load.schedule().drivers());
             }

@@ -49,12 +49,18 @@ public final class FieldBench {
     private final Population population;
     private final FieldTraffic.Mix mix;
     private final Consumer<String> progress;
+    private Runnable lookupThreadSetUp = () -> {};
 
     public FieldBench(Api api, Population population, FieldTraffic.Mix mix, Consumer<String> progress) {
         this.api = api;
         this.population = population;
         this.mix = mix;
         this.progress = progress;
+    }
+
+    /** The task runs first on each thread that sends and times lookups. */
+    public void setUpLookupThreadsWith(Runnable task) {
+        lookupThreadSetUp = task;
     }
 
     public void backfill(int spread) throws IOException {
@@ -100,6 +106,7 @@ public final class FieldBench {
         var tally = new Tally();
         try (AsyncApi forWrites = api.async(WRITE_CONNECTIONS_PER_NODE);
                 AsyncApi forLookups = api.async(LOOKUP_CONNECTIONS_PER_NODE)) {
+            forLookups.loop().execute(lookupThreadSetUp);
             var run = new Run(load, traffic, Window.of(schedule), router, positions, tally, waits, violations);
             var lookups = new LookupSender(
                     run, forLookups, load.lookups().way() == FieldLoad.Way.JAVA_CLIENT ? javaClient() : null);
