@@ -159,6 +159,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [simulation](simulation.md): the deterministic simulator and its planted bugs.
 - [promise-check](promise-check.md): an independent check of the promises.
 - [audit](audit.md): the code's assumptions, and fuzzing.
+- [invariants](invariants.md): what is checked as commands are applied, and what is not.
 - [seeds-with-removal](seeds-with-removal.md): seeds that failed once clients erased.
 - [seeds-with-purges](seeds-with-purges.md): seeds that failed in purges.
 - [admitted-faults](admitted-faults.md): what became of the known faults of 0.3.0.

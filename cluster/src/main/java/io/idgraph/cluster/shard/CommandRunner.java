@@ -15,6 +15,7 @@ import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.Invariants;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.Purges;
 import io.idgraph.cluster.state.ReplayedEpoch;
@@ -77,6 +78,8 @@ final class CommandRunner {
 
     private List<Outcomes> outcomes = List.of();
     private long work;
+    /** How many events and changes of policy the present step has recorded. */
+    private int entriesOfStep;
 
     CommandRunner(
             int shard,
@@ -121,7 +124,7 @@ final class CommandRunner {
             home.receipts().requireUnsaved(command.requests());
         }
         if (!slice.isMidWriteSet() && !epochWasFinished) {
-            run(job, budget, job.logFreshAt);
+            runChecked(job, budget, home);
         }
         epochWasFinished = false;
         if (slice.isMidWriteSet()) {
@@ -170,6 +173,19 @@ final class CommandRunner {
         while (epochRun != null && epochRun.outgrewHeap()) {
             run(job, Long.MAX_VALUE, Long.MIN_VALUE);
             epochWasFinished = epochRun == null;
+        }
+    }
+
+    private void runChecked(Job job, long budget, @Nullable HomeReplica home) {
+        if (home == null) {
+            run(job, budget, job.logFreshAt);
+            return;
+        }
+        var invariants = Invariants.before(home);
+        entriesOfStep = 0;
+        run(job, budget, job.logFreshAt);
+        if (home.equals(ownership.activeOrLeaving())) {
+            invariants.checkAfter(home, entriesOfStep);
         }
     }
 
@@ -396,6 +412,7 @@ final class CommandRunner {
         if (piece.eventCount() > 0) {
             outcomes = outcomes.isEmpty() ? new ArrayList<>(1) : outcomes;
             outcomes.add(piece.outcomes());
+            entriesOfStep += piece.eventCount();
             histories.decided(tenant, batch, firstEvent, piece, ownership.require());
         }
         histories.countWork(piece.work());
@@ -422,6 +439,7 @@ final class CommandRunner {
 
     private void policyChanged(HomeReplica home, boolean isUpgrade, @Nullable Origin origin) {
         Home rules = home.rules();
+        entriesOfStep++;
         home.recent().interrupt();
         home.receipts().policyChangedAt(rules.position());
         histories.policyChanged(tenant, home, isUpgrade, origin);

@@ -134,7 +134,7 @@ public final class HomeReplica {
         return view.at(rules.position());
     }
 
-    /** Right only while an epoch is running. */
+    /** Its position is right only while an epoch is running. */
     public View viewBeforeEpoch() {
         return view;
     }
