@@ -1,10 +1,12 @@
 package io.idgraph.cluster.backup;
 
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.snapshot.SnapshotTaker;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.GroupCalls;
 
@@ -20,6 +22,10 @@ public record BackupContext(
 
     BackupCatalog catalog() {
         return directory.backups();
+    }
+
+    SnapshotId newSnapshotId(long cluster, TenantEntry tenant) {
+        return SnapshotId.begin(cluster, tenant.lineage().id(), directory.roughMillis(), loop.random());
     }
 
     long deadline() {

@@ -145,11 +145,7 @@ final class TenantBackup {
         if (listing == null) {
             return list().thenCompose(_ -> take());
         }
-        var id = SnapshotId.begin(
-                cluster,
-                tenant.lineage().id(),
-                context.directory().roughMillis(),
-                context.loop().random());
+        var id = context.newSnapshotId(cluster, tenant);
         boolean wasNeeded = needsNewStart;
         needsNewStart = false;
         return Futures.attempt(() -> context.taker().take(tenant, archive.url(), id, logExtent))
