@@ -1,8 +1,10 @@
 package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.cluster.home.HomeMessages.ChangePolicy;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestIds;
+import io.idgraph.cluster.shard.Commands.SetPolicy;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Directory;
@@ -15,11 +17,11 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
-import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates and deletes tenants, and changes their policies. A change names the position that the gateway last saw, and the home
@@ -124,10 +126,10 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                 .thenCompose(seen -> router.toLeader(
                         tenant,
                         Method.CHANGE_POLICY,
-                        (out, forwarded) -> id.writeTo(out.i64(tenant.seed()).bool(!forwarded))
-                                .add(change::writeTo)
-                                .varint(seen)
-                                .add(to -> writeLeapOfNewTenant(tenant.name(), to)),
+                        (out, forwarded) -> {
+                            var body = new SetPolicy(change, seen, leapOfNewTenant(tenant.name()));
+                            new ChangePolicy(tenant.seed(), !forwarded, id, body).writeTo(out);
+                        },
                         deadline))
                 .thenAccept(_ -> {})
                 .exceptionallyCompose(thrown -> {
@@ -141,11 +143,9 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
     }
 
     /** The home's shard knows only of its own losses, and nothing of deleted tenants that had the name. */
-    private void writeLeapOfNewTenant(String name, ByteWriter out) {
+    private @Nullable Leap leapOfNewTenant(String name) {
         int era = Math.max(directory.lossSeconds(), directory.deletions().eraOf(name));
-        if (era > 0) {
-            Leap.ofNewTenant(era, directory.roughMillis()).writeTo(out);
-        }
+        return era > 0 ? Leap.ofNewTenant(era, directory.roughMillis()) : null;
     }
 
     /** 0 before the first change of policy has created the home. */

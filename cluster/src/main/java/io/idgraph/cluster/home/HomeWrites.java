@@ -1,5 +1,6 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.cluster.home.HomeMessages.ChangePolicy;
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestPart;
@@ -10,12 +11,10 @@ import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.Address;
-import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.control.api.Directory;
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.sweep.TypeCount;
 import io.idgraph.replication.Counters;
@@ -108,15 +107,11 @@ public final class HomeWrites {
     private CompletableFuture<ByteWriter> changePolicy(ByteReader in, TimeLimit limit) {
         var address = Address.read(in);
         Shard shard = shards.leader(address.shard());
-        var ref = new TenantRef(address.tenant(), in.i64());
-        boolean mayCreate = in.bool();
-        var id = RequestId.read(in);
-        var body = new ByteWriter().add(PolicyChange.read(in)::writeTo).varint(in.varint());
-        if (in.hasMore()) {
-            Leap.read(in).writeTo(body);
-        }
-        var command = Command.of(Command.Kind.POLICY, ref, body).carrying(List.of(new RequestPart(id, 0, 1)));
-        boolean isNew = mayCreate && withHomeHere(shard, ref.id()) == null;
+        var request = ChangePolicy.read(in);
+        var ref = new TenantRef(address.tenant(), request.seed());
+        RequestId id = request.id();
+        var command = request.body().commandFor(ref).carrying(List.of(new RequestPart(id, 0, 1)));
+        boolean isNew = request.mayCreate() && withHomeHere(shard, ref.id()) == null;
         if (isNew && shard.tenantInAnyState(ref.id()) == null) {
             sequencers.requireRoomForTenant(shard, ref.id());
         }

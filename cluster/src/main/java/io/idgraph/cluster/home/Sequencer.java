@@ -8,6 +8,8 @@ import io.idgraph.cluster.epoch.Epochs;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.Commands.ForgetEpochs;
+import io.idgraph.cluster.shard.Commands.SetPolicy;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.shard.WriteLimits;
@@ -29,7 +31,6 @@ import io.idgraph.platform.InternalErrors;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
-import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -306,8 +307,8 @@ public final class Sequencer {
                         || home.recent().hasOverflows())
                 && sender.owesNothing(home)) {
             mustForgetEpochs = false;
-            var delivered = new ByteWriter().varint(sender.deliveredEpoch());
-            Futures.detach(commitExclusively(Command.of(Command.Kind.FORGET_EPOCHS, tenant.ref(), delivered)));
+            var delivered = new ForgetEpochs(sender.deliveredEpoch());
+            Futures.detach(commitExclusively(delivered.commandFor(tenant.ref())));
         }
     }
 
@@ -381,9 +382,8 @@ public final class Sequencer {
 
     /** Logs where the current rules begin. Nothing else is ordered for a tenant of an earlier release until then. */
     private CompletableFuture<?> upgrade() {
-        var change =
-                new ByteWriter().add(PolicyChange.upgrade(context.directory().nowMillis())::writeTo);
-        return shard.propose(Command.of(Command.Kind.POLICY, tenant.ref(), change));
+        var change = PolicyChange.upgrade(context.directory().nowMillis());
+        return shard.propose(new SetPolicy(change, SetPolicy.NO_POSITION, null).commandFor(tenant.ref()));
     }
 
     private boolean writesUnderWay() {

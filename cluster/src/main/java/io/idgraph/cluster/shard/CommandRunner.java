@@ -7,9 +7,11 @@ import io.idgraph.cluster.shard.Commands.Concealed;
 import io.idgraph.cluster.shard.Commands.CountLookups;
 import io.idgraph.cluster.shard.Commands.DigestRange;
 import io.idgraph.cluster.shard.Commands.Forget;
+import io.idgraph.cluster.shard.Commands.ForgetEpochs;
 import io.idgraph.cluster.shard.Commands.MoveGiantLine;
 import io.idgraph.cluster.shard.Commands.RepairedBefore;
 import io.idgraph.cluster.shard.Commands.ReplayRecord;
+import io.idgraph.cluster.shard.Commands.SetPolicy;
 import io.idgraph.cluster.shard.Commands.Yield;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.FormerHome;
@@ -202,7 +204,7 @@ final class CommandRunner {
             case EVENTS -> stepEvents(job.events(), budget);
             case EPOCH -> stepEpoch(null, body, budget, freshAt);
             case REPLAY_EPOCH -> stepEpoch(ReplayedEpoch.read(body), body, budget, freshAt);
-            case POLICY -> changePolicy(PolicyChange.read(body), body);
+            case POLICY -> changePolicy(SetPolicy.read(body));
             case WRITE_SET -> slice.receive(Chunk.read(body), ownership.active() != null);
             case REPAIRS_DONE -> ownership.require().repairsDone(body);
             case REPAIRED_BEFORE ->
@@ -242,7 +244,11 @@ final class CommandRunner {
             case SKIP_EPOCHS -> ownership.require().skipEpochs(EpochHeader.read(body), body.varint(), slice);
             case GIVE_WAY -> giveWay(body.varint(), Standing.read(body));
             case YIELD -> yieldTo(Yield.read(body));
-            case FORGET_EPOCHS -> ownership.require().recent().forgetThrough(body.varint());
+            case FORGET_EPOCHS ->
+                ownership
+                        .require()
+                        .recent()
+                        .forgetThrough(ForgetEpochs.read(body).through());
             case PURGE -> purge(Purges.Reach.read(body));
             case COUNT_LOOKUPS ->
                 ownership.require().chain().countLookups(CountLookups.read(body).lookups());
@@ -419,14 +425,13 @@ final class CommandRunner {
         work += piece.work();
     }
 
-    private void changePolicy(PolicyChange change, ByteReader rest) {
-        // Version 1 has no position, and an upgrade needs none.
-        long positionSeen = rest.hasMore() ? rest.varint() : Long.MAX_VALUE;
-        if (rest.hasMore()) {
-            ownership.owe(Leap.read(rest));
+    private void changePolicy(SetPolicy order) {
+        PolicyChange change = order.change();
+        if (order.leap() != null) {
+            ownership.owe(order.leap());
         }
         HomeReplica home = ownership.requireOrCreate();
-        home.requireNoPolicyAfter(positionSeen);
+        home.requireNoPolicyAfter(order.positionSeen());
         Home rules = home.rules();
         String objection = rules.objectionTo(change);
         if (objection != null) {

@@ -1,10 +1,12 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,45 @@ public final class Commands {
                     Command.Kind.ADOPT_AT,
                     tenant,
                     new ByteWriter().varint(secondsSince2025).add(chunk::writeTo));
+        }
+    }
+
+    public record ForgetEpochs(long through) {
+        public static ForgetEpochs read(ByteReader in) {
+            return new ForgetEpochs(in.varint());
+        }
+
+        public Command commandFor(TenantRef tenant) {
+            return Command.of(Command.Kind.FORGET_EPOCHS, tenant, new ByteWriter().varint(through));
+        }
+    }
+
+    /** For {@code POLICY}: a change, the position that its sender saw, and perhaps the leap that a new tenant begins with. */
+    public record SetPolicy(
+            PolicyChange change,
+            long positionSeen,
+            @Nullable Leap leap) {
+        /** Version 1 has no position, and an upgrade needs none. */
+        public static final long NO_POSITION = Long.MAX_VALUE;
+
+        public static SetPolicy read(ByteReader in) {
+            return new SetPolicy(
+                    PolicyChange.read(in),
+                    in.hasMore() ? in.varint() : NO_POSITION,
+                    in.hasMore() ? Leap.read(in) : null);
+        }
+
+        public Command commandFor(TenantRef tenant) {
+            return Command.of(Command.Kind.POLICY, tenant, new ByteWriter().add(this::writeTo));
+        }
+
+        public void writeTo(ByteWriter out) {
+            change.writeTo(out);
+            if (leap != null) {
+                leap.writeTo(out.varint(positionSeen));
+            } else if (positionSeen != NO_POSITION) {
+                out.varint(positionSeen);
+            }
         }
     }
 
