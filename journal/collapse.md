@@ -17,7 +17,7 @@ One loop was saturated. It led the largest tenant, and every request had events 
 |---|---|---|
 | The largest tenant's epochs took turns with followers' work | An epoch of 6,000 events, a few milliseconds of CPU, took 230 to 440 ms to commit and run | Led shards go first. A busy follower leaves entries in the log. Offered 750,000, a turn without it saved 263,000, and two with it 379,000 and 449,000 |
 | One busy loop shrank every window to its floor, where batches are small | Turns with windows of 1.1 to 2.8 MB saved 233,000 to 449,000, at 12 to 16 µs of the loops an event. Those with the free window saved 446,000 to 678,000, at 8 to 10, except the first and coldest, which saved 277,000 | Windows shrink only when both of a shard's followers are 2 s behind |
-| A node counted its own pause as its peers' silence | After the stop, 5 to 12 of 13 groups changed leaders, unevenly | Timers and the library's clock leave pauses out. Later stops on that machine changed no leader |
+| A node counted its own pause as its peers' silence | After the stop, 5 to 12 of 13 groups changed leaders, unevenly | Timers and the library's clock leave pauses out. Five later stops on that machine changed no shard's leader |
 | A backlog's large epochs lost their priors, so a client's `at_least` ran ahead of the other slice. A slow answer pushed it on again | 7,000 to 17,000 lookups a second went to the loop at 700,000 events or more, with about three messages each | Priors hold 32,768 entries and last six gaps between write sets, and the slow path uses them. At 650,000 it was then 1,600 to 4,400 |
 | The old generation grew inside young pauses, which then brought elections | Pauses of 200 to 1,400 ms, about half of it in touching pages | The heap is grown at the start |
 | Refused parts, sent up to 13 times, filled the window | The queueing model | They count a sixteenth while the other parts are prompt |
@@ -39,6 +39,17 @@ The waits count as back when an acknowledgment's p99 is under 300 ms.
 **That is no clear gain, and a flood's end was worse.** Lookups took seconds in five of the six floods. Cheap refusals had made a new loop: 300,000 to 400,000 events a second were
 parsed and refused on nodes with no CPU to spare. So the condition that other parts be prompt was added afterwards.
 On the shared machine, in a quiet minute, the waits were back 6 and 4 seconds after two stops.
+
+The final code had one run on the shared machine, without the counters. It also has the day's savings in writes, lookups and the balancer.
+
+| Phase | Result |
+|---|---|
+| All nodes stopped for 2 s at 400,000 | The waits were back after 6 s |
+| 700,000 for 20 s | 691,000 saved, with no refusal. By the second, the p99 was up to 1.3 s to acknowledge (2.4 s just before the flood) and 75 ms to look up |
+| 1.4 million for 10 s | 569,000 saved, and lookups took up to 2.5 s. The backlog took 10 s to drain |
+| All nodes at a third of their CPU for 6 s | Leaders changed, events were given up, and the backlog was only nearly gone after 12 s |
+
+So the aims of 5 seconds, and of 25 ms for lookups in a flood, are missed.
 
 ## What failed, and what is left
 
