@@ -22,7 +22,7 @@ public record Invariants(long position, long lastId, long epoch, boolean wasMidE
                 rules.isMidEvent());
     }
 
-    /** @param entries how many events and changes of policy the step has recorded */
+    /** The entries are the events and changes of policy that the step has recorded. */
     public void checkAfter(HomeReplica home, long entries) {
         Home rules = home.rules();
         require(rules.position() >= position, "the position fell", position, rules.position());
