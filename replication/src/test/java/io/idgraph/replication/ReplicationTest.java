@@ -48,6 +48,8 @@ class ReplicationTest {
 
     @Test
     void aFollowerThatIsShortOfTimeLeavesEntriesInTheLogAndALeaderDoesNot() {
+        cluster.world.runFor(2_000); // Until its first proof of freshness, a follower counts as far behind.
+
         cluster.write(3);
         cluster.awaitAgreement();
         int before = cluster.ledger("c", 0).size();
