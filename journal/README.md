@@ -53,6 +53,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [mixed-batches](mixed-batches.md): many tenants in one log entry.
 - [one-write-call](one-write-call.md): one flat call for each shard.
 - [beat](beat.md): group commit across a node.
+- [cheaper-writes](cheaper-writes.md): each stage's cost, longer gathering, and direct I/O for checkpoints.
 - [joined-parts](joined-parts.md): running a tenant's parts as one batch.
 - [tiny-batches](tiny-batches.md): the rules on two or three events at a time.
 - [rows-and-hints](rows-and-hints.md): hiding cache misses across tenants.
