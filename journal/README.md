@@ -42,6 +42,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [overlapping-epochs](overlapping-epochs.md): pipelining the stages of an epoch.
 - [epoch-pace-and-size](epoch-pace-and-size.md): how often epochs start, and how large they are.
 - [spread-cost](spread-cost.md): where a spread write's CPU time goes.
+- [spread-in-real-nodes](spread-in-real-nodes.md): a profile of each stage, and when drafts begin.
 
 ## The cost of writes
 

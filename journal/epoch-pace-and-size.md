@@ -86,3 +86,5 @@ So we had guessed wrong that the tables took 128 to 140. That figure was the gro
 
 A lookup entry's fingerprint went from 128 bits to 96, which saves 4 bytes. Two of a tenant's 3 billion identifiers then share one with a chance of 1 in 17 billion. Older entries are cut short as they are loaded.
 [The manual](../docs/performance.md#memory) has the figures for 15 million. Dropping an entry's two length bytes would save 2 more, and keeping IDs in pages about 6.
+
+The size limit and the time at which drafts begin were [changed again](spread-in-real-nodes.md).

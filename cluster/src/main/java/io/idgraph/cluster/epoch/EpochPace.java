@@ -14,7 +14,7 @@ final class EpochPace {
 
     private static final int TICKS_PER_EPOCH = 2;
 
-    /** Drafts begin so early that an epoch has run, and its write sets have arrived, before the collectors' tick. */
+    /** Drafts begin so early that epochs have run before the collectors' tick, and do not queue behind its writes. */
     private static final int LEAD_THIRDS_OF_TICK = 2;
 
     private final Loop loop;

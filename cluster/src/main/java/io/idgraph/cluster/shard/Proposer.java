@@ -21,15 +21,12 @@ import java.util.function.Consumer;
 /**
  * Packs the commands of all a shard's tenants into few entries, so that many small writes cost one round. On a busy node
  * collectors' writes <em>linger</em> until the tick, so that each tenant's run together. Other tenants' commands
- * go ahead of them, but a small write set waits for a tick that is near, to share its entry.
+ * go ahead of them.
  */
 final class Proposer {
     private static final int ENTRIES_IN_FLIGHT_MAX = 2;
     private static final int ENTRY_BYTES_WANTED = 1 << 20;
     private static final int COMMAND_BYTES_MAX = Group.ENTRY_BYTES_MAX - ENTRY_BYTES_WANTED;
-
-    /** A larger one is worth an entry, and its tenant may have the next waiting behind it. */
-    private static final int WAITING_WRITE_SET_BYTES_MAX = 128 << 10;
 
     private final Loop loop;
     private final Beat beat;
@@ -62,13 +59,7 @@ final class Proposer {
         if (lingering.stream().anyMatch(each -> each.hasPartOf(command.tenant().id()))) {
             endLinger();
         }
-        if (!waitsForTick(command)) {
-            return enqueue(command.byteSize(), command::writeTo);
-        }
-        // It has its place in the order, and goes with whatever is flushed next.
-        var proposal = new Proposal<List<Outcomes>>(command.byteSize(), command::writeTo, new CompletableFuture<>());
-        waiting.add(proposal);
-        return proposal.result();
+        return enqueue(command.byteSize(), command::writeTo);
     }
 
     CompletableFuture<byte[]> propose(WriteCall call, BitSet admitted) {
@@ -91,12 +82,6 @@ final class Proposer {
             linger = loop.schedule(millis, this::endLinger);
         }
         return proposal.result();
-    }
-
-    private boolean waitsForTick(Command command) {
-        return command.kind() == Command.Kind.WRITE_SET
-                && command.byteSize() <= WAITING_WRITE_SET_BYTES_MAX
-                && dueAt <= loop.millis() + beat.tickMillis() / 2;
     }
 
     private void endLinger() {

@@ -19,8 +19,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** What may go ahead of collectors' writes that linger on a busy leader. */
 @SuppressWarnings("FutureReturnValueIgnored") // The entries are what is checked.
@@ -69,29 +67,6 @@ class ProposerTest {
     }
 
     @Test
-    void aSmallWriteSetSharesTheEntryOfATickThatIsNear() {
-        collect(1);
-        keepBusy((int) platform.beat().millisUntilCollectorsTick() - 6);
-        writeSet(2, 1_000);
-        keepBusy(30);
-
-        assertThat(entries).containsExactly(List.of("command 2", "part 1"));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true, 7, 1000", "true, 6, 200000", "false, 6, 1000"})
-    void anyOtherWriteSetGoesAtOnce(boolean anyLinger, int millisBeforeTick, int bytes) {
-        if (anyLinger) {
-            collect(1);
-        }
-        keepBusy((int) platform.beat().millisUntilCollectorsTick() - millisBeforeTick);
-        writeSet(2, bytes);
-        keepBusy(4);
-
-        assertThat(entries).containsExactly(List.of("command 2"));
-    }
-
-    @Test
     void sendersThatWaitForTheirAnswersAreNotPacedByTheTick() {
         keepSending(1);
         keepSending(2);
@@ -125,11 +100,6 @@ class ProposerTest {
 
     private void command(int tenant) {
         var _ = proposer.propose(Command.of(Command.Kind.POLICY, new TenantRef(tenant, 1), new ByteWriter()));
-    }
-
-    private void writeSet(int tenant, int bytes) {
-        var _ = proposer.propose(
-                Command.of(Command.Kind.WRITE_SET, new TenantRef(tenant, 1), new ByteReader(new byte[bytes])));
     }
 
     private CompletableFuture<Proposer.Accepted> commit(byte[] entry) {
