@@ -97,11 +97,21 @@ public final class TaskList {
         }
     }
 
-    /** Those that stay get new numbers, which voids any search that is under way. */
+    /**
+     * Those that stay get new numbers, which voids any search that is under way. An earlier split may be all that reaches
+     * a piece of a later one, so while any task waits it stays too, and counts only from this position.
+     */
     void dropBefore(long position) {
-        replaceAll(
-                end(),
-                tasks.stream().filter(task -> task.position() >= position).toList());
+        boolean anyWaits = tasks.stream().anyMatch(task -> task.position() >= position);
+        List<RepairTask> staying = new ArrayList<>();
+        for (RepairTask task : tasks) {
+            if (task.position() >= position) {
+                staying.add(task);
+            } else if (anyWaits && task.cause() == RepairTask.Cause.SPLIT) {
+                staying.add(new RepairTask(RepairTask.Cause.SPLIT, task.member(), position));
+            }
+        }
+        replaceAll(end(), staying);
     }
 
     void writeTo(ByteWriter out, long from, long to) {
