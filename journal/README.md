@@ -70,6 +70,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [lookup-thread](lookup-thread.md): reading the tables from another thread.
 - [lookup-tail](lookup-tail.md): what sets the p99.
 - [shared-questions](shared-questions.md): lookups that wait, and what a flood does to them.
+- [lookup-floor](lookup-floor.md): the least that a lookup can cost, a late driver, and default lookups on several loops.
 
 ## Replication and disks
 
