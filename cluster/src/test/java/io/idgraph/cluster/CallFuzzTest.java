@@ -214,7 +214,8 @@ class CallFuzzTest {
                         .varint(0)
                         .varint(1)
                         .varint(5)
-                        .varint(9));
+                        .varint(9)
+                        .bool(false));
         add(
                 Method.REPORT_LOOKUPS,
                 new ByteWriter()

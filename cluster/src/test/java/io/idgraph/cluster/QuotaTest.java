@@ -156,6 +156,23 @@ class QuotaTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aFailoverBringsNoSecondBurst(int lost) {
+        TenantEntry shop = limited(1, new Quota(RATE, UNLIMITED, UNLIMITED));
+        BiFunction<Integer, Integer, String> others = (request, _) -> {
+            if (request == 3_000) {
+                cluster.world.machine("n" + lost).pause();
+            }
+            return "n" + (lost + 1 + request % 2) % 3;
+        };
+        int[] flood = offer(shop, others, 10, 10 * RATE);
+
+        for (int from = 0; from + WINDOW_STEPS <= flood.length; from++) {
+            assertThat(Arrays.stream(flood, from, from + WINDOW_STEPS).sum()).isBetween(RATE * 30 / 4, RATE * 50 / 4);
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void concurrentBatchesStopNearTheQuotaOfIdentifiers(int partitions) {
         TenantEntry shop = limited(partitions, new Quota(UNLIMITED, UNLIMITED, 1_000));

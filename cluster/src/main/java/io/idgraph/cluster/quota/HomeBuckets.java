@@ -14,7 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** The one bucket of each rate, kept by the leader of the tenant's home. Nothing is stored, so a new leader's is full. */
+/** The one bucket of each rate, kept by the leader of the tenant's home. Nothing is stored. */
 final class HomeBuckets {
     private static final long SWEEP_MILLIS = 10_000;
 

@@ -38,6 +38,7 @@ final class Lease implements Allowance {
     private long renewBelow;
     private boolean isRenewing;
     private @Nullable Denial whileDry;
+    private long dryAt = Long.MIN_VALUE;
     private boolean hasDenied;
     private @Nullable Denial whilePaused;
     private long spent;
@@ -119,7 +120,8 @@ final class Lease implements Allowance {
         }
         List<Integer> needs = new ArrayList<>(waiters.size());
         waiters.forEach(waiter -> needs.add((int) Math.max(0, waiter.amount - (needs.isEmpty() ? tokens : 0))));
-        return new HomeBuckets.Request(tenant, rate, perSecond, 0, new TokenBucket.Ask(needs, spare));
+        var ask = new TokenBucket.Ask(needs, spare, dryAt >= now - TokenBucket.LATELY_MILLIS);
+        return new HomeBuckets.Request(tenant, rate, perSecond, 0, ask);
     }
 
     void renewed(TokenBucket.Grant grant) {
@@ -144,7 +146,7 @@ final class Lease implements Allowance {
         }
         tokens -= unused;
         renewBelow = tokens / 2;
-        return new HomeBuckets.Request(tenant, rate, perSecond, unused, new TokenBucket.Ask(List.of(), 0));
+        return new HomeBuckets.Request(tenant, rate, perSecond, unused, new TokenBucket.Ask(List.of(), 0, false));
     }
 
     /** Kept however long, so that sparse requests need not wait. All loops' together are a quarter of a second's worth. */
@@ -159,6 +161,7 @@ final class Lease implements Allowance {
         if (grant.waitMillis() > 0) {
             whileDry = new Denial(
                     rate.denial(perSecond), Math.clamp(Math.ceilDiv(grant.waitMillis(), 1000), 1, RETRY_SECONDS_MAX));
+            dryAt = loop.millis();
             loop.schedule(DRY_MILLIS, this::endDry);
         }
         List<Runnable> verdicts = new ArrayList<>(waiters.size());

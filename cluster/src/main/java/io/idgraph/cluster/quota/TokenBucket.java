@@ -15,21 +15,26 @@ final class TokenBucket {
     /** In any such time, at most a quarter more than the rate may pass. */
     private static final int WINDOW_SECONDS = 10;
 
+    /** How long an asker counts as having found its bucket empty. It spans {@code Retry-After} and a failed call. */
+    static final long LATELY_MILLIS = 2_000;
+
     private long perSecond;
     private double tokens;
     private long countedAt;
+    private long emptyAt = Long.MIN_VALUE;
 
     /**
      * @param needs of the requests that wait, in order. Each is granted whole or not at all
      * @param spare wanted for requests to come
+     * @param foundEmpty whether a bucket of this rate has lately granted the asker less than it wanted
      */
-    record Ask(List<Integer> needs, long spare) {
+    record Ask(List<Integer> needs, long spare, boolean foundEmpty) {
         static Ask read(ByteReader in) {
-            return new Ask(in.list(ByteReader::smallVarint), in.varint());
+            return new Ask(in.list(ByteReader::smallVarint), in.varint(), in.bool());
         }
 
         void writeTo(ByteWriter out) {
-            out.list(needs, (need, to) -> to.varint(need)).varint(spare);
+            out.list(needs, (need, to) -> to.varint(need)).varint(spare).bool(foundEmpty);
         }
     }
 
@@ -60,6 +65,19 @@ final class TokenBucket {
     }
 
     Grant grant(Ask ask, long now) {
+        // The empty bucket was another, so this one has taken over from it, and the burst is spent.
+        if (ask.foundEmpty && emptyAt < now - 2 * LATELY_MILLIS) {
+            take(burst(), level(now), now);
+            emptyAt = now;
+        }
+        Grant grant = draw(ask, now);
+        if (grant.waitMillis > 0) {
+            emptyAt = now;
+        }
+        return grant;
+    }
+
+    private Grant draw(Ask ask, long now) {
         long granted = 0;
         for (int need : ask.needs) {
             double required = Math.clamp(need - DEBT_SECONDS * perSecond, 1, burst());
