@@ -82,7 +82,17 @@ export interface TenantInfo extends Policy {
   shards: number[];
 }
 
+export interface ChangePage {
+  changes: Change[];
+  cursor: string;
+  as_of: number;
+  error?: string;
+}
+
 export interface ClusterInfo {
+  level: number;
+  control: { replicas: string[] };
+  problems: { kind: string }[];
   nodes: { id: string; url: string; state: string }[];
   shards: { id: number; leader: string | null; replicas: string[] }[];
 }

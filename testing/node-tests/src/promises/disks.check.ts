@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { eventually } from "./http.js";
 import { assertRefusal, snapshot, upWithout } from "./nodes/faults.js";
-import { idgraph, Nodes } from "./nodes/nodes.js";
+import { Nodes } from "./nodes/nodes.js";
 import { crowd, villages } from "./record/traffic.js";
 import { Trial } from "./trial.js";
 
@@ -18,8 +18,6 @@ test("three nodes through reboots and snapshots", async (context) => {
   ];
   const awaitWrites = () => Promise.all(tenants.map((clients) => clients.awaitWrite()));
   const wipe = (node: number) => rm(nodes.data(node), { recursive: true });
-  const operate = (node: number, ...command: string[]) =>
-    idgraph([...command, "--url", nodes.url(node)], { IDGRAPH_KEY: nodes.key });
   /** The snapshot is of the moment at which the laggard left, so only the witness can tell that it is old. */
   const leaveOneWitness = async () => {
     const node = await nodes.leaderOf("spread");
@@ -92,9 +90,9 @@ test("three nodes through reboots and snapshots", async (context) => {
       () => nodes.kill(node).then(() => wipe(node)),
       async () => {
         await assertRefusal(nodes, [node, laggard]);
-        assert.equal((await operate(laggard, "vouch", `node-${node}`, `node-${laggard}`)).code, 1);
+        assert.equal((await nodes.operate(laggard, "vouch", `node-${node}`, `node-${laggard}`)).code, 1);
         await eventually("the stall to be listed", async () =>
-          (await operate(laggard, "status")).stdout.includes("stalled_shard"),
+          (await nodes.operate(laggard, "status")).stdout.includes("stalled_shard"),
         );
         await assertRefusal(nodes, [node, laggard]);
       },

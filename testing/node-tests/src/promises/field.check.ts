@@ -11,6 +11,7 @@ import { crowd, villages } from "./record/traffic.js";
 import { Trial } from "./trial.js";
 
 const TALLIED_TENANTS = 300;
+const FAST_PATHS = ["epochs_early", "epochs_gathered", "epochs_repeats", "lookups_local", "repeats_hinted"];
 
 /** Two nodes without which one of these tenants has no majority, and the tenants that still have one on every shard. */
 async function splitByOutage(nodes: Nodes, tenants: Clients[]): Promise<{ victims: number[]; spared: Clients[] }> {
@@ -47,6 +48,11 @@ test("five nodes through faults while each takes small writes for hundreds of te
   await strike("a surge with no fault", () => sleep(3000));
   for (const node of nodes.all()) {
     assert.ok((await nodes.metric(node, "idgraph_write_parts_together_total")) > 0, "no request was a collector's");
+  }
+  for (const path of FAST_PATHS) {
+    const counts = await Promise.all(nodes.all().map((node) => nodes.metric(node, `idgraph_${path}_total`)));
+    context.diagnostic(`${path}: ${counts}`);
+    await context.test(`the surge used the path ${path}`, () => assert.ok(counts.some(Boolean)));
   }
   await strike("kill the leader of a spread tenant", async () => restart(nodes, [await nodes.leaderOf("spread-1")]));
   await strike("pause the leader of a spread tenant", async () => pause(nodes, await nodes.leaderOf("spread-0")));

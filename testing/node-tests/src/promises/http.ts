@@ -5,6 +5,7 @@ import type { Order } from "./sockets.js";
 
 const awaited = new Map<number, (reply: Reply) => void>();
 let ordersMade = 0;
+let ca: string | undefined;
 
 const clockOriginMs = -performance.now() + Number(process.hrtime.bigint()) / 1e6;
 const sockets = new Worker(new URL("./sockets.js", import.meta.url), { workerData: clockOriginMs });
@@ -33,6 +34,10 @@ export interface Reply {
   ended: number;
 }
 
+export function trust(authorities: string): void {
+  ca = authorities;
+}
+
 /** One attempt: it never retries, redirects or throws. */
 export function send(url: string, key: string | null, { method, body, headers }: Call = {}): Promise<Reply> {
   const payload = typeof body === "string" || Buffer.isBuffer(body) ? body : JSON.stringify(body);
@@ -42,6 +47,7 @@ export function send(url: string, key: string | null, { method, body, headers }:
     method: method ?? (body === undefined ? "GET" : "POST"),
     headers: { ...(key === null ? {} : { authorization: `Bearer ${key}` }), ...headers },
     payload,
+    ca,
   };
   sockets.ref();
   sockets.postMessage(order);

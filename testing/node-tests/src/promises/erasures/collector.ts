@@ -20,6 +20,7 @@ interface Waiting {
 /** Gathers single events into requests that name every tenant, without waiting for earlier answers. */
 export class Collector {
   private waiting: Waiting[] = [];
+  private hasGivenUp = false;
 
   constructor(
     private readonly nodes: Nodes,
@@ -28,7 +29,7 @@ export class Collector {
 
   /** Sends the event until it has a result. One that is refused without a position gets 0. */
   async save(tenant: string, event: object): Promise<Saved> {
-    for (let wasResent = false; ; wasResent = true) {
+    for (let wasResent = false; !this.hasGivenUp; wasResent = true) {
       const result = await new Promise<Result | undefined>((answer) => {
         if (this.waiting.push({ line: { tenant, ...event }, answer }) === 1) {
           setTimeout(() => this.post(), GATHER_MS);
@@ -39,6 +40,12 @@ export class Collector {
       }
       await sleep(50);
     }
+    return { status: "retry", position: 0, wasResent: true };
+  }
+
+  /** Events that have no result yet get the position 0, and so do all later ones. */
+  giveUp(): void {
+    this.hasGivenUp = true;
   }
 
   private async post(): Promise<void> {

@@ -1,5 +1,5 @@
-import { execFile } from "node:child_process";
-import { readFileSync } from "node:fs";
+import { execFile, spawn } from "node:child_process";
+import { closeSync, openSync, readFileSync, writeFileSync } from "node:fs";
 import { mkdtemp, readdir, readFile, readlink, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -9,7 +9,8 @@ import { type Call, eventually, mayRetry, send } from "../http.js";
 import { below, times } from "../random.js";
 import { Ports } from "./ports.js";
 
-const LAUNCHER = fileURLToPath(new URL("../../../../../idgraph", import.meta.url));
+export const PROJECT = fileURLToPath(new URL("../../../../..", import.meta.url));
+const LAUNCHER = join(PROJECT, "idgraph");
 const COMMAND_TIMEOUT_MS = 240_000;
 export const LOOPS = Number(process.env.IDGRAPH_TEST_LOOPS ?? 1);
 
@@ -34,10 +35,20 @@ export function idgraph(
   });
 }
 
+/** Gives what the command printed. */
+export async function succeeded(command: Promise<Exit>): Promise<string> {
+  const { code, stdout, stderr } = await command;
+  if (code !== 0) {
+    throw new Error(`a command exited with ${code}: ${stdout}${stderr}`);
+  }
+  return stdout;
+}
+
 /** A cluster of `idgraph up`, handled only through its documented files and ports. */
 export class Nodes {
   size = 0;
   key = "";
+  scheme = "http";
   readonly pauses: { node: number; began: number; ended: number }[] = [];
   /** When machines were rebooted, or writes were lost. */
   readonly setbacks: number[] = [];
@@ -69,6 +80,28 @@ export class Nodes {
     this.size = size;
   }
 
+  /** Starts one node as a supervisor would, and gives its exit code when it ends. */
+  launch(node: number, options: string[] = [], javaOptions = ""): Promise<number | null> {
+    const peer = (each: number) => `127.0.0.1:${this.ports.peer(each)}`;
+    const args = [
+      ...["node", "--data", this.data(node), `--id=node-${node}`, `--credentials=${this.directory}`, "--memory=4g"],
+      ...[`--port=${this.ports.http(node)}`, `--advertise-url=${this.url(node)}`],
+      ...[`--peer-port=${this.ports.peer(node)}`, `--advertise=${peer(node)}`],
+      ...[`--seeds=${times(3, (seed) => `node-${seed}=${peer(seed)}`)}`, `--loops=${LOOPS}`],
+    ];
+    const log = openSync(this.log(node), "a");
+    const env = { ...process.env, IDGRAPH_JAVA_OPTIONS: javaOptions };
+    const child = spawn(LAUNCHER, [...args, ...this.options, ...options], { env, stdio: ["ignore", log, log] });
+    closeSync(log);
+    writeFileSync(`${this.data(node)}.pid`, `${child.pid}\n`);
+    return new Promise((resolve) => child.on("exit", resolve));
+  }
+
+  /** Runs an operator's command through that node. */
+  operate(node: number, ...command: string[]): Promise<Exit> {
+    return idgraph([...command, "--url", this.url(node)], { IDGRAPH_KEY: this.key });
+  }
+
   /** Marks the directories of stopped nodes for one restore. */
   async markRestored(...nodes: number[]): Promise<void> {
     for (const node of nodes) {
@@ -94,11 +127,15 @@ export class Nodes {
   }
 
   url(node: number): string {
-    return `http://127.0.0.1:${this.ports.http(node)}`;
+    return `${this.scheme}://127.0.0.1:${this.ports.http(node)}`;
   }
 
   data(node: number): string {
     return join(this.directory, `node-${node}`);
+  }
+
+  log(node: number): string {
+    return `${this.data(node)}.log`;
   }
 
   pid(node: number): number {
@@ -188,6 +225,11 @@ export class Nodes {
       const leader = (await this.view()).shards.find((shard) => shard.id === home)?.leader;
       return leader ? Number(leader.replace("node-", "")) : undefined;
     });
+  }
+
+  async awaitCaughtUp(node: number): Promise<void> {
+    const probe = `${this.url(node)}/readyz?caught_up=true`;
+    await eventually(`node ${node} to catch up`, async () => (await send(probe, null)).status === 200);
   }
 
   async awaitHealth(): Promise<void> {

@@ -3,7 +3,7 @@ import { connect, createServer } from "node:net";
 import { times } from "../random.js";
 
 const FIRST_PORT = Number(process.env.IDGRAPH_TEST_PORT ?? 17400);
-const PORTS_PER_SLOT = 60;
+const PORTS_PER_SLOT = 36;
 const PEER_OFFSET = 500;
 const MOST_NODES = 8;
 

@@ -1,0 +1,95 @@
+import assert from "node:assert/strict";
+import { rm } from "node:fs/promises";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { eventually, send } from "./http.js";
+import { Nodes, succeeded } from "./nodes/nodes.js";
+import type { Clients } from "./record/clients.js";
+import { crowd, villages } from "./record/traffic.js";
+import { Trial } from "./trial.js";
+
+/** Its last replica is no member of the control group, which can therefore serve without that node. */
+async function homeBeyondControl(nodes: Nodes, tenants: Clients[]): Promise<{ tenant: string; replicas: string[] }> {
+  const { shards, control } = await nodes.view();
+  for (const { tenant } of tenants) {
+    const { home } = await nodes.tenant(tenant);
+    const replicas = shards.find(({ id }) => id === home)?.replicas ?? [];
+    const last = replicas.find((id) => !control.replicas.includes(id));
+    if (last) {
+      return { tenant, replicas: [...replicas.filter((id) => id !== last), last] };
+    }
+  }
+  assert.fail("every home is on the control group's nodes");
+}
+
+test("five nodes do without a witness, and without a new shard's founder", async (context) => {
+  const nodes = await Nodes.start(10, 5, ["--rebuild-after=600"]);
+  const trial = await Trial.begin(context, nodes, 120);
+  const hot = await trial.addTenant("hot", { partitions: 2 }, crowd());
+  const tenants = [
+    hot,
+    await trial.addTenant("whole", {}, villages(true)),
+    await trial.addTenant("spread", { partitions: 4 }, villages(true)),
+  ];
+  const awaitWrites = () => Promise.all(tenants.map((clients) => clients.awaitWrite()));
+  /** A replica of a tenant's home reboots beside a dead one, which returns when the witness has gone. */
+  const loseWitness = async () => {
+    const { tenant, replicas } = await homeBeyondControl(nodes, tenants);
+    const [laggard = 0, node = 0, witness = 0] = replicas.map((id) => Number(id.replace("node-", "")));
+    await nodes.kill(laggard);
+    await sleep(7000);
+    await awaitWrites();
+    await nodes.reboot("SIGTERM", [node]);
+    await nodes.kill(witness);
+    nodes.launch(laggard);
+    nodes.launch(node, ["--trust-disk"]);
+    await eventually("the stall to be listed", async () =>
+      (await nodes.operate(node, "status")).stdout.includes("left a parting word"),
+    );
+    assert.equal((await nodes.operate(node, "vouch", `node-${node}`, `node-${laggard}`)).code, 1);
+    assert.equal((await send(`${nodes.url(node)}/v1/tenants/${tenant}`, nodes.key)).status, 503);
+    return { node, witness };
+  };
+  const widenWithout = async (absent: number) => {
+    const partitions = (await nodes.view()).shards.length + 4;
+    await hot.insist({ kind: "policy", change: { partitions } });
+    await eventually(
+      `shards without node ${absent}`,
+      async () => (await nodes.tenant("hot")).shards.length >= partitions,
+    );
+  };
+
+  await trial.step("no word ends the wait for a witness, but its return on an empty disk does", async () => {
+    const { witness } = await loseWitness();
+    await rm(nodes.data(witness), { recursive: true });
+    await nodes.up();
+  });
+  await trial.step("a witness is named as gone, with no loss, and later returns", async () => {
+    const { node, witness } = await loseWitness();
+    nodes.setbacks.push(performance.now());
+    context.diagnostic(await succeeded(nodes.operate(node, "accept-loss", "--gone", `node-${witness}`, "--yes")));
+    await awaitWrites();
+    await nodes.up();
+  });
+  await trial.step("all restart, and give up on a node after five seconds", async () => {
+    await nodes.down();
+    await nodes.up(5, ["--rebuild-after=5"]);
+  });
+  await trial.step("shards are founded just as a node dies", async () => {
+    const victim = (await nodes.leaderOf("hot")) === 4 ? 3 : 4;
+    await Promise.all([widenWithout(victim), sleep(100).then(() => nodes.kill(victim))]);
+    await nodes.up(5, ["--rebuild-after=5"]);
+  });
+  await trial.step("shards are founded just as a node is paused", async () => {
+    const victim = (await nodes.leaderOf("hot")) === 2 ? 1 : 2;
+    const widened = widenWithout(victim);
+    await sleep(200);
+    await nodes.whilePaused(victim, () => widened);
+  });
+  await trial.step("some were given up, and the replicas agree", async () => {
+    const ids = (await nodes.view()).shards.map(({ id }) => id);
+    assert.ok(Math.max(...ids) - Math.min(...ids) >= ids.length, `no shard is missing among ${ids}`);
+    await succeeded(nodes.operate(0, "compare"));
+  });
+  await trial.conclude([]);
+});
