@@ -30,11 +30,13 @@ class SaveDirectory {
     static final Path ARCHIVES = Path.of("src/test/saved-directories");
     static final String FACTS = "facts.json";
     static final String TWINS = "twins_tenants";
+    static final String FORGETTING = "forgetting_tenants";
     static final String WHOLE = "/v1/tenants/whole";
     static final String SPREAD = "/v1/tenants/spread";
     static final List<String> TENANTS = List.of(WHOLE, SPREAD);
 
     private static final int NODES = 3;
+    private static final int LOOPS = 2;
     private static final int EPOCH_EVENTS = 100;
     private static final long REPAIR_MILLIS = 2_000;
 
@@ -112,13 +114,17 @@ class SaveDirectory {
                 usual.lowGiantLine(),
                 usual.copiedProfileSizeMax());
         return new TestCluster(
-                directory, new NodeSettings(replication, ControlSettings.defaults(), shards, Beat.Settings.DEFAULT));
+                directory,
+                new NodeSettings(replication, ControlSettings.defaults(), shards, Beat.Settings.DEFAULT),
+                NODES,
+                LOOPS);
     }
 
     private void tell(TestCluster cluster, String era) throws InterruptedException {
         TestClient admin = cluster.admin();
         TENANTS.forEach(tenant -> new Story(admin, tenant, era).tell());
         twinsTenants.addAll(TwinsStory.tellInNewTenants(admin, era));
+        ForgettingStory.tellInNewTenants(admin, era).forEach(facts.withArray(FORGETTING)::add);
         for (String scope : List.of("read", "write", "admin")) {
             facts.withObject("keys").put(cluster.newKey(WHOLE, scope), scope);
         }
@@ -135,7 +141,8 @@ class SaveDirectory {
                 .mapToObj(i -> directory.resolve("node-" + i))
                 .toList();
         try (Stream<Path> all = Files.walk(directory)) {
-            return all.filter(file -> nodes.contains(file.getParent()) || file.endsWith(FACTS))
+            return all.filter(Files::isRegularFile)
+                    .filter(file -> nodes.stream().anyMatch(file::startsWith) || file.endsWith(FACTS))
                     .sorted()
                     .toList();
         }

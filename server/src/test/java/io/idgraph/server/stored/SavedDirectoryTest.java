@@ -67,6 +67,8 @@ class SavedDirectoryTest {
             assertThat(admin.get(SaveDirectory.SPREAD).ok().get("shards")).hasSize(4);
             checkKeys(cluster, facts);
             facts.path(SaveDirectory.TWINS).forEach(tenant -> new TwinsStory(admin, tenant.asText()).checkSequel());
+            facts.path(SaveDirectory.FORGETTING)
+                    .forEach(tenant -> new ForgettingStory(admin, tenant.asText()).checkSequel());
 
             for (String tenant : SaveDirectory.TENANTS) {
                 for (String era : Story.ERAS) {
