@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * for a few senders of full batches, who would gain nothing and wait for every beat. Reads never use it.
  */
 public final class Beat {
-    /** A beat costs a sync and a frame for each peer, so it may last this long and a millisecond for each peer. */
+    /** A beat costs a sync and packets to each machine, so it may last this long and a millisecond for each of those. */
     private static final long MILLIS_FOR_SYNC = 3;
 
     private static final int BEATS_PER_TICK = 6;
@@ -84,7 +84,8 @@ public final class Beat {
     /** 0 while the node is calm. */
     public long periodMillis() {
         if (writes.measure()) {
-            periodMillis = writes.millisUpTo(Math.min(settings.longestMillis, MILLIS_FOR_SYNC + peers.size()));
+            long machines = peers.stream().map(LoopIds::nodeOf).distinct().count();
+            periodMillis = writes.millisUpTo(Math.min(settings.longestMillis, MILLIS_FOR_SYNC + machines));
             peers.clear();
         }
         return periodMillis;

@@ -1,5 +1,6 @@
 package io.idgraph.platform.system;
 
+import java.util.function.IntSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -47,6 +48,7 @@ final class Trunk extends ByteToMessageDecoder {
     private final long patienceNanos;
     private final Map<Integer, TrunkStream> streams = new ConcurrentHashMap<>();
     private final Queue<Piece> outgoing = new ConcurrentLinkedQueue<>();
+    private final IntSupplier trunksOfNode;
     private final TrunkPace pace = new TrunkPace(System.nanoTime());
     private final AtomicInteger lastNumber = new AtomicInteger();
 
@@ -67,7 +69,9 @@ final class Trunk extends ByteToMessageDecoder {
             boolean wasDialedHere,
             List<PeerPort.Taker> takers,
             PeerCredentials credentials,
-            PeerTimeouts timeouts) {
+            PeerTimeouts timeouts,
+            IntSupplier trunksOfNode) {
+        this.trunksOfNode = trunksOfNode;
         this.socket = socket;
         this.wasDialedHere = wasDialedHere;
         this.takers = takers;
@@ -206,7 +210,7 @@ final class Trunk extends ByteToMessageDecoder {
     private void send(Piece piece) {
         outgoing.add(piece);
         if (isWriteDue.compareAndSet(false, true)) {
-            later(pace.nanosUntilWrite(System.nanoTime()), this::write);
+            later(pace.nanosUntilWrite(System.nanoTime(), trunksOfNode.getAsInt()), this::write);
         }
     }
 

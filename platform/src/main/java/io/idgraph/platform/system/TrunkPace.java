@@ -5,7 +5,10 @@ import java.util.Set;
 
 /** Says how long a {@link Trunk} waits between two writes. Only traffic on many streams gains by that. */
 final class TrunkPace {
-    static final long GAP_NANOS = 5_000_000;
+    /** Packets cost a node by the number of its trunks, and a spread write waits for the gap about ten times. */
+    private static final int TRUNKS_PER_GAP_MILLI = 2;
+
+    private static final int GAP_MILLIS_MAX = 5;
 
     private static final long PERIOD_NANOS = 100_000_000;
     private static final int BUSY_STREAMS = 6;
@@ -26,13 +29,14 @@ final class TrunkPace {
     }
 
     /** All of a node's busy trunks write at the same moments, so their thread wakes once. */
-    synchronized long nanosUntilWrite(long now) {
+    synchronized long nanosUntilWrite(long now, int trunks) {
         if (now - periodBegan >= PERIOD_NANOS) {
             isBusy = streams.size() >= BUSY_STREAMS && pieces >= BUSY_PIECES;
             streams.clear();
             pieces = 0;
             periodBegan = now;
         }
-        return isBusy ? GAP_NANOS - Math.floorMod(now, GAP_NANOS) : 0;
+        long gap = 1_000_000L * Math.clamp(trunks / TRUNKS_PER_GAP_MILLI, 1, GAP_MILLIS_MAX);
+        return isBusy ? gap - Math.floorMod(now, gap) : 0;
     }
 }

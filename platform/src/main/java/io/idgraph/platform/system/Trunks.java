@@ -1,5 +1,6 @@
 package io.idgraph.platform.system;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -28,7 +29,7 @@ final class Trunks {
     private final PeerCredentials credentials;
     private final PeerTimeouts timeouts;
     private final List<PeerPort.Taker> loops = new CopyOnWriteArrayList<>();
-    private final Map<String, Trunk> byAddress = new HashMap<>();
+    private final Map<String, Trunk> byAddress = new ConcurrentHashMap<>();
     private final List<Trunk> unused = new ArrayList<>();
     private @Nullable EventLoopGroup threads;
     private long dials;
@@ -75,7 +76,7 @@ final class Trunks {
             throw new IOException(registered.cause().getMessage(), registered.cause());
         }
         Channel socket = registered.channel();
-        var trunk = new Trunk(socket, true, loops, credentials, timeouts);
+        var trunk = new Trunk(socket, true, loops, credentials, timeouts, byAddress::size);
         registered.addListener(_ -> {
             prepare.accept(socket);
             socket.pipeline().addLast(trunk);
@@ -90,7 +91,7 @@ final class Trunks {
 
     /** On the socket's thread. Callers that open no stream cannot use up the descriptors. */
     synchronized void accept(Channel socket) {
-        var trunk = new Trunk(socket, false, loops, credentials, timeouts);
+        var trunk = new Trunk(socket, false, loops, credentials, timeouts, byAddress::size);
         socket.pipeline().addLast(trunk);
         trunk.start();
         unused.removeIf(other -> other.hasStreams() || !other.socket().isOpen());

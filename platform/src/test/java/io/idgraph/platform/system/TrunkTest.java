@@ -155,11 +155,12 @@ class TrunkTest {
         var pace = new TrunkPace(0);
         IntStream.range(0, 1_000).forEach(i -> pace.count(i % 3));
 
-        assertThat(pace.nanosUntilWrite(100_000_000)).isZero();
+        assertThat(pace.nanosUntilWrite(100_000_000, 11)).isZero();
 
         IntStream.range(0, 36).forEach(pace::count);
 
-        assertThat(pace.nanosUntilWrite(200_000_001)).isEqualTo(TrunkPace.GAP_NANOS - 1);
+        assertThat(pace.nanosUntilWrite(200_000_001, 11)).isEqualTo(4_999_999);
+        assertThat(pace.nanosUntilWrite(200_000_001, 2)).as("in a small cluster").isEqualTo(999_999);
     }
 
     private static void send(TestNode from, TestNode to, byte[] message) {
