@@ -32,3 +32,10 @@ only to one that is 25 points calmer.
 
 `StarvedMachineTest` runs the real control plane on simulated time. A simulated machine with a slow CPU reports itself
 starved, so the seeds reach this code too. The control group's own leadership is not moved.
+
+Six real nodes of one core and one loop took 60,000 events a second, and eight busy processes joined one node's core.
+In the first run that node lost one replica and kept two. It had fallen behind by then, so it counted as recovering,
+and the balancer left its shards alone. The ack p99 was still 2.5 seconds after 90. Such a node's health is now ignored.
+In the second run its three replicas began to move after 31, 46 and 61 seconds. The ack p99 was up to 3.4 seconds for
+50, mostly while `Pacer` slowed a shard for that node, and 175 ms at the end. In both runs elections had taken its
+leaderships before the balancer could.

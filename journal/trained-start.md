@@ -58,3 +58,28 @@ judge no voter's speed until it has replayed its log. Eager compiling takes a co
 In many runs with the Java client, writes took 2 to 3 seconds in the first half minute, with idle nodes. Runs without it had no such stall, and nor did two on a quieter machine. So we suspect the cold driver more than the disk.
 
 A scratch cluster was [built later](rolling-restart.md), as an option.
+
+## A second search, with no gain
+
+A node without a cache, at 200,000 events a second on three nodes of two cores, spent 2.2 of 19.2 µs an event compiling
+in its second minute. From its 70th second on, 70% of the optimiser's time went to 404 first compilations, 24% to 66
+repeated ones, and 6% to running loops. They were of code that runs once an epoch or request, and of the first
+checkpoint and the first sifting of history, which also set off most of the 93 traps. The largest method took 5%.
+In a simulator's run no phase of the compiler stood out either: register allocation took 28%, parsing 20% and loops 16%.
+
+So only less inlining can cut it. `ApplyBenchmark` and `EpochBenchmark` ran each variant at the same time as its
+control, on one core, once. The last column is the mean of their last three rounds.
+
+| Option | Bytecode optimised | Warm cost: apply, epochs |
+|---|---|---|
+| `InlineFrequencyRatio` 0.5, `MinInlineFrequencyRatio` 0.1 | 5% less | Not run, 2% more |
+| `InlineFrequencyRatio` 1.5, which inlines large methods only into loops | 59% less | 23% and 18% more |
+| No on-stack replacement or unswitching, and six loop passes | 3% less, in 11 to 18% less time | 10% more, the same |
+
+We kept none. The memory options that nodes already have were timed in the same way, twice.
+
+| Change | Apply | Epochs |
+|---|---|---|
+| Without compact headers | 1% less, 1% more. 7% more garbage | 1% less both times. 4% more garbage |
+| Without huge pages for the heap and code | 11% and 10% more | 6% more, the same |
+| A young generation of 24 MiB for 500, not counting its pauses | 1% more, the same | 5% more, 1% less |

@@ -21,7 +21,9 @@ public final class Efforts {
     /** Long enough to pass over a burst, or a new process's warming up. */
     private static final double SMOOTHING = 0.15;
 
-    private static final double HOT = 0.5;
+    /** That of a loop which runs half of the time, and waits for a core for a fifth. */
+    private static final double HOT = 0.625;
+
     private static final double TIMES_AVERAGE_WHEN_HOT = 1.15;
     private static final double TIMES_AVERAGE_WHEN_SLOW = 1.25;
     private static final double MARK_DOWN = 0.97;

@@ -1,5 +1,6 @@
 package io.idgraph.simulated;
 
+import io.idgraph.platform.LoopIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.platform.Beat;
@@ -38,6 +39,17 @@ class BeatTest {
     @Test
     void aNodeWithFewPeersHasAShortBeat() {
         load(50_000, 2);
+        world.runFor(1_000);
+
+        assertThat(beat.periodMillis()).isEqualTo(5);
+    }
+
+    @Test
+    void theLoopsOfOneMachineCountOnce() {
+        load(50_000, 2);
+        for (int loop = 1; loop < 6; loop++) {
+            beat.send(LoopIds.of("absent-0", loop), Network.Lane.CALLS, Parcel.of(new byte[1]));
+        }
         world.runFor(1_000);
 
         assertThat(beat.periodMillis()).isEqualTo(5);
