@@ -78,3 +78,11 @@ A whole cluster with ZGC in 1,286 MiB had a lookup p99 of 39.9, 11.2 and 6.7 ms,
 A node with several loops gets 1 GiB of ZGC's heap and one compiler thread for each. That is reckoned from one loop's 170 MB of garbage a second, and was not timed.
 
 The roomy heap is now touched at the start. A node's first two pauses were 324 to 348 and 63 to 255 ms, and with all these changes 110 to 115 and 51 to 83. That run had fewer people and an AOT cache, so the touching was not timed alone.
+
+## Large nodes, and a heap that grows
+
+Nodes with four cores and 12 GiB now get the [parallel collector](large-machines.md#what-held-three-nodes-of-eight-cores-back).
+
+Under overload, Serial's young pauses took 300 to 800 ms while its old generation grew, and under 100 with a fixed heap.
+That heap would cost an 8 GiB node's tables 774 MiB. So it is grown at the start, and shrunk once the tables need the room.
+Growing it took 2 to 2.5 seconds on a crowded virtual machine.

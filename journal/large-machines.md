@@ -117,3 +117,35 @@ shard's replicas as a relay, and could pick a loop of its own machine. Relays ar
 
 In one run a loop's first scrub found seven live segments missing. Three nodes of an earlier, failed run were still alive. The script had deleted their directories, lock files
 included, and made new ones under the same names, where the old nodes went on deleting files by name.
+
+## What held three nodes of eight cores back
+
+A light driver in C, which is not in this repository, sent a million events and 133,000 lookups a second. It checks only
+that answers are fresh enough. Each row is **one run** of 14 seconds, after about 30 of warm-up, without TLS.
+
+| Collector | Loops | CPU, µs an event | Ack p50, p99, ms | Lookup p99 of whole and spread tenants, ms |
+|---|---|---|---|---|
+| ZGC, growing its heap | 6 | 17.9 | 454, 1,233 | 5, 14 |
+| ZGC, with a fixed heap | 4 | 15.2 | 275, 827 | 3, 9 |
+| Generational Shenandoah | 4 | 15.2 | 1,173, 2,033 | 4, 11 |
+| Parallel | 3 | 14.0 | 431, 1,296 | 10, 29 |
+| Parallel | 4 | 12.2 | 175, 289 | 5, 8 |
+| Parallel | 6 | 14.6 | 175, 320 | 3, 8 |
+| **Parallel, with the shorter waits below** | 6 | 13.1 | 101, 371 | 3, 4 |
+| The same, set to widen a tenant at 40,000 events a second on a slice | 6 | 14.0 | 118, 320 | 3, 8 |
+| Parallel, with the shorter waits | 4 | 15.7 | 137, 4,756 | 6, 14 |
+
+The last three rows also have other changes to writes. With three loops, one lookup thread was 97% busy and the other
+36%, so connections are now dealt to those threads directly.
+
+**The shorter waits.** A spread write crosses a trunk about ten times, and each crossing waited for the grid of 5 ms. The
+grid is now 1 ms for every two trunks. In one quiet pair of turns, that alone took the ack from 167 and 275 ms to 130
+and 214. The beat now counts machines and not loops. Its own turns were spoilt by a host that withheld CPU, or fell behind.
+
+**A million within the waits did not last.** Two runs had an ack p99 of 144 and 151 ms, and lookups of 5 or less, for
+their first 20 seconds at that rate. Another took 1.15 million at 159 and 5 ms for seven. Each then had slow seconds,
+and the one with four loops collapsed. The balancer moved tenants at about those times, so its line for a hot loop went
+from 50% to 62.5%. That was not timed, and one slow spell began two seconds before the moves, so checkpoints are a suspect
+too. Offered 1.3 million, all three fell behind. The run that could widen tenants did so at 1.15, so we left that out.
+
+Three nodes of two cores kept the waits at 400,000 and not at 470,000. So the ratio is 2.5 to 2.9, and 3.5 is still missed.

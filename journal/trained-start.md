@@ -83,3 +83,7 @@ We kept none. The memory options that nodes already have were timed in the same 
 | Without compact headers | 1% less, 1% more. 7% more garbage | 1% less both times. 4% more garbage |
 | Without huge pages for the heap and code | 11% and 10% more | 6% more, the same |
 | A young generation of 24 MiB for 500, not counting its pauses | 1% more, the same | 5% more, 1% less |
+
+Training with three loops a node was tried in one cluster, beside the usual cache and none. In its first 10 seconds of
+traffic the optimiser took 34%, 24% and 75% of a core, and in seconds 65 to 85 it took 2.3%, 5.4% and 4.6%. The totals
+were 20, 19 and 25 CPU-seconds, so we left the training as it is.

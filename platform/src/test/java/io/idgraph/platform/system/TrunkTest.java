@@ -160,7 +160,9 @@ class TrunkTest {
         IntStream.range(0, 36).forEach(pace::count);
 
         assertThat(pace.nanosUntilWrite(200_000_001, 11)).isEqualTo(4_999_999);
-        assertThat(pace.nanosUntilWrite(200_000_001, 2)).as("in a small cluster").isEqualTo(999_999);
+        assertThat(pace.nanosUntilWrite(200_000_001, 2))
+                .as("in a small cluster")
+                .isEqualTo(999_999);
     }
 
     private static void send(TestNode from, TestNode to, byte[] message) {

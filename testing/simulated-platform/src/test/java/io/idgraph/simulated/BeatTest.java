@@ -1,9 +1,9 @@
 package io.idgraph.simulated;
 
-import io.idgraph.platform.LoopIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.platform.Beat;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Parcel;
 import io.idgraph.platform.Platform;
