@@ -296,7 +296,14 @@ class CallFuzzTest {
         add(Method.ASK_REWRITES, new ByteWriter().varint(tenant.home()));
         add(
                 Method.ARCHIVE_PRUNED,
-                new ByteWriter().varint(tenant.home()).zigzag(1).varint(1).varint(907));
+                new ByteWriter()
+                        .varint(tenant.home())
+                        .i64(1)
+                        .varint(1)
+                        .varint(907)
+                        .varint(1)
+                        .zigzag(1)
+                        .zigzag(2));
         add(Method.HURRY_ARCHIVE, home.request().i64(1));
         add(Method.FREE_RECORDS, new Address(tenant.home(), 906).request().i64(7));
         add(Method.READ_REMAINS, new RemainsPage.Cursor(2, 0, 0, 0).writeTo(home.request()));

@@ -200,6 +200,44 @@ class PurgeTest extends PurgeFixture {
         }
     }
 
+    /** The objects that have the values are then dated after the purge. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/log/", "/tenants/"})
+    void clocksThatGoBackDoNotMakeTheArchiveSeemPurged(String folder) {
+        if (folder.equals("/log/")) {
+            archiveFor(Duration.ofMinutes(1));
+        }
+        TenantEntry shop = tenantWithAda(1);
+        archiveFor(Duration.ofMinutes(1));
+        cluster.write("n0", shop, link(4, "cookie:later"));
+        fixture.snapshotAll();
+        long erasure = erase(shop, 0);
+        cluster.world.runFor(7_000);
+        fixture.store().names().stream()
+                .filter(name -> name.contains(folder.equals("/log/") ? "/tenants/" : "/log/"))
+                .toList()
+                .forEach(fixture.store()::lose);
+        cluster.world
+                .machine(cluster.leaderOfHome(shop).equals("n2") ? "n1" : "n2")
+                .kill();
+        cluster.world.runFor(15_000);
+        jumpClocks(-4);
+        cluster.startStopped();
+        awaitPurge(shop, erasure);
+
+        // A new control leader prunes at once.
+        cluster.world.runFor(Duration.ofMinutes(4).toMillis());
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.startStopped();
+        cluster.world.runFor(Duration.ofMinutes(2).toMillis());
+
+        assertThat(ada.inArchive()).anyMatch(name -> name.contains(folder));
+        assertThat(fixture.describe(shop).archivePurgedTo()).isZero();
+        jumpClocks(4);
+        within(Duration.ofMinutes(6), () -> fixture.describe(shop).archivePurgedTo() == erasure);
+        assertThat(ada.inArchive()).isEmpty();
+    }
+
     @Test
     @ExpectedToFail(
             value = "the shared log stays from the last snapshot before the window",

@@ -31,7 +31,7 @@ record HomeLogs(Shards shards) {
         ArchiveMarks marks = shard.histories().archived();
         Map<Integer, LogSurvey.Part> parts = new TreeMap<>();
         if (marks.cluster() == cluster) {
-            marks.spans().forEach(span -> parts.put(span.tenant(), new LogSurvey.Part(span, null, 0, 0)));
+            marks.spans().forEach(span -> parts.put(span.tenant(), new LogSurvey.Part(span, null, 0, 0, 0)));
         }
         for (TenantReplica tenant : shard.tenants()) {
             HomeReplica home = tenant.ownership().active();
@@ -44,7 +44,8 @@ record HomeLogs(Shards shards) {
                                 span,
                                 home.rules().position(),
                                 lastRecordElsewhere(shard, home),
-                                home.rules().counters().barsChangedAt));
+                                home.rules().counters().barsChangedAt,
+                                home.purges().awaitedIn(cluster)));
             }
         }
         return List.copyOf(parts.values());

@@ -4,7 +4,6 @@ import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Archives.Destination;
 import io.idgraph.cluster.archive.SavedSnapshot;
-import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.archive.SnapshotListing;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.logarchive.LogObjectName;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 
 /** Deletes what belongs to no single living tenant: the shards' old logs, and the snapshots of tenants that are gone. */
 final class LogPruner {
@@ -27,6 +25,7 @@ final class LogPruner {
     private final long cluster;
     private final SnapshotSchedule schedule;
     private long nextAt = Long.MIN_VALUE;
+    private long newsAt = Long.MIN_VALUE;
     private long prunedFor;
     private int deletionsPruned;
 
@@ -56,23 +55,25 @@ final class LogPruner {
             }
         }
         int deletions = context.directory().deletions().all().size();
-        // A pass lists every object, so it waits until enough can go.
-        if (neededFrom >= prunedFor + retention.marginMillis() / 2 || deletions != deletionsPruned) {
-            prune(neededFrom, deletions, retention);
+        var news = new PruningNews(context, archive, cluster, PruningNews.awaiting(schedule, survey));
+        // A pass lists every object, so it waits until enough can go, or a purge has waited as long.
+        if (neededFrom >= prunedFor + retention.marginMillis() / 2
+                || deletions != deletionsPruned
+                || (!news.tenants().isEmpty() && context.loop().millis() >= newsAt + retention.marginMillis() / 2)) {
+            prune(neededFrom, deletions, retention, news);
         }
     }
 
-    private void prune(long neededFrom, int deletions, Retention retention) {
+    private void prune(long neededFrom, int deletions, Retention retention, PruningNews news) {
+        newsAt = context.loop().millis();
         nextAt = Long.MAX_VALUE;
         long before = neededFrom - retention.marginMillis();
-        var oldestLeft = new LongSummaryStatistics();
-        oldestLeft.accept(before);
+        var datesLeft = new LongSummaryStatistics();
         CompletableFuture<Void> pass = LogObjectName.shards(archive, cluster)
                 .thenCompose(shards -> Sweep.over(
-                        shards, SHARDS_AT_ONCE, shard -> pruneLog(shard, before, retention.nowMillis(), oldestLeft)))
+                        shards, SHARDS_AT_ONCE, shard -> pruneLog(shard, before, retention.nowMillis(), datesLeft)))
                 .thenCompose(_ -> pruneGone(retention))
-                .thenCompose(_ -> new PruningNews(context, archive, cluster)
-                        .send(Math.min(oldestLeft.getMin(), oldestUnfinished())));
+                .thenCompose(_ -> news.send(before, datesLeft));
         Futures.whenDone(pass, (_, failure) -> {
             nextAt = context.loop().millis() + (failure == null ? REST_MILLIS : RETRY_MILLIS);
             if (failure == null) {
@@ -80,14 +81,6 @@ final class LogPruner {
                 deletionsPruned = deletions;
             }
         });
-    }
-
-    private long oldestUnfinished() {
-        return schedule.tenants().stream()
-                .flatMap(tenant -> Stream.ofNullable(tenant.listing()))
-                .flatMap(listing -> listing.unfinished().stream())
-                .mapToLong(SnapshotId::begunMillis)
-                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     /**

@@ -34,8 +34,15 @@ final class LogSurvey {
      *
      * @param gapThrough records up to here left a home before they were archived
      * @param unbrokenFrom the archive has the log from here to {@code archivedThrough}
+     * @param purgeAwaited the erasures up to here wait for the archive to be pruned
      */
-    record Home(long position, long gapThrough, long unbrokenFrom, long archivedThrough, long barsChangedAt) {
+    record Home(
+            long position,
+            long gapThrough,
+            long unbrokenFrom,
+            long archivedThrough,
+            long barsChangedAt,
+            long purgeAwaited) {
         /** How far a restore from a snapshot at this position would get. */
         long reachFrom(long snapshot) {
             return snapshot < unbrokenFrom ? snapshot : Math.max(snapshot, archivedThrough);
@@ -48,16 +55,17 @@ final class LogSurvey {
      * @param position null unless the home is there now
      * @param arrivedAt the last position that another shard ordered
      */
-    record Part(ArchiveMarks.Span span, @Nullable Long position, long arrivedAt, long barsChangedAt) {
+    record Part(
+            ArchiveMarks.Span span, @Nullable Long position, long arrivedAt, long barsChangedAt, long purgeAwaited) {
         static Part read(ByteReader in) {
             var span = new ArchiveMarks.Span(in.smallVarint(), in.varint(), in.varint());
-            return new Part(span, in.optional(ByteReader::varint), in.varint(), in.varint());
+            return new Part(span, in.optional(ByteReader::varint), in.varint(), in.varint(), in.varint());
         }
 
         void writeTo(ByteWriter out) {
             out.varint(span.tenant()).varint(span.from()).varint(span.through());
             out.optional(position, (number, item) -> item.varint(number)).varint(arrivedAt);
-            out.varint(barsChangedAt);
+            out.varint(barsChangedAt).varint(purgeAwaited);
         }
     }
 
@@ -124,7 +132,15 @@ final class LogSurvey {
                 }
                 // The former home may have yet to archive its last records.
                 long unbrokenFrom = Math.max(gap, throughElsewhere < home.arrivedAt() ? home.arrivedAt() : 0);
-                homes.put(tenant, new Home(home.position(), gap, unbrokenFrom, through, home.barsChangedAt()));
+                homes.put(
+                        tenant,
+                        new Home(
+                                home.position(),
+                                gap,
+                                unbrokenFrom,
+                                through,
+                                home.barsChangedAt(),
+                                home.purgeAwaited()));
                 if (home.barsChangedAt() > 0) {
                     withBars.add(tenant);
                 }

@@ -38,6 +38,7 @@ final class TenantBackup {
     private final long cluster;
     private final Findings findings;
     private final Map<SnapshotId, Long> failedAt = new LinkedHashMap<>();
+    private final List<SnapshotId> underWay = new ArrayList<>();
     private final Set<SnapshotId> damaged = new HashSet<>();
     private final Pace snapshots = new Pace();
     private final Pace upkeep = new Pace();
@@ -99,6 +100,11 @@ final class TenantBackup {
         return listing;
     }
 
+    /** The snapshots that may yet appear in the folder. */
+    List<SnapshotId> unsettled() {
+        return Stream.concat(underWay.stream(), failedAt.keySet().stream()).toList();
+    }
+
     /** Pruning must not wait for a snapshot that a full archive refuses, so the two are paced apart. */
     @Nullable
     Step next(Retention retention, boolean mayTake) {
@@ -148,8 +154,10 @@ final class TenantBackup {
         var id = context.newSnapshotId(cluster, tenant);
         boolean wasNeeded = needsNewStart;
         needsNewStart = false;
+        underWay.add(id);
         return Futures.attempt(() -> context.taker().take(tenant, archive.url(), id, logExtent))
                 .handle((manifest, thrown) -> {
+                    underWay.remove(id);
                     isUnborn = thrown != null
                             && home == null
                             && ServiceException.of(thrown).failure() == Failure.UNKNOWN_TENANT;

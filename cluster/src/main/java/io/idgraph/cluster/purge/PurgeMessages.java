@@ -1,5 +1,6 @@
 package io.idgraph.cluster.purge;
 
+import io.idgraph.cluster.state.Purges;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -30,13 +31,23 @@ public final class PurgeMessages {
         }
     }
 
-    public record ArchivePruned(int shard, long beforeMillis, List<Integer> exceptTenants) {
+    public record ArchivePruned(int shard, long folder, List<Tenant> tenants) {
+        public record Tenant(int id, Purges.Listing listing) {
+            static Tenant read(ByteReader in) {
+                return new Tenant(in.smallVarint(), Purges.Listing.read(in));
+            }
+
+            void writeTo(ByteWriter out) {
+                listing.writeTo(out.varint(id));
+            }
+        }
+
         public static ArchivePruned read(ByteReader in) {
-            return new ArchivePruned(in.smallVarint(), in.zigzag(), in.list(ByteReader::smallVarint));
+            return new ArchivePruned(in.smallVarint(), in.i64(), in.list(Tenant::read));
         }
 
         public ByteWriter encode() {
-            return new ByteWriter().varint(shard).zigzag(beforeMillis).list(exceptTenants, (id, out) -> out.varint(id));
+            return new ByteWriter().varint(shard).i64(folder).list(tenants, Tenant::writeTo);
         }
     }
 }

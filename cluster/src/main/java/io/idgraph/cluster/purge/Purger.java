@@ -80,7 +80,7 @@ public final class Purger {
     public void start(Calls calls) {
         calls.serve(Method.ARCHIVE_PRUNED, (_, in) -> {
             var news = ArchivePruned.read(in);
-            return archivePruned(shards.leader(news.shard()), news.beforeMillis(), Set.copyOf(news.exceptTenants()));
+            return archivePruned(shards.leader(news.shard()), news);
         });
         calls.serve(Method.WAVE_ENDED, (_, in) -> {
             var done = PurgeShard.read(in);
@@ -181,7 +181,7 @@ public final class Purger {
 
         Purges next = context.directory().backups().setting().hasArchive()
                 ? purges
-                : purges.archivePrunedBefore(Long.MAX_VALUE);
+                : purges.listed(Purges.Listing.NO_ARCHIVE, ArchiveMarks.NO_ARCHIVE);
         if (next.equals(purges)) {
             next = purges.seeing(new Purges.Reach(erasures.latest(), erasures.lastMention()), now, hours);
         }
@@ -189,7 +189,7 @@ public final class Purger {
     }
 
     /**
-     * Dates values by when the archive had them all. Pruning takes a day longer than the archive's keep, so by the date of
+     * Notes when the archive has all the values. Pruning takes a day longer than the archive's keep, so if dated only at
      * their purge they would seem to outlast it.
      */
     private CompletableFuture<Void> noteShipped(Shard shard, TenantReplica tenant, long now) {
@@ -220,10 +220,7 @@ public final class Purger {
                 Math.max(asked, marks.spanOf(id).through()) >= reach.last()));
         return Futures.all(answers)
                 .thenCompose(_ -> answers.stream().allMatch(CompletableFuture::join)
-                        ? note(
-                                shard,
-                                tenant,
-                                purges.shipped(reach, context.directory().nowMillis(), folder))
+                        ? note(shard, tenant, purges.shipped(reach, folder))
                         : CompletableFuture.completedFuture(null));
     }
 
@@ -278,28 +275,22 @@ public final class Purger {
                     || home.purges().done().last() >= order.reach().last()) {
                 return CompletableFuture.completedFuture(null);
             }
-            return note(
-                            shard,
-                            tenant,
-                            home.purges()
-                                    .purged(
-                                            order.reach(),
-                                            context.directory().nowMillis(),
-                                            context.directory()
-                                                    .backups()
-                                                    .setting()
-                                                    .cluster()))
+            return note(shard, tenant, home.purges().purged(order.reach(), folder()))
                     .thenCompose(_ -> notePurged(shard, order));
         });
     }
 
-    private static CompletableFuture<ByteWriter> archivePruned(Shard shard, long beforeMillis, Set<Integer> except) {
+    private long folder() {
+        return context.directory().backups().setting().cluster();
+    }
+
+    private CompletableFuture<ByteWriter> archivePruned(Shard shard, ArchivePruned news) {
         List<CompletableFuture<Void>> noted = new ArrayList<>();
-        for (int id : shard.tenantIds()) {
-            TenantReplica tenant = except.contains(id) ? null : shard.tenant(id);
-            if (tenant != null && tenant.ownership().active() != null) {
+        for (ArchivePruned.Tenant listed : news.tenants()) {
+            TenantReplica tenant = shard.tenant(listed.id());
+            if (tenant != null && tenant.ownership().active() != null && news.folder() == folder()) {
                 noted.add(note(
-                        shard, tenant, tenant.ownership().require().purges().archivePrunedBefore(beforeMillis)));
+                        shard, tenant, tenant.ownership().require().purges().listed(listed.listing(), news.folder())));
             }
         }
         return Futures.all(noted).thenApply(_ -> new ByteWriter());

@@ -3,6 +3,7 @@ package io.idgraph.cluster.state;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -14,7 +15,9 @@ import java.util.stream.Stream;
  * @param waiting oldest first, each dated when the leader saw it
  * @param shipped those of the waiting of which the archive gets no more values
  * @param done what has left every replica's files
- * @param inArchive earlier values of {@code done} that the archive may still have, each dated after the last object that can have its values
+ * @param inArchive earlier values of {@code done} that the archive may still have, each dated no earlier than any object
+ *     that has its values. These dates, and those of {@code shipped}, come from listings of the archive and never from a
+ *     clock, which may have gone back
  */
 public record Purges(
         long version,
@@ -27,6 +30,9 @@ public record Purges(
 
     /** Even a purge at once leaves mirrors, retries and the archive this long to get the erasure. */
     private static final long DELAY_MILLIS_MIN = 10_000;
+
+    /** Until the archive has been listed, an object of any date may have the values. */
+    private static final long UNLISTED = Long.MAX_VALUE;
 
     private static final long STEP_MILLIS_MAX = Duration.ofHours(1).toMillis();
     private static final int STEPS_PER_DELAY = 16;
@@ -46,7 +52,6 @@ public record Purges(
         }
     }
 
-    /** The time is by the cluster's agreed clock. */
     public record Dated(Reach reach, long millis) {
         static Dated read(ByteReader in) {
             return new Dated(Reach.read(in), in.zigzag());
@@ -57,7 +62,7 @@ public record Purges(
         }
     }
 
-    /** No object that this folder of the archive gets after the date has values of the reach. */
+    /** No object in this folder of the archive with a later date has values of the reach. */
     public record Shipped(Dated dated, long folder) {
 
         static Shipped read(ByteReader in) {
@@ -67,6 +72,31 @@ public record Purges(
         void writeTo(ByteWriter out) {
             dated.writeTo(out);
             out.i64(folder);
+        }
+    }
+
+    /**
+     * The earliest and latest date among the objects in the archive that may have a tenant's erased values.
+     *
+     * @param through what {@link #awaitedIn} gave before the listing began
+     */
+    public record Listing(long through, long earliestMillis, long latestMillis) {
+        public static final Listing NO_ARCHIVE = new Listing(Long.MAX_VALUE, Long.MAX_VALUE, 0);
+
+        public static Listing read(ByteReader in) {
+            return new Listing(in.varint(), in.zigzag(), in.zigzag());
+        }
+
+        public void writeTo(ByteWriter out) {
+            out.varint(through).zigzag(earliestMillis).zigzag(latestMillis);
+        }
+
+        private Dated bound(Dated one) {
+            return one.reach().last() <= through ? new Dated(one.reach(), Math.min(one.millis(), latestMillis)) : one;
+        }
+
+        private boolean lacks(Dated one) {
+            return one.reach().last() <= through && bound(one).millis() < earliestMillis;
         }
     }
 
@@ -114,8 +144,8 @@ public record Purges(
                 .filter(reach -> afterHours > 0 && shippedAt(reach, folder).isEmpty());
     }
 
-    public Purges shipped(Reach reach, long nowMillis, long folder) {
-        var added = new Shipped(new Dated(reach, nowMillis), folder);
+    public Purges shipped(Reach reach, long folder) {
+        var added = new Shipped(new Dated(reach, UNLISTED), folder);
         return new Purges(version + 1, waiting, with(shipped, added), done, inArchive, archivePurgedTo);
     }
 
@@ -134,7 +164,7 @@ public record Purges(
     }
 
     /** A new folder of the archive gets the log anew, so what was shipped to another does not count. */
-    public Purges purged(Reach reach, long nowMillis, long folder) {
+    public Purges purged(Reach reach, long folder) {
         if (reach.last() <= done.last()) {
             return this;
         }
@@ -144,33 +174,44 @@ public record Purges(
         List<Shipped> shippedLeft = shipped.stream()
                 .filter(one -> one.dated().reach().last() > reach.last())
                 .toList();
-        var dated = new Dated(reach, shippedAt(reach, folder).orElse(nowMillis));
-        return new Purges(version + 1, left, shippedLeft, reach, with(thinned(inArchive), dated), archivePurgedTo);
+        var dated = new Dated(reach, shippedAt(reach, folder).orElse(UNLISTED));
+        return new Purges(version + 1, left, shippedLeft, reach, thinned(with(inArchive, dated)), archivePurgedTo);
     }
 
-    /** For an archive that has nothing with values from before this time. */
-    public Purges archivePrunedBefore(long millis) {
-        int gone =
-                (int) inArchive.stream().takeWhile(one -> one.millis() < millis).count();
-        return gone == 0
+    /** The last position whose values this folder may still have, but gets no more of. It is 0 if there is none. */
+    public long awaitedIn(long folder) {
+        return Stream.concat(
+                        inArchive.stream(),
+                        shipped.stream().filter(one -> one.folder() == folder).map(Shipped::dated))
+                .mapToLong(one -> one.reach().last())
+                .reduce(0, Math::max);
+    }
+
+    public Purges listed(Listing listing, long folder) {
+        List<Dated> gone = inArchive.stream().takeWhile(listing::lacks).toList();
+        List<Dated> left =
+                inArchive.stream().skip(gone.size()).map(listing::bound).toList();
+        List<Shipped> bounded = shipped.stream()
+                .map(one -> one.folder() == folder ? new Shipped(listing.bound(one.dated()), folder) : one)
+                .toList();
+        long purgedTo =
+                gone.isEmpty() ? archivePurgedTo : gone.getLast().reach().erasure();
+        return left.equals(inArchive) && bounded.equals(shipped)
                 ? this
-                : new Purges(
-                        version + 1,
-                        waiting,
-                        shipped,
-                        done,
-                        List.copyOf(inArchive.subList(gone, inArchive.size())),
-                        inArchive.get(gone - 1).reach().erasure());
+                : new Purges(version + 1, waiting, bounded, done, thinned(left), purgedTo);
     }
 
-    /** Without the last, if that is close to the one before it. The next then stands for it too. */
+    /** Without each one whose neighbours are close together. The next then stands for it too. */
     private static List<Dated> thinned(List<Dated> all) {
-        if (all.size() < 2) {
-            return all;
+        List<Dated> kept = new ArrayList<>();
+        for (Dated next : all) {
+            long close = (next.millis() - all.getFirst().millis()) / (4 * STEPS_PER_DELAY);
+            if (kept.size() >= 2 && next.millis() - kept.get(kept.size() - 2).millis() <= close) {
+                kept.removeLast();
+            }
+            kept.add(next);
         }
-        List<Dated> earlier = all.subList(0, all.size() - 1);
-        long gap = all.getLast().millis() - earlier.getLast().millis();
-        return gap < (all.getLast().millis() - all.getFirst().millis()) / (4 * STEPS_PER_DELAY) ? earlier : all;
+        return List.copyOf(kept);
     }
 
     private static <T> List<T> with(List<T> list, T added) {
