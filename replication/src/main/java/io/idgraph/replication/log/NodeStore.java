@@ -319,7 +319,7 @@ public final class NodeStore {
     private void finishIfDue(Leaving leaving) {
         long last = lastLeftSegment;
         if (log.segments().getFirst().number <= last
-                || hasDamagedFiles
+                || (hasDamagedFiles && !hasMadeGoodAllDamage())
                 || !leaving.condition().getAsBoolean()) {
             return;
         }
