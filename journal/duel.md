@@ -26,6 +26,19 @@ At 700,000 a second the cluster still collapses. Offered 1.4 million with only 3
 and messages between nodes rose three to six times in the collapses that were counted. They should share one question.
 They now do, and [that was not the main cause](shared-questions.md#the-flood).
 
+## At release 0.5.0
+
+The manual has each run's cost and waits. The systems took turns, no run was dropped, and idgraph's answers were right.
+
+| Commit | Offered | idgraph saved, thousands | Median µs, and Valkey's | CPU-seconds withheld from idgraph's runs, and from Valkey's |
+|---|---|---|---|---|
+| `f8f17020`, no AOT cache | 400,000 | 400, 399, 399 | 14.8, 22.9 | 0.7, 0.7, 0.9 and 0.9, 0.5, 1.1 |
+| `36b86845`, with the cache | 240,000 | 240, 240, 240 | 19.3, 27.1 | 2.5, 11.5, 1.4 and 10.2, 1.0, 2.9 |
+| The same clusters, next | 700,000 | 470, 395, 340 | 28.4 at a rate not saved, 18.1 | Counted above |
+
+At 400,000 the cost is 0.65 of Valkey's, so the aim of half is missed. The lookup p99 is under its 4 ms. At 700,000 the cluster still collapses, on a quiet host:
+3.8, 4.5 and 6.3 million events and lookups failed. Valkey was 6 to 9 seconds behind after only 23 seconds of that rate, against idgraph's 80.
+
 ## With two loops
 
 Sharing the questions [did little for the collapse](shared-questions.md). These runs are of `91e101ef`, which has two loops a node, and the write window's [extra room](write-window.md) that was then taken out.
