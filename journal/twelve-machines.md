@@ -41,3 +41,10 @@ Twenty drivers ran `bench --people 100000000 --timeout 1000` on machines of thei
 | Resident memory at the end | 13 to 19 GiB a node |
 
 These were virtual machines on shared hosts, whose traffic goes through tunnels on their own cores. One host withheld two thirds of its machine's CPU throughout.
+
+## A second visit
+
+**The question,** written before the machines were taken. Since those runs, led shards' work goes first, [a starved machine is relieved](starved-machines.md), and large nodes have the parallel collector.
+With those changes, what rate do twelve machines of 8 cores, with TLS and 500 million identifiers, hold for ten minutes within the waits (a p99 of 250 ms to acknowledge, and of 10 ms or twice a bare echo's to look up)?
+The target is 1.5 million events and 200,000 lookups a second. When a machine is destroyed in that run, is nothing lost or given up, do writes resume within 2 seconds, and are its replicas rebuilt within ten minutes?
+One machine still has neither the memory nor the cores, and fewer than twelve would not split a request as widely.
