@@ -123,7 +123,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [cells](cells.md): dividing a large cluster.
 - [scaling](scaling.md): runs on up to 1,000 small machines.
 - [large-machines](large-machines.md): several loops in one node.
-- [twelve-machines](twelve-machines.md): a run on twelve large machines.
+- [twelve-machines](twelve-machines.md): two series of runs on twelve large machines.
 - [many-tenants](many-tenants.md): 100,000 tenants.
 - [running-totals](running-totals.md): counting memory without walking every tenant.
 
