@@ -22,6 +22,13 @@ public record Verdict(
         out.varint(census).varint(position).varint(furthest).optional(cause, (text, to) -> to.string(text));
     }
 
+    /** A later census may read less of the archive, and a recovery must still know all that the tenant has lost. */
+    public Verdict followedBy(Verdict later) {
+        return isSound()
+                ? later
+                : new Verdict(later.census, later.position, Math.max(furthest, later.furthest), later.cause);
+    }
+
     public boolean isSound() {
         return cause == null;
     }

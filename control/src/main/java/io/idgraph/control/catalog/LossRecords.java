@@ -103,7 +103,7 @@ public final class LossRecords {
         if (census == null || census.number() != result.number()) {
             return false;
         }
-        result.findings().forEach(finding -> verdicts.put(finding.tenant(), finding.verdict()));
+        result.findings().forEach(finding -> verdicts.merge(finding.tenant(), finding.verdict(), Verdict::followedBy));
         keysSuspended |= awaitsRevocations && !result.hasAppliedRevocations();
         awaitsRevocations = false;
         lastEnded = census.number();
