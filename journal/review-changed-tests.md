@@ -15,6 +15,8 @@ The verdicts are model-labelled, by a reader who wrote none of the changes.
 | The search for purged values (08500cd4) | Yes. A whole value is still found, and the first step demands values in logs, scratch files, cold files and the archive. It does not demand them in a checkpoint, and a value cut by a block's end is missed, as it was before | A `grep` that was killed or overflowed its buffer counted as finished. It now fails the check |
 | Several loops in `faults` (6c6a81fa) | Yes. Its workload, faults and limits are the same. Nodes get one, two and three loops, and `--loops=1` still overrides that | Nothing |
 | Several loops in the seeds | Yes. Five of seven seeds keep one loop, and all have the same checks. But the seeds that purge are among those five, so **no seed purges on several loops** | Seeds 1 to 30 passed with both forced on, once. The erasure check covers it on real nodes, with `IDGRAPH_TEST_LOOPS` |
+| `ReplicationTest.aLeaderKnowsThatBothFollowersAreBehind…` (74cdf66e) | Yes, under [the new rule](collapse.md). It keeps every old demand, and adds that one follower is not enough. It caught a leader that counts a silent follower, and one that needs only one. But the rule's two seconds could be removed unnoticed | `followersCountAsBehindOnlyAfterSecondsAndUntilOneCatchesUp` catches that, and also demands that the signal ends |
+| The [fix of a restore's repairs](bugs/restore-drops-a-passed-on-repair.md), with `TaskListTest` (34ddd255) | It changes no old test, and the fix is sound. A kept split counts only from the first unrepaired position, so it makes no pair due that a waiting split did not. Tasks of erased members are already withdrawn, and no release has this list | Nothing. It was read, and not run. The test checks the list alone, so only the seeds cover the whole restore |
 
 ## On real nodes
 

@@ -85,6 +85,24 @@ class ReplicationTest {
     }
 
     @Test
+    void followersCountAsBehindOnlyAfterSecondsAndUntilOneCatchesUp() {
+        Group leader = cluster.group("a", 0);
+        cluster.world.runFor(2_000); // Until its first proof of freshness, a follower counts as far behind.
+        cluster.ledger("b", 0).setBacklog(true);
+        cluster.ledger("c", 0).setBacklog(true);
+        cluster.write(3);
+
+        cluster.world.runFor(1_000);
+        assertThat(leader.areFollowersBehind()).isFalse();
+        cluster.world.runFor(2_000);
+        assertThat(leader.areFollowersBehind()).isTrue();
+
+        cluster.ledger("b", 0).setBacklog(false);
+        cluster.world.runFor(1_000);
+        assertThat(leader.areFollowersBehind()).isFalse();
+    }
+
+    @Test
     void theLargestEntryCommits() {
         cluster.write(0, 1, Group.ENTRY_BYTES_MAX - Long.BYTES);
         cluster.awaitAgreement();
