@@ -13,6 +13,7 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Keys;
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.Problem;
 import io.idgraph.simulated.Machine;
 import io.idgraph.wire.ByteWriter;
@@ -110,6 +111,22 @@ class ComparisonTest {
         handOver(tenant, other, leader);
 
         assertThat(unequal()).isEmpty();
+    }
+
+    @Test
+    void soDoesOneWhoseReplicaWasClosedMeanwhile() {
+        TenantEntry tenant = filled();
+        String leader = cluster.lastingLeaderOfHome(tenant);
+        String other = followerOf(leader);
+        long errors = InternalErrors.count();
+        var _ = cluster.service(leader).compareReplicas(comparisons + 1);
+        handOver(tenant, leader, other);
+        cluster.node(leader).replicas().group(tenant.home()).reloadState();
+        cluster.world.runFor(11_000);
+        handOver(tenant, other, leader);
+
+        assertThat(unequal()).isEmpty();
+        assertThat(InternalErrors.count()).isEqualTo(errors);
     }
 
     /** A replica that has loaded a checkpoint holds large profiles in another form than one that grew them. */

@@ -142,7 +142,8 @@ public final class Comparisons {
             passes.put(id, pass);
             Futures.onSuccess(pass.result, found -> {
                 tellVoters(voters, id, found);
-                if (found.state() == State.INCOMPLETE && !shard.group().isLeader()) {
+                if (found.state() == State.INCOMPLETE
+                        && !(shard.isRunning() && shard.group().isLeader())) {
                     passes.remove(id); // If it leads again, it begins again.
                 }
             });
