@@ -39,6 +39,18 @@ The manual has each run's cost and waits. The systems took turns, no run was dro
 At 400,000 the cost is 0.65 of Valkey's, so the aim of half is missed. The lookup p99 is under its 4 ms. At 700,000 the cluster still collapses, on a quiet host:
 3.8, 4.5 and 6.3 million events and lookups failed. Valkey was 6 to 9 seconds behind after only 23 seconds of that rate, against idgraph's 80.
 
+Three more clusters ran once each at `10870066`, with the cache and 40 seconds of warm-up, for lack of time. Their answers were right.
+
+| Cluster | Withheld | Offered and saved, thousands | µs an event | Ack and lookup p99, ms | Drivers |
+|---|---|---|---|---|---|
+| Default lookups | 6.2 | 240, 240 | 31.9 | 545, 41 | On time |
+| | | 400, 401 | 25.1 | 1,039, 142 | On time |
+| The usual | 1.4 | 400, 399 | 18.1 | 174, 3.8 | On time |
+| | | 1,400, 350 | 31.6 at a rate not saved | 13,422, 14,353 | Late |
+| Three nodes of 8 cores, and four drivers on 8 | 7.1 | 1,000, 626 | 24.5 at a rate not saved | 10,997, 1,444 | Late |
+
+The 18.1 differs from the 14.8 in its host, warm-up, cache and commit, so a regression is not ruled out. The last row does not tell whether the nodes or the drivers gave way first.
+
 ## With two loops
 
 Sharing the questions [did little for the collapse](shared-questions.md). These runs are of `91e101ef`, which has two loops a node, and the write window's [extra room](write-window.md) that was then taken out.
