@@ -9,7 +9,7 @@ import { loseDisk, pause, restart } from "./nodes/faults.js";
 import { idgraph, Nodes, succeeded } from "./nodes/nodes.js";
 import { below, pick, times } from "./random.js";
 import { Loops } from "./record/loops.js";
-import { exportOf, Mirror } from "./record/mirror.js";
+import { type Export, exportOf, Mirror } from "./record/mirror.js";
 
 const TENANTS = times(8, (index) => `shop-${index}`);
 /** The even ones are spread. Only these erase, so a copy of any other must equal its past. */
@@ -22,6 +22,26 @@ interface Receipt {
   identifiers: string[];
   position: number;
   time: number;
+}
+
+/** An erasure can reach the archive before the log does, and a restore then applies it too. It must do so in full. */
+function applyLaterErasures(copy: Export["ids"], restored: Export["ids"], receipts: Receipt[], keptTo: number): void {
+  const later = receipts.filter(({ op, position }) => op === "erase" && (position === 0 || position > keptTo));
+  for (const login of later
+    .flatMap(({ identifiers }) => identifiers)
+    .filter((each) => !restored.has(each.replace("login", "cookie")))) {
+    const device = login.replace("login", "device");
+    for (const type of ["login", "card", "cookie"]) {
+      copy.delete(login.replace("login", type));
+    }
+    // The device was unlinked before the erasure, so it stays. If it had not left the cookie yet, it may have a new ID.
+    const hadLeft = receipts.some(
+      (each) => each.op === "unlink" && each.identifiers.includes(device) && each.position <= keptTo,
+    );
+    if (copy.has(device) && !hadLeft) {
+      copy.set(device, restored.get(device) ?? "any");
+    }
+  }
 }
 
 test("the feed and the archive keep exact copies while nodes fail, and when all are destroyed", async (context) => {
@@ -50,12 +70,13 @@ test("the feed and the archive keep exact copies while nodes fail, and when all 
       const identifiers = types.map((type) => `${type}:person${person}`);
       const { position } = await through.save(tenant, { op, id: `e${person}`, ts: Date.now(), identifiers });
       receipts.push({ tenant, op, identifiers, position, time: performance.now() });
+      return position > 0;
     };
     await save("link", "cookie", "device");
     await save("link", "login", "card");
     await save("link", "login", "cookie");
-    await save("unlink", "cookie", "device");
-    if (ERASING.includes(tenant) && person % 2) {
+    const isSaved = await save("unlink", "cookie", "device");
+    if (isSaved && ERASING.includes(tenant) && person % 2) {
       await save("erase", "login");
     }
   };
@@ -152,7 +173,7 @@ test("the feed and the archive keep exact copies while nodes fail, and when all 
       assert.ok(lostMs <= LOSS_MS);
       assertErased(tenant, keptTo, restored.ids);
       if (mirror.asOf > keptTo) {
-        await mirror.assertEquals(restored, keptTo);
+        await mirror.assertEquals(restored, keptTo, (copy) => applyLaterErasures(copy, restored.ids, own, keptTo));
         assert.equal(await eventually("the feed to end", () => mirror.poll().then(() => mirror.refusal)), "gone");
       }
       mirrors.push(new Mirror(nodes, tenant, restored));

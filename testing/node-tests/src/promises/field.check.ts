@@ -11,7 +11,13 @@ import { crowd, villages } from "./record/traffic.js";
 import { Trial } from "./trial.js";
 
 const TALLIED_TENANTS = 300;
-const FAST_PATHS = ["epochs_early", "epochs_gathered", "epochs_repeats", "lookups_local", "repeats_hinted"];
+const FAST_PATHS = [
+  "epochs_early_total",
+  "epochs_gathered_total",
+  "epochs_repeats_total",
+  'lookups_local_total{outcome="answered"}',
+  "repeats_hinted_total",
+];
 
 /** Two nodes without which one of these tenants has no majority, and the tenants that still have one on every shard. */
 async function splitByOutage(nodes: Nodes, tenants: Clients[]): Promise<{ victims: number[]; spared: Clients[] }> {
@@ -50,7 +56,7 @@ test("five nodes through faults while each takes small writes for hundreds of te
     assert.ok((await nodes.metric(node, "idgraph_write_parts_together_total")) > 0, "no request was a collector's");
   }
   for (const path of FAST_PATHS) {
-    const counts = await Promise.all(nodes.all().map((node) => nodes.metric(node, `idgraph_${path}_total`)));
+    const counts = await Promise.all(nodes.all().map((node) => nodes.metric(node, `idgraph_${path}`)));
     context.diagnostic(`${path}: ${counts}`);
     await context.test(`the surge used the path ${path}`, () => assert.ok(counts.some(Boolean)));
   }

@@ -11,7 +11,16 @@ export class Cables {
   async lay(node: number, peerPort: number): Promise<string> {
     const server = createServer({ noDelay: true }, (caller) => {
       caller.on("error", () => caller.destroy());
-      caller.once("data", (hello) => this.relay(caller, hello, node, peerPort));
+      // On loopback a node opens with its name in the clear, but on a trunk not in the first packet.
+      const awaitName = (hello: Buffer) => {
+        const name = /node-(\d)/.exec(hello.toString("latin1"));
+        if (name) {
+          this.relay(caller, hello, [node, Number(name[1])], peerPort);
+        } else {
+          caller.once("data", (more) => awaitName(Buffer.concat([hello, more])));
+        }
+      };
+      awaitName(Buffer.alloc(0));
     });
     this.servers.push(server.listen(0, "127.0.0.1").unref());
     await once(server, "listening");
@@ -29,9 +38,7 @@ export class Cables {
     this.isolated = undefined;
   }
 
-  private relay(caller: Socket, hello: Buffer, node: number, peerPort: number): void {
-    // On loopback a node opens with its name in the clear.
-    const ends = [node, Number(/node-(\d)/.exec(hello.toString("latin1"))?.[1])];
+  private relay(caller: Socket, hello: Buffer, ends: number[], peerPort: number): void {
     if (this.isolated !== undefined && ends.includes(this.isolated)) {
       caller.destroy();
       return;

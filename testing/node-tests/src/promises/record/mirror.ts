@@ -64,7 +64,7 @@ export class Mirror {
   }
 
   /** The export must be the copy as it was at that position, and no change may have come twice. */
-  async assertEquals({ ids, asOf }: Export, position = asOf): Promise<void> {
+  async assertEquals({ ids, asOf }: Export, position = asOf, amend = (_: Export["ids"]) => {}): Promise<void> {
     await eventually(
       `the copy of ${this.tenant} to reach ${position}`,
       async () => this.asOf >= position || this.refusal,
@@ -81,6 +81,7 @@ export class Mirror {
         copy.set(identifier, id);
       }
     }
+    amend(copy);
     const differing = [...copy.keys(), ...ids.keys()].filter((each) => copy.get(each) !== ids.get(each));
     assert.deepEqual(differing.slice(0, 8), [], `${this.tenant} differs at ${position}: ${differing.slice(0, 8)}`);
   }
