@@ -166,6 +166,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [seeds-with-removal](seeds-with-removal.md): seeds that failed once clients erased.
 - [seeds-with-purges](seeds-with-purges.md): seeds that failed in purges.
 - [admitted-faults](admitted-faults.md): what became of the known faults of 0.3.0.
+- [promises-0.5.0](promises-0.5.0.md): each promise of 0.5.0, what checks it, and the verdict.
 - [promises-compared](promises-compared.md): the promises of 0.3.0 against those of 0.4.0.
 - [changed-tests](changed-tests.md): the tests that changed in 0.4.0.
 - [old-cases](old-cases.md): old bug reports, run against 0.5.0.

@@ -33,7 +33,7 @@ test("five nodes do without a witness, and without a new shard's founder", async
   ];
   const awaitWrites = () => Promise.all(tenants.map((clients) => clients.awaitWrite()));
   /** A replica of a tenant's home reboots beside a dead one, which returns when the witness has gone. */
-  const loseWitness = async () => {
+  const loseWitness = async (...options: string[]) => {
     const { tenant, replicas } = await homeBeyondControl(nodes, tenants);
     const [laggard = 0, node = 0, witness = 0] = replicas.map((id) => Number(id.replace("node-", "")));
     await nodes.kill(laggard);
@@ -42,7 +42,7 @@ test("five nodes do without a witness, and without a new shard's founder", async
     await nodes.reboot("SIGTERM", [node]);
     await nodes.kill(witness);
     nodes.launch(laggard);
-    nodes.launch(node, ["--trust-disk"]);
+    nodes.launch(node, options);
     await eventually("the stall to be listed", async () =>
       (await nodes.operate(node, "status")).stdout.includes("left a parting word"),
     );
@@ -65,7 +65,8 @@ test("five nodes do without a witness, and without a new shard's founder", async
     await nodes.up();
   });
   await trial.step("a witness is named as gone, with no loss, and later returns", async () => {
-    const { node, witness } = await loseWitness();
+    // Only now, since a node that runs with this option leaves no word at its next stop.
+    const { node, witness } = await loseWitness("--trust-disk");
     nodes.setbacks.push(performance.now());
     context.diagnostic(await succeeded(nodes.operate(node, "accept-loss", "--gone", `node-${witness}`, "--yes")));
     await awaitWrites();
