@@ -8,7 +8,10 @@ public record Levels(int oldest, int newest) {
     /** That of release 0.5.0, and of the data of all earlier ones. */
     public static final int FIRST = 1;
 
-    public static final Levels OF_THIS_RELEASE = new Levels(1, 1);
+    /** That of release 0.5.1. */
+    public static final int SECOND = 2;
+
+    public static final Levels OF_THIS_RELEASE = new Levels(FIRST, SECOND);
 
     public static Levels read(ByteReader in) {
         return new Levels(in.smallVarint(), in.smallVarint());
