@@ -27,6 +27,11 @@ public record RecoveryRequest(
     }
 
     public ByteWriter writeTo(ByteWriter out) {
-        return out.bool(discards).bool(acceptsLoss).bool(freesFirst).optional(policyIfLost, PolicyChange::writeTo);
+        return out.bool(discards)
+                .bool(acceptsLoss)
+                .bool(freesFirst)
+                .optional(
+                        policyIfLost,
+                        (policy, to) -> policy.under(Editions.COMMON).writeTo(to));
     }
 }

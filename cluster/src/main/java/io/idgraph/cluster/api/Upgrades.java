@@ -14,7 +14,7 @@ public record Upgrades(long firstEditionUntil, long thirdEditionUntil) {
     public static Upgrades of(Policy policy) {
         var upgrades = new Upgrades(
                 policy.edition() == Edition.FIRST ? Long.MAX_VALUE : policy.upgradedAt(),
-                policy.edition() == Edition.CURRENT ? policy.editionSince() : Long.MAX_VALUE);
+                policy.edition().isAtLeast(Edition.FOURTH) ? policy.thirdEditionUntil() : Long.MAX_VALUE);
         return upgrades.equals(NONE) ? NONE : upgrades;
     }
 }

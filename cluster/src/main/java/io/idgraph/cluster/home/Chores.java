@@ -1,6 +1,7 @@
 package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.admission.WriteQueue;
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.epoch.EpochSender;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.Command;
@@ -8,7 +9,6 @@ import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.TenantEntry;
-import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
@@ -59,13 +59,13 @@ final class Chores {
     }
 
     /** Whether there can be none until a request comes, or the directory's wish changes. */
-    static boolean noneAhead(HomeReplica home, TenantEntry wish, int shard) {
+    static boolean noneAhead(HomeReplica home, TenantEntry wish, Shard shard) {
         Policy policy = home.rules().policy();
         return home.isWhole()
-                && wish.wantedHome() == shard
-                && wish.wantedShards().equals(List.of(shard))
+                && wish.wantedHome() == shard.id()
+                && wish.wantedShards().equals(List.of(shard.id()))
                 && policy.partitions() == 1
-                && policy.edition() == Edition.CURRENT
+                && policy.edition().isAtLeast(Editions.at(shard.level()))
                 && (policy.expireAfterDays().isEmpty() || home.rules().counts().identifiers() == 0)
                 && !home.hasChores()
                 && !Concealer.isBehind(home);

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.shard.Commands.SetPolicy;
 import io.idgraph.wire.ByteReader;
@@ -22,7 +23,7 @@ public final class HomeMessages {
         }
 
         public void writeTo(ByteWriter out) {
-            out.i64(seed).bool(mayCreate).add(id::writeTo).add(body::writeTo);
+            out.i64(seed).bool(mayCreate).add(id::writeTo).add(body.under(Editions.COMMON)::writeTo);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.home.HomeMessages.ChangePolicy;
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.request.RequestId;
@@ -110,8 +111,9 @@ public final class HomeWrites {
         var request = ChangePolicy.read(in);
         var ref = new TenantRef(address.tenant(), request.seed());
         RequestId id = request.id();
-        var command = request.body().commandFor(ref).carrying(List.of(new RequestPart(id, 0, 1)));
         boolean isNew = request.mayCreate() && withHomeHere(shard, ref.id()) == null;
+        var body = isNew ? request.body().under(Editions.at(shards.settledLevelOf(shard))) : request.body();
+        var command = body.commandFor(ref).carrying(List.of(new RequestPart(id, 0, 1)));
         if (isNew && shard.tenantInAnyState(ref.id()) == null) {
             sequencers.requireRoomForTenant(shard, ref.id());
         }

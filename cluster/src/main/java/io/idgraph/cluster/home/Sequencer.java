@@ -3,6 +3,7 @@ package io.idgraph.cluster.home;
 import io.idgraph.cluster.admission.BlockScales;
 import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.admission.WriteQueue;
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.epoch.EpochSender;
 import io.idgraph.cluster.epoch.Epochs;
 import io.idgraph.cluster.epoch.LeaderContext;
@@ -23,7 +24,6 @@ import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.ScatterGather;
-import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.result.Outcomes;
@@ -68,6 +68,7 @@ public final class Sequencer {
     private boolean mustForgetEpochs;
     private int bytesInFlight;
     private int eagerTicks;
+    private int orderedAtLevel;
 
     /** Since {@link Sequencers} last looked for idle ones. */
     boolean wasUsed = true;
@@ -115,6 +116,7 @@ public final class Sequencer {
     boolean admitPastQueue(int bytes, String spelling) {
         if (!spelling.equals(openForSpelling)
                 || bytesInFlight >= WriteLimits.PROPOSED_BYTES
+                || shard.level() != orderedAtLevel
                 || tenant.isBehind()
                 || tenant.whySetAside() != null) {
             return false;
@@ -359,8 +361,11 @@ public final class Sequencer {
     }
 
     private void order(HomeReplica home) {
-        if (home.rules().edition() != Edition.CURRENT) {
-            step(this::upgrade);
+        orderedAtLevel = shard.level();
+        if (!home.rules().edition().isAtLeast(Editions.at(orderedAtLevel))) {
+            if (!writesUnderWay()) {
+                step(this::upgrade);
+            }
             return;
         }
         boolean pauseIsDue = chores.needPause();
@@ -382,7 +387,7 @@ public final class Sequencer {
 
     /** Logs where the current rules begin. Nothing else is ordered for a tenant of an earlier release until then. */
     private CompletableFuture<?> upgrade() {
-        var change = PolicyChange.upgrade(context.directory().nowMillis());
+        var change = PolicyChange.upgrade(context.directory().nowMillis()).under(Editions.at(shard.level()));
         return shard.propose(new SetPolicy(change, SetPolicy.NO_POSITION, null).commandFor(tenant.ref()));
     }
 

@@ -184,7 +184,7 @@ public final class Sequencers {
     private boolean isAtRest(Term term, TenantReplica tenant) {
         HomeReplica home = tenant.ownership().active();
         TenantEntry wish = context.directory().cachedTenant(tenant.ref().id());
-        return home != null && wish != null && Chores.noneAhead(home, wish, term.shard.id());
+        return home != null && wish != null && Chores.noneAhead(home, wish, term.shard);
     }
 
     /** Stops if the term ends. */

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.recovery;
 
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.archive.Archives;
@@ -117,7 +118,7 @@ final class Recovery {
         if (objection != null) {
             throw new ServiceException(Failure.CONFLICT, objection);
         }
-        return Objects.requireNonNull(given).applyTo(Policy.DEFAULT);
+        return Objects.requireNonNull(given).applyTo(Editions.COMMON_POLICY);
     }
 
     private CompletableFuture<RecoveryProgress> rebuild(Remains found) {

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.replay;
 
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.epoch.EpochSender;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.epoch.LoneEpochs;
@@ -115,6 +116,7 @@ public final class Replayer {
                     return CompletableFuture.completedFuture(reached);
                 }
                 requireUnbroken(found.map(home -> home.chain().digest()).orElse(0L), left);
+                requireKnownRules(left.getFirst());
                 return found.map(home -> step(home, left))
                         .orElseGet(() -> begin(left.getFirst()))
                         .thenCompose(_ -> run(left));
@@ -133,13 +135,20 @@ public final class Replayer {
             }
         }
 
+        private void requireKnownRules(HistoryRecord next) {
+            if (LogEntry.eventsOf(next) == null
+                    && LogEntry.decode(next).getFirst() instanceof LogEntry.OfPolicy entry) {
+                Editions.requireAt(shards.settledLevelOf(shard), entry.policy().edition());
+            }
+        }
+
         private CompletableFuture<Void> begin(HistoryRecord first) {
             return Futures.all(List.of(
                     shard.propose(Command.of(Command.Kind.BEGIN_STAND_IN, standIn, new ByteWriter(0))),
                     propose(0, List.of(first))));
         }
 
-        /** Entries of earlier editions run on one shard, since today's epochs are planned for today's rules. */
+        /** Entries from before the fourth edition run on one shard, since today's epochs are planned for today's rules. */
         private CompletableFuture<Void> step(HomeReplica home, List<HistoryRecord> records) {
             View view = home.view();
             LoneEpochs lone = loneEpochs();
@@ -149,7 +158,7 @@ public final class Replayer {
             List<HistoryRecord> events = records.stream()
                     .takeWhile(record -> LogEntry.eventsOf(record) != null)
                     .toList();
-            boolean maySpread = home.rules().edition() == Edition.CURRENT && !wantedShards.isEmpty();
+            boolean maySpread = home.rules().edition().isAtLeast(Edition.FOURTH) && !wantedShards.isEmpty();
             RangeMove move = maySpread ? view.placement().nextMove(wantedShards) : null;
             if (move != null) {
                 return requireRoomOn(List.of(move.to())).thenCompose(_ -> lone.move(home, view, move));

@@ -5,6 +5,7 @@ import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.wire.ByteReader;
@@ -86,6 +87,10 @@ public final class Commands {
             @Nullable Leap leap) {
         /** Version 1 has no position, and an upgrade needs none. */
         public static final long NO_POSITION = Long.MAX_VALUE;
+
+        public SetPolicy under(Edition edition) {
+            return new SetPolicy(change.under(edition), positionSeen, leap);
+        }
 
         public static SetPolicy read(ByteReader in) {
             return new SetPolicy(

@@ -214,7 +214,9 @@ public final class Histories {
         int checksum = Checksum.of(content.array(), 0, content.size());
         home.chain().begin(rules.edition(), rules.position(), ProfileIds.NONE, checksum);
         log.append(new HistoryRecord(tenant, rules.position(), 1, home.chain().end(), content.reader()));
-        if (isUpgrade || !rules.edition().isAtLeast(Edition.FOURTH)) { // Earlier editions tell no effects.
+        boolean effectsBegin =
+                isUpgrade && rules.policy().editionSince() == rules.policy().thirdEditionUntil();
+        if (effectsBegin || !rules.edition().isAtLeast(Edition.FOURTH)) { // Earlier editions tell no effects.
             effective.dropThrough(tenant, rules.position());
         } else {
             effective.append(EffectiveLog.ofPolicy(tenant, rules.position(), content));

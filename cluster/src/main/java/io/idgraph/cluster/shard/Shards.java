@@ -80,6 +80,15 @@ public final class Shards {
         all().forEach(this::raiseLevelSoon);
     }
 
+    /** For its leader. Sends the caller away for the moment in which the shard is behind the cluster. */
+    public int settledLevelOf(Shard shard) {
+        if (shard.level() < context.level().current()) {
+            shard.leading();
+            throw ServiceException.tryOtherNode();
+        }
+        return shard.level();
+    }
+
     private void raiseLevelSoon(Shard shard) {
         if (shard.level() < context.level().current()) {
             context.loop().schedule(RAISE_MILLIS, () -> {

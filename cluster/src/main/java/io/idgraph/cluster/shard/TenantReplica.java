@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.shard.Commands.SetAside;
 import io.idgraph.cluster.state.HomeOwnership;
@@ -77,8 +78,10 @@ public final class TenantReplica extends WorkScheduler.Worker {
         scheduler = context.scheduler();
         memory = context.memory();
         slice = new SliceReplica(new Slice(keys, context.memory()));
-        ownership = new HomeOwnership(() ->
-                new HomeReplica(shard.id(), new Home(keys, context.memory()), new Receipts(context.recentResults())));
+        ownership = new HomeOwnership(() -> new HomeReplica(
+                shard.id(),
+                new Home(keys, context.memory(), Editions.COMMON_POLICY),
+                new Receipts(context.recentResults())));
         Optional.ofNullable(shard.leap()).ifPresent(ownership::owe);
 
         runner = new CommandRunner(shard.id(), ref.id(), slice, ownership, shard.histories(), shard.digests(), context);

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.snapshot;
 
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.epoch.ChunkSender;
@@ -15,6 +16,7 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.slice.ScanFilter;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Home;
@@ -94,14 +96,23 @@ public final class SnapshotLoads {
                 .thenApply(_ -> new ByteWriter());
     }
 
+    private void requireKnownRules(Shard shard, ByteReader firstObject) {
+        int level = shards.settledLevelOf(shard);
+        if (Editions.at(level) != Edition.CURRENT) {
+            firstObject.bool();
+            Editions.requireAt(level, Home.editionOf(firstObject.blob()));
+        }
+    }
+
     /** Replies with the index of the next chunk. */
-    private static CompletableFuture<ByteWriter> commitHome(Shard shard, ByteReader content, LoadHome request) {
+    private CompletableFuture<ByteWriter> commitHome(Shard shard, ByteReader content, LoadHome request) {
         TenantRef standIn = request.load().standIn();
         int index = request.firstChunk();
         var loaded = new LoadedTenant(request.view(), request.continuity());
         List<CompletableFuture<?>> proposed = new ArrayList<>();
         List<Fragments.Fragment> fragments = new ArrayList<>();
         if (index == 0) {
+            requireKnownRules(shard, content.fork());
             proposed.add(shard.propose(Command.of(Command.Kind.BEGIN_STAND_IN, standIn, new ByteWriter(0))));
             fragments.add(new Fragments.Fragment(loaded.ledgerOn(shard.id()), true));
         }

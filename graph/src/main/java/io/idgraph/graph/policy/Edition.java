@@ -38,20 +38,12 @@ public enum Edition {
     SECOND,
     /** Of release 0.4.0, in which a browser may join any two things, and a block leaves waits and reservations. */
     THIRD,
-    FOURTH {
-        @Override
-        public int ownerOf(Profile profile) {
-            return profile.seniors().owner();
-        }
+    /** Of release 0.5.0. */
+    FOURTH,
+    FIFTH;
 
-        @Override
-        long rank(Profile profile, int member) {
-            return profile.seniors().rank(member);
-        }
-    };
-
-    /** The edition under which new events are logged. */
-    public static final Edition CURRENT = FOURTH;
+    /** The newest. A cluster that may still have nodes of the last release keeps its tenants under the one before. */
+    public static final Edition CURRENT = FIFTH;
 
     public final boolean isAtLeast(Edition other) {
         return compareTo(other) >= 0;
@@ -72,7 +64,7 @@ public enum Edition {
     }
 
     public int ownerOf(Profile profile) {
-        return profile.owner();
+        return isAtLeast(FOURTH) ? profile.seniors().owner() : profile.owner();
     }
 
     /** Of two profiles, the one with the lower rank has the better claim to its ID. */
@@ -81,6 +73,6 @@ public enum Edition {
     }
 
     long rank(Profile profile, int member) {
-        return profile.rank(member, kindOf(profile, member));
+        return isAtLeast(FOURTH) ? profile.seniors().rank(member) : profile.rank(member, kindOf(profile, member));
     }
 }

@@ -123,6 +123,10 @@ public record PolicyChange(
         return with(confirm, hashed, writtenUnder, upgradeAt);
     }
 
+    public PolicyChange under(Edition edition) {
+        return with(confirmEmails, hashedEmails, edition, upgradeAt);
+    }
+
     /** This change as an earlier release would have logged it. */
     public PolicyChange underFirstEdition() {
         return with(null, null, Edition.FIRST, null);
@@ -130,12 +134,12 @@ public record PolicyChange(
 
     /** This change as release 0.3.0 would have logged it. */
     public PolicyChange underSecondEdition() {
-        return with(confirmEmails, hashedEmails, Edition.SECOND, upgradeAt);
+        return under(Edition.SECOND);
     }
 
     /** This change as release 0.4.0 would have logged it. */
     public PolicyChange underThirdEdition() {
-        return with(confirmEmails, hashedEmails, Edition.THIRD, upgradeAt);
+        return under(Edition.THIRD);
     }
 
     private PolicyChange with(@Nullable Boolean confirm, @Nullable Boolean hashed, Edition edition, @Nullable Long at) {
@@ -226,12 +230,17 @@ public record PolicyChange(
                 upgradeAt == null ? old.edition() : writtenUnder,
                 upgradeAt == null || old.edition() != Edition.FIRST ? old.upgradedAt() : upgradeAt,
                 upgradeAt == null ? old.editionSince() : upgradeAt,
-                upgradeAt != null && !old.edition().isAtLeast(Edition.THIRD) && writtenUnder.isAtLeast(Edition.THIRD)
-                        ? upgradeAt
-                        : old.timesKeptSince(),
+                timeOfReaching(Edition.FOURTH, old, old.thirdEditionUntil()),
+                timeOfReaching(Edition.THIRD, old, old.timesKeptSince()),
                 weakJoins == null ? old.weakJoins() : weakJoins,
                 changed(old.expireAfterDays(), expireAfterDays),
                 purgeAfterHours == null ? old.purgeAfterHours() : purgeAfterHours);
+    }
+
+    private long timeOfReaching(Edition edition, Policy old, long known) {
+        return upgradeAt != null && !old.edition().isAtLeast(edition) && writtenUnder.isAtLeast(edition)
+                ? upgradeAt
+                : known;
     }
 
     private static Map<String, Integer> changed(

@@ -21,7 +21,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The fourth edition of the rules. */
+/** The fourth and fifth editions of the rules. Where they differ, the code asks for the edition. */
 final class CurrentRules implements Rulebook {
     private final Decision decision;
     private final Home home;

@@ -297,7 +297,7 @@ public final class Rules {
         }
         if (decision == null) {
             decision = Decision.over(home, slice, work, buffers.drafts, outcomes, buffers.changes, buffers.effects);
-            rulebook = home.edition() == Edition.CURRENT ? new CurrentRules(decision) : new OldRules(decision);
+            rulebook = home.edition().isAtLeast(Edition.FOURTH) ? new CurrentRules(decision) : new OldRules(decision);
         }
         decision.profiles().beginEvent();
         loadAndApply(decision, event, identifierKeys);

@@ -67,15 +67,21 @@ public final class Home implements AutoCloseable {
     private final TopList busiestHubs = new TopList();
     private LookupCoverage lookupCoverage = LookupCoverage.NONE;
     private Horizons horizons = Horizons.NONE;
-    private Policy policy = Policy.DEFAULT;
-    private Limits limits = DEFAULT_LIMITS;
+    private Policy policy;
+    private Limits limits;
 
     /** Asked for every batch, and a cache miss away in the policy. */
-    private Edition edition = policy.edition();
+    private Edition edition;
 
     private boolean hasOwnPolicy;
 
     public Home(Keys keys, Memory memory) {
+        this(keys, memory, Policy.DEFAULT);
+    }
+
+    /** @param atFirst holds until the log gives it a policy */
+    public Home(Keys keys, Memory memory, Policy atFirst) {
+        follow(atFirst);
         this.keys = keys;
         giants = Slice.forGiants(keys, memory);
         blocklist = new Blocklist(keys);
@@ -376,6 +382,13 @@ public final class Home implements AutoCloseable {
                 .toBytes();
     }
 
+    /** Given the start of a {@link #scan}. */
+    public static Edition editionOf(byte[] summary) {
+        ByteReader in = new ByteReader(summary);
+        in.constant(Chunk.values());
+        return Policy.read(in).edition();
+    }
+
     public void restore(byte[] chunk) {
         ByteReader in = new ByteReader(chunk);
         switch (in.constant(Chunk.values())) {
@@ -408,11 +421,15 @@ public final class Home implements AutoCloseable {
     }
 
     private Policy policyBefore(PolicyChange change) {
-        return hasOwnPolicy ? policy : Policy.defaultOf(change.writtenUnder());
+        return hasOwnPolicy || change.upgradeAt() != null ? policy : Policy.defaultOf(change.writtenUnder());
     }
 
     private void setPolicy(Policy newPolicy) {
         hasOwnPolicy = true;
+        follow(newPolicy);
+    }
+
+    private void follow(Policy newPolicy) {
         // Tenants that share an object find it in the cache.
         boolean isDefault = newPolicy.equals(Policy.DEFAULT);
         policy = isDefault ? Policy.DEFAULT : newPolicy;

@@ -1,0 +1,31 @@
+package io.idgraph.cluster.api;
+
+import io.idgraph.control.api.Levels;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+
+/** Which rules go with which level of the cluster. */
+public final class Editions {
+    /** Every node reads this one, so messages name it. Only a shard's leader puts a tenant under a later one. */
+    public static final Edition COMMON = Edition.FOURTH;
+
+    /** For a tenant whose log has given it no policy. Its leader upgrades it like any other. */
+    public static final Policy COMMON_POLICY = Policy.defaultOf(COMMON);
+
+    private Editions() {}
+
+    public static Edition at(int level) {
+        return level >= Levels.SECOND ? Edition.FIFTH : COMMON;
+    }
+
+    /** A node of the last release would stop at a tenant of a later edition. */
+    public static void requireAt(int level, Edition edition) {
+        if (!at(level).isAtLeast(edition)) {
+            throw new ServiceException(
+                    Failure.CONFLICT,
+                    "the tenant is from a cluster at a later level; run idgraph upgrade finalize first");
+        }
+    }
+}
