@@ -6,44 +6,52 @@ import io.idgraph.platform.StoreException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Whether this node's writes to one archive are failing. */
+/** Whether this node's writes or deletes in one archive are failing. */
 final class Faults {
     /** A single failure is tried again before anybody is told. */
     private static final long PATIENCE_MILLIS = 5_000;
 
-    /** A node that has stopped writing, since it leads nothing now, no longer knows. */
+    /** A node that has stopped calling, since it leads nothing now, no longer knows. */
     private static final long REMEMBERED_MILLIS = 90_000;
 
     private final Loop loop;
-    private @Nullable StoreException last;
-    private long firstAt;
-    private long lastAt;
+    private final Streak writes = new Streak();
+    private final Streak deletes = new Streak();
 
     Faults(Loop loop) {
         this.loop = loop;
     }
 
     void wrote(@Nullable StoreException failure) {
-        if (last == null || loop.millis() - lastAt > REMEMBERED_MILLIS) {
-            firstAt = loop.millis();
-        }
-        last = failure;
-        lastAt = loop.millis();
+        writes.note(failure);
+    }
+
+    void deleted(@Nullable StoreException failure) {
+        deletes.note(failure);
     }
 
     List<Problem> problems(String url) {
-        long now = loop.millis();
-        if (last == null || now - firstAt < PATIENCE_MILLIS || now - lastAt > REMEMBERED_MILLIS) {
-            return List.of();
+        StoreException write = writes.lasting(loop.millis());
+        if (write != null) {
+            String what = describe(url, write) + ". Writes go on, but are not backed up";
+            return List.of(
+                    switch (write.kind()) {
+                        case FULL -> new Problem("archive_full", what);
+                        case UNREACHABLE -> new Problem("archive_unreachable", what);
+                        case MISSING, DAMAGED ->
+                            new Problem(
+                                    "archive_damaged", what + ". Mount it, or run `idgraph backup set` if it is lost");
+                    });
         }
-        String what = describe(url, last) + ". Writes go on, but are not backed up";
-        return List.of(
-                switch (last.kind()) {
-                    case FULL -> new Problem("archive_full", what);
-                    case UNREACHABLE -> new Problem("archive_unreachable", what);
-                    case MISSING, DAMAGED ->
-                        new Problem("archive_damaged", what + ". Mount it, or run `idgraph backup set` if it is lost");
-                });
+        // Deletes are rare, so one that failed in an outage may not have been tried since.
+        StoreException delete = deletes.lasting(deletes.lastAt);
+        return delete == null || deletes.lastAt - writes.firstAt < PATIENCE_MILLIS
+                ? List.of()
+                : List.of(
+                        new Problem(
+                                "archive_unpruned",
+                                "the archive " + url + " refuses deletes: " + delete.getMessage()
+                                        + ". Backups go on, but erased people and deleted tenants stay in it. Let the nodes delete"));
     }
 
     static String describe(String url, StoreException failure) {
@@ -53,5 +61,29 @@ final class Faults {
             case MISSING, DAMAGED -> "is damaged";
         };
         return "the archive " + url + " " + state + ": " + failure.getMessage();
+    }
+
+    /** The latest calls of one kind that all failed, or all succeeded. */
+    private final class Streak {
+        private @Nullable StoreException last;
+        private long firstAt = Long.MIN_VALUE / 2;
+        private long lastAt;
+
+        void note(@Nullable StoreException failure) {
+            if ((last == null) != (failure == null) || (failure != null && isForgotten())) {
+                firstAt = loop.millis();
+            }
+            last = failure;
+            lastAt = loop.millis();
+        }
+
+        @Nullable
+        StoreException lasting(long until) {
+            return until - firstAt < PATIENCE_MILLIS || isForgotten() ? null : last;
+        }
+
+        private boolean isForgotten() {
+            return loop.millis() - lastAt > REMEMBERED_MILLIS;
+        }
     }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a restore needs of a cluster's catalog: its tenants' names and quotas, its keys' hashes, and what must not come back. Each
@@ -29,19 +30,36 @@ public record Register(
         List<KeyEntry> keys,
         Collection<KeyHash> revoked,
         List<Deletion> deleted) {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
+
+    /** That of the first cluster level. */
+    private static final int FORMAT_WITHOUT_SEEDS = 1;
 
     /** No tenant can be restored without it, and it is small. */
     private static final int COPIES = 2;
 
     private static final int LISTINGS_MAX = 5;
 
-    /** A name, and whose snapshots and log it stands for. */
-    public record Tenant(String name, TenantLineage lineage, Quota quota) {}
+    /**
+     * A name, and whose snapshots and log it stands for.
+     *
+     * @param seed lets its log be replayed without a snapshot
+     */
+    public record Tenant(
+            String name,
+            TenantLineage lineage,
+            Quota quota,
+            @Nullable Long seed) {}
 
     public static List<Tenant> namesOf(List<TenantEntry> tenants) {
         return tenants.stream()
-                .map(tenant -> new Tenant(tenant.name(), tenant.lineage(), tenant.quota()))
+                .map(tenant -> new Tenant(tenant.name(), tenant.lineage(), tenant.quota(), null))
+                .toList();
+    }
+
+    public static List<Tenant> namesAndSeedsOf(List<TenantEntry> tenants) {
+        return tenants.stream()
+                .map(tenant -> new Tenant(tenant.name(), tenant.lineage(), tenant.quota(), tenant.seed()))
                 .toList();
     }
 
@@ -50,27 +68,35 @@ public record Register(
         return fetch(archive, cluster, LISTINGS_MAX);
     }
 
-    /** Gives the names of the copies, once they have replaced all that are older. */
+    /** Gives the names of the copies. */
     public CompletableFuture<List<String>> save(Archive archive, long cluster, long version, RandomGenerator random) {
-        ByteWriter content = new ByteWriter().u8(FORMAT).bool(isLone);
-        content.list(
-                tenants,
-                (tenant, out) ->
-                        out.string(tenant.name()).add(tenant.lineage()::writeTo).add(tenant.quota()::writeTo));
+        boolean hasSeeds = tenants.stream().anyMatch(tenant -> tenant.seed() != null);
+        ByteWriter content =
+                new ByteWriter().u8(hasSeeds ? FORMAT : FORMAT_WITHOUT_SEEDS).bool(isLone);
+        content.list(tenants, (tenant, out) -> {
+            out.string(tenant.name()).add(tenant.lineage()::writeTo).add(tenant.quota()::writeTo);
+            if (hasSeeds) {
+                out.optional(tenant.seed(), (seed, item) -> item.i64(seed));
+            }
+        });
         content.list(keys, KeyEntry::writeTo).list(revoked, KeyHash::writeTo).list(deleted, Deletion::writeTo);
         List<String> copies = random.longs(COPIES)
                 .mapToObj(nonce -> ArchivePaths.register(cluster, version, nonce))
                 .toList();
-        String folder = ArchivePaths.registers(cluster);
         return Futures.all(
                         copies.stream().map(copy -> archive.put(copy, content)).toList())
-                .thenCompose(_ -> archive.list(folder))
+                .thenApply(_ -> copies);
+    }
+
+    /** Nothing reads them once that version is saved. */
+    public static CompletableFuture<?> deleteBefore(Archive archive, long cluster, long version) {
+        String folder = ArchivePaths.registers(cluster);
+        return archive.list(folder)
                 .thenCompose(children -> Futures.all(children.stream()
                         .filter(child ->
                                 child.compareTo(ArchivePaths.number(version)) < 0 && ArchivePaths.isRegister(child))
                         .map(child -> archive.delete(folder + child))
-                        .toList()))
-                .thenApply(_ -> copies);
+                        .toList()));
     }
 
     private static CompletableFuture<Optional<Register>> fetch(Archive archive, long cluster, int listingsLeft) {
@@ -116,10 +142,14 @@ public record Register(
     }
 
     private static Register read(ByteReader in) {
-        in.requireVersion("the archive's register", FORMAT);
+        boolean hasSeeds = in.requireVersion("the archive's register", FORMAT) > FORMAT_WITHOUT_SEEDS;
         return new Register(
                 in.bool(),
-                in.list(item -> new Tenant(item.string(), TenantLineage.read(item), Quota.read(item))),
+                in.list(item -> new Tenant(
+                        item.string(),
+                        TenantLineage.read(item),
+                        Quota.read(item),
+                        hasSeeds ? item.optional(ByteReader::i64) : null)),
                 in.list(KeyEntry::read),
                 in.list(KeyHash::read),
                 in.list(Deletion::read));

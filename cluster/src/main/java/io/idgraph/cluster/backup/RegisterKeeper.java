@@ -6,6 +6,7 @@ import io.idgraph.cluster.archive.Archives.Destination;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.control.api.BackupCatalog;
+import io.idgraph.control.api.Levels;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -29,7 +30,11 @@ final class RegisterKeeper {
     private final Set<Long> rivals = new HashSet<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private List<String> copies = List.of();
+    private long writtenVersion;
+
+    /** Goes on rising while the catalog's changes leave the register as it is. */
     private long savedVersion = -1;
+
     private @Nullable String lastFailure;
     private boolean isBusy;
     private long saveAt = Long.MIN_VALUE;
@@ -97,7 +102,9 @@ final class RegisterKeeper {
         long version = context.directory().version();
         var register = new Register(
                 false,
-                Register.namesOf(catalog.tenants()),
+                context.directory().level() >= Levels.SECOND
+                        ? Register.namesAndSeedsOf(catalog.tenants())
+                        : Register.namesOf(catalog.tenants()),
                 catalog.keys(),
                 catalog.revoked(),
                 List.copyOf(context.directory().deletions().all()));
@@ -105,13 +112,17 @@ final class RegisterKeeper {
                 + register.keys().size()
                 + register.revoked().size();
         isBusy = true;
-        Futures.whenDone(register.save(archive, cluster, version, context.loop().random()), (saved, failure) -> {
+        CompletableFuture<List<String>> saving = register.save(
+                        archive, cluster, version, context.loop().random())
+                .thenCompose(saved -> deleteBefore(version).thenApply(_ -> saved));
+        Futures.whenDone(saving, (saved, failure) -> {
             isBusy = false;
             long now = context.loop().millis();
             saveAt = Math.max(saveAt, now + (failure == null ? records / RECORDS_PER_MILLI_OF_REST : RETRY_MILLIS));
             lastFailure = failure == null ? null : failure.getMessage();
             if (failure == null) {
                 copies = saved;
+                writtenVersion = version;
                 savedVersion = version;
                 tick();
             }
@@ -122,12 +133,22 @@ final class RegisterKeeper {
     private void check() {
         isBusy = true;
         checkAt = context.loop().millis() + CHECK_MILLIS;
-        Futures.whenDone(Sweep.over(copies, archive::get).thenCompose(_ -> noteRivals()), (_, failure) -> {
+        CompletableFuture<Void> checking = Sweep.over(copies, archive::get)
+                .thenCompose(_ -> noteRivals())
+                .thenCompose(_ -> deleteBefore(writtenVersion));
+        Futures.whenDone(checking, (_, failure) -> {
             isBusy = false;
             if (failure != null) {
                 copies = List.of();
             }
         });
+    }
+
+    /** Never fails: a store that refuses deletes must still get its snapshots. The refusal is listed as a problem. */
+    private CompletableFuture<Void> deleteBefore(long version) {
+        return Register.deleteBefore(archive, cluster, version)
+                .thenAccept(_ -> {})
+                .exceptionally(Futures.fallingBackTo(() -> null));
     }
 
     /** A restore prefers the latest cluster, unless an earlier one was still alive. */

@@ -70,12 +70,26 @@ final class SnapshotSchedule {
         List<TenantBackup> failing = tenants().stream()
                 .filter(backup -> backup.lastingFailure(PATIENCE_MILLIS) != null)
                 .toList();
-        problems = failing.isEmpty() ? List.of() : List.of(behind(failing.getFirst(), failing.size() - 1));
+        problems = failing.isEmpty() ? overdue() : List.of(behind(failing.getFirst(), failing.size() - 1));
     }
 
     /** Steps under way run to their end. */
     void pause() {
         List.of(urgent, routine, spread).forEach(lane -> lane.waiting.clear());
+    }
+
+    private List<Problem> overdue() {
+        List<TenantBackup> waiting = tenants().stream()
+                .filter(backup -> backup.isOverdue(PATIENCE_MILLIS))
+                .toList();
+        return waiting.isEmpty()
+                ? List.of()
+                : List.of(new Problem(
+                        "backup_behind",
+                        "the tenant " + waiting.getFirst().tenant().name()
+                                + (waiting.size() > 1 ? " and " + (waiting.size() - 1) + " more have" : " has")
+                                + " waited for a snapshot for over " + PATIENCE_MILLIS / 1000
+                                + " seconds, and a restore may need it. See `idgraph backup status`"));
     }
 
     private static Problem behind(TenantBackup first, int others) {

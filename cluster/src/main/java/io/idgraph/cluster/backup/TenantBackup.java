@@ -51,6 +51,9 @@ final class TenantBackup {
     private boolean needsNewStart;
     private boolean isUnborn;
 
+    /** When it was last seen not to need a {@code RESCUE}. */
+    private long safeAt;
+
     /** In order of urgency. Until {@code RESCUE} is done, a restore would miss something. */
     enum Step {
         SURVEY,
@@ -65,6 +68,7 @@ final class TenantBackup {
         cluster = destination.cluster();
         this.findings = findings;
         this.tenant = tenant;
+        safeAt = context.loop().millis();
     }
 
     TenantEntry tenant() {
@@ -81,6 +85,9 @@ final class TenantBackup {
         if (isRecovered || (isUnborn && surveyed != null)) {
             isUnborn = false;
             snapshots.ended(context.loop().millis(), null);
+        }
+        if (isUnborn || (listing != null && !needsRescue(listing))) {
+            safeAt = context.loop().millis();
         }
     }
 
@@ -113,9 +120,7 @@ final class TenantBackup {
             return !isBusy && now >= upkeep.notBefore ? Step.SURVEY : null;
         }
         if (mayTake && now >= snapshots.notBefore) {
-            if (listing.saved().isEmpty()
-                    || needsNewStart
-                    || hasGapAfter(listing.saved().getLast())) {
+            if (needsRescue(listing)) {
                 return Step.RESCUE;
             }
             if (retention.isStale(listing.saved().getLast(), home == null ? 0 : home.position())) {
@@ -178,6 +183,11 @@ final class TenantBackup {
         return !isUnborn && context.loop().millis() - snapshots.failingSince > millis ? snapshots.failure : null;
     }
 
+    /** Whether a restore has needed a new snapshot for this long, whatever holds that up. */
+    boolean isOverdue(long millis) {
+        return listing != null && needsRescue(listing) && context.loop().millis() - safeAt > millis;
+    }
+
     BackupStatus.Tenant status(BarKeeper bars) {
         List<SavedSnapshot> saved = listing == null ? List.of() : listing.saved();
         SavedSnapshot newest = saved.isEmpty() ? null : saved.getLast();
@@ -195,8 +205,10 @@ final class TenantBackup {
                 snapshots.failure != null ? snapshots.failure : upkeep.failure);
     }
 
-    private boolean hasGapAfter(SavedSnapshot snapshot) {
-        return home != null && home.gapThrough() > snapshot.position();
+    private boolean needsRescue(SnapshotListing found) {
+        return found.saved().isEmpty()
+                || needsNewStart
+                || (home != null && home.gapThrough() > found.saved().getLast().position());
     }
 
     private void note(SavedSnapshot taken) {

@@ -16,7 +16,10 @@ public interface Directory {
     /** Rises with every change. */
     long version();
 
-    /** The same, but not for new tenants, nor for keys. */
+    /** The cluster's level, as far as this node's copy knows. See {@link Levels}. */
+    int level();
+
+    /** Rises as {@link #version} does, but not for new tenants, nor for keys. */
     long layoutVersion();
 
     boolean hasSpreadTenant();

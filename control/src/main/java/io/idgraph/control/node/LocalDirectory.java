@@ -75,6 +75,11 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
+    public int level() {
+        return copy.catalog().level();
+    }
+
+    @Override
     public long layoutVersion() {
         return copy.catalog().layoutVersion();
     }
