@@ -116,6 +116,12 @@ class ReplayTest {
         assertThat(sum.getValue()).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, FOURTH, 2857627373", "2, FOURTH, 2797607214", "3, THIRD, 2559124938", "4, SECOND, 3202644864", "5, FIRST, 2632668260"})
+    void erasuresRepairsAndUpgradesGiveWhatTheFifthReleaseGave(int seed, Edition atFirst, long expected) {
+        assertThat(FourthEditionLog.checksum(seed, atFirst)).isEqualTo(expected);
+    }
+
     private static String anyType(int number, Random random) {
         String address = "email:e" + number + "@example.com";
         return switch (number % 6) {
