@@ -21,7 +21,7 @@ class Event(Struct, frozen=True, gc=False, omit_defaults=True):
     confirmed: bool = False
     scope: Literal["profile", "identifier"] = "profile"
     suppress: bool = False
-    if_one_person: bool = False
+    if_one_person: bool | None = None
 
     @classmethod
     def link(cls, *identifiers: str, ts: int | datetime, confirmed: bool = False) -> Self:

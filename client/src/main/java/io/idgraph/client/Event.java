@@ -84,7 +84,7 @@ public record Event(
 
     /** This erasure, whatever the profiles hold. */
     public Event evenIfSeveralPeople() {
-        return new Event(op, id, ts, identifiers, confirmed, scope, suppress, null);
+        return new Event(op, id, ts, identifiers, confirmed, scope, suppress, false);
     }
 
     /** This event with another time. */

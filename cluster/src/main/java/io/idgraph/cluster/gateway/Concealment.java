@@ -82,7 +82,7 @@ final class Concealment {
                 : saved.id();
         return new LogEntry.OfEvent(
                 position,
-                new Event(saved.op(), id, saved.ts(), shown, saved.flags(), saved.ignoredTs()),
+                new Event(saved.op(), id, saved.ts(), shown, saved.flags(), saved.ignoredTs(), saved.shown()),
                 origin,
                 notes);
     }

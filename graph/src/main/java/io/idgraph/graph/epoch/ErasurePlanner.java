@@ -17,6 +17,7 @@ import io.idgraph.graph.query.Pair;
 import io.idgraph.graph.query.ReadOp;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.query.Rounds;
+import io.idgraph.graph.rules.ErasureTerms;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.MutationCursor;
 import io.idgraph.graph.slice.Mutations;
@@ -85,6 +86,7 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
 
     private long bytes;
     private boolean tooLarge;
+    private boolean anyWasRefused;
 
     private record Named(Identifier identifier, boolean alone) {}
 
@@ -156,11 +158,16 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
             return;
         }
         OpHash op = Rules.opHash(keys, cursor);
-        rounds.askOwnerOf(op.key(), ReadOp.HAS_OP, (in, _) -> {
-                    if (!in.bool()) {
-                        erasures.add(event);
-                    }
-                })
+        askWhetherKnown(op, isDuplicate -> {
+            if (!isDuplicate) {
+                erasures.add(event);
+            }
+        });
+        askWhetherKnown(ErasureTerms.hashOfRefused(op), wasRefused -> anyWasRefused |= wasRefused);
+    }
+
+    private void askWhetherKnown(OpHash op, Consumer<Boolean> taker) {
+        rounds.askOwnerOf(op.key(), ReadOp.HAS_OP, (in, _) -> taker.accept(in.bool()))
                 .i64(op.high())
                 .i64(op.low());
     }
@@ -205,9 +212,10 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
 
     /** An erasure that the rules will refuse reads no held pairs, and none may be detached for it. */
     private boolean isLoneRefusal(List<Target> targets) {
+        List<Profile> met = targets.stream().map(Target::profile).toList();
         return EventBatch.count(batches) == 1
-                && erasures.stream().anyMatch(erasure -> erasure.is(Flags.IF_ONE_PERSON))
-                && targets.stream().map(Target::profile).anyMatch(home.limits()::mayBeSeveralPeople);
+                && erasures.stream()
+                        .anyMatch(erasure -> ErasureTerms.refusalOf(home, erasure, met, anyWasRefused) != null);
     }
 
     /** The targets, and all that the other events could merge with them. */

@@ -50,13 +50,18 @@ final class BatchCheck {
     private static long skipEvent(int header, Op op, ByteReader in) {
         boolean isLong = isLong(header);
         int flags = isLong ? in.u8() : Flags.NONE;
-        int known =
-                Flags.KNOWN | (op == Op.LINK ? EventBatch.HAS_IGNORED_TS : op == Op.ERASE ? Flags.IF_ONE_PERSON : 0);
+        int known = Flags.KNOWN
+                | (op == Op.LINK
+                        ? EventBatch.HAS_EXTRA
+                        : op == Op.ERASE ? EventBatch.HAS_EXTRA | Flags.IF_ONE_PERSON : 0);
         require((flags & ~known) == 0, "an event has an unknown flag");
         int identifiers = isLong ? in.u8() : (header & EventBatch.COUNT_MASK) + 1;
         in.zigzag();
-        if ((flags & EventBatch.HAS_IGNORED_TS) != 0) {
+        if ((flags & EventBatch.HAS_EXTRA) != 0) {
             in.zigzag();
+            if (op == Op.ERASE) {
+                in.zigzag();
+            }
         }
         if ((header & EventBatch.HAS_ID) != 0) {
             PackedText.skipChecked(in.u8(), in);

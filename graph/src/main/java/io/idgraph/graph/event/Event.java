@@ -9,8 +9,16 @@ import org.jspecify.annotations.Nullable;
  * One event as objects, for reading the log and for tests. Hot paths use {@link EventCursor}.
  *
  * @param ignoredTs a link's own time, if that was too far ahead to be its {@code ts}; else {@link #NONE_IGNORED}
+ * @param shown null unless it is an erasure that is meant only for that profile
  */
-public record Event(Op op, @Nullable String id, long ts, List<Identifier> identifiers, int flags, long ignoredTs) {
+public record Event(
+        Op op,
+        @Nullable String id,
+        long ts,
+        List<Identifier> identifiers,
+        int flags,
+        long ignoredTs,
+        @Nullable Shown shown) {
     public static final int IDENTIFIERS_MAX = 16;
     public static final long NONE_IGNORED = Long.MIN_VALUE;
 
@@ -26,6 +34,10 @@ public record Event(Op op, @Nullable String id, long ts, List<Identifier> identi
 
     public Event(Op op, @Nullable String id, long ts, List<Identifier> identifiers, int flags) {
         this(op, id, ts, identifiers, flags, NONE_IGNORED);
+    }
+
+    public Event(Op op, @Nullable String id, long ts, List<Identifier> identifiers, int flags, long ignoredTs) {
+        this(op, id, ts, identifiers, flags, ignoredTs, null);
     }
 
     /** Whether it has this one of the {@link Flags}. */

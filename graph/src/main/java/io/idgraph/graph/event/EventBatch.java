@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *          the events. Each may follow the marker of an {@link Origin}. If any does, so does the first
  * event    a short header, one byte: 1 bit "has an ID", 3 bits op, 4 bits identifiers less one
  *          or a long one: 1 bit "has an ID", 3 ones, 4 bits op; a byte of {@link Flags}; identifiers, as a varint
- *          ts, as a zigzag varint; then a link's ignored time in the same way, if a bit beside the flags says so
+ *          ts, as a zigzag varint; then in the same way, if a bit beside the flags says so, a link's ignored time or
+ *          the two numbers of an erasure's {@link Shown}
  *          the ID if there is one: an encoding byte and {@link PackedText}
  *          the packed identifiers, in the order of {@code PackedIdentifier.compare}
  * </pre>
@@ -38,7 +39,7 @@ public final class EventBatch {
     static final int OP_MASK = 7;
     static final int COUNT_MASK = 15;
     static final int LONG_HEADER = OP_MASK << OP_SHIFT;
-    static final int HAS_IGNORED_TS = 0x40;
+    static final int HAS_EXTRA = 0x40;
     static final int EVENTS_MAX = (1 << 23) - 1;
 
     public static final int HEADER_BYTES = Integer.BYTES;
@@ -302,7 +303,7 @@ public final class EventBatch {
             IdentifierSet set = new IdentifierSet();
             event.identifiers().forEach(identifier -> set.add(identifier.packed(), 0));
             byte[] id = Objects.requireNonNullElse(event.id(), "").getBytes(UTF_8);
-            return add(event.op(), event.flags(), id, 0, id.length, event.ts(), event.ignoredTs(), set);
+            return add(event.op(), event.flags(), id, 0, id.length, event.ts(), event.ignoredTs(), event.shown(), set);
         }
 
         /** Does not allocate. The ID is UTF-8; a length of 0 means there is none. */
@@ -314,6 +315,7 @@ public final class EventBatch {
                 int idLength,
                 long ts,
                 long ignoredTs,
+                @Nullable Shown shown,
                 IdentifierSet identifiers) {
             if (identifiers.overflowed() || identifiers.size() < op.fewestIdentifiers()) {
                 throw new IllegalArgumentException("wrong number of identifiers for " + op.text());
@@ -322,16 +324,19 @@ public final class EventBatch {
                 throw new IllegalArgumentException("missing or overlong id for " + op.text());
             }
             int hasId = idLength > 0 ? HAS_ID : 0;
-            int hasIgnoredTs = op == Op.LINK && ignoredTs != Event.NONE_IGNORED ? HAS_IGNORED_TS : 0;
-            if ((flags | hasIgnoredTs) == Flags.NONE && op.ordinal() < OP_MASK) {
+            if (shown != null && op != Op.ERASE) {
+                throw new IllegalArgumentException("only an erasure names a profile");
+            }
+            int hasExtra = shown != null || (op == Op.LINK && ignoredTs != Event.NONE_IGNORED) ? HAS_EXTRA : 0;
+            if ((flags | hasExtra) == Flags.NONE && op.ordinal() < OP_MASK) {
                 out.u8(hasId | op.ordinal() << OP_SHIFT | identifiers.size() - 1);
             } else {
-                out.u8(hasId | LONG_HEADER | op.ordinal())
-                        .u8(flags | hasIgnoredTs)
-                        .varint(identifiers.size());
+                out.u8(hasId | LONG_HEADER | op.ordinal()).u8(flags | hasExtra).varint(identifiers.size());
             }
             out.zigzag(ts);
-            if (hasIgnoredTs != 0) {
+            if (shown != null) {
+                out.zigzag(shown.idBits()).zigzag(shown.version());
+            } else if (hasExtra != 0) {
                 out.zigzag(ignoredTs);
             }
             if (idLength > 0) {

@@ -32,6 +32,8 @@ public final class EventCursor {
     private int count;
     private long ts;
     private long ignoredTs;
+    private long shownId;
+    private long shownVersion;
     private int idOffset;
 
     /** Where the last marker of an {@link Origin} lies. */
@@ -83,7 +85,7 @@ public final class EventCursor {
         hasId = (header & EventBatch.HAS_ID) != 0;
         if ((header & EventBatch.LONG_HEADER) == EventBatch.LONG_HEADER) {
             op = header & EventBatch.COUNT_MASK;
-            flags = bytes[at++];
+            flags = Byte.toUnsignedInt(bytes[at++]);
             count = bytes[at++]; // No op has more identifiers than a varint of one byte counts.
         } else {
             op = header >> EventBatch.OP_SHIFT & EventBatch.OP_MASK;
@@ -92,8 +94,10 @@ public final class EventCursor {
         }
         nextOffset = at;
         ts = readTime();
-        ignoredTs = (flags & EventBatch.HAS_IGNORED_TS) != 0 ? readTime() : Event.NONE_IGNORED;
-        flags &= ~EventBatch.HAS_IGNORED_TS;
+        ignoredTs = Event.NONE_IGNORED;
+        if ((flags & EventBatch.HAS_EXTRA) != 0) {
+            readExtra();
+        }
         at = nextOffset;
         idOffset = at;
         if (hasId) {
@@ -109,6 +113,15 @@ public final class EventCursor {
         }
         nextOffset = at;
         return true;
+    }
+
+    private void readExtra() {
+        if (op() == Op.ERASE) {
+            shownId = readTime();
+            shownVersion = readTime();
+        } else {
+            ignoredTs = readTime();
+        }
     }
 
     private long readTime() {
@@ -158,6 +171,11 @@ public final class EventCursor {
         return ignoredTs;
     }
 
+    /** See {@link Event#shown}. */
+    public @Nullable Shown shown() {
+        return is(EventBatch.HAS_EXTRA) && op() == Op.ERASE ? new Shown(shownId, shownVersion) : null;
+    }
+
     /** Allocates. Only a link can be without one. */
     public @Nullable String id() {
         return hasId ? PackedText.read(array()[idOffset], array(), idOffset + 1) : null;
@@ -190,7 +208,7 @@ public final class EventCursor {
         for (int i = 0; i < identifierCount(); i++) {
             identifiers.add(identifier(i));
         }
-        return new Event(op(), id(), ts, identifiers, flags, ignoredTs);
+        return new Event(op(), id(), ts, identifiers, flags & ~EventBatch.HAS_EXTRA, ignoredTs, shown());
     }
 
     /** Null for the system's own events, and for those that a release before 0.5.0 took. */

@@ -78,12 +78,21 @@ public final class ProfileIds {
         return out;
     }
 
+    public static boolean isWellFormed(String text) {
+        return TEXT.matcher(text).matches();
+    }
+
+    /** For text that {@link #isWellFormed}. */
+    public static long scrambledIn(String text) {
+        return HexFormat.fromHexDigitsToLong(text, PREFIX.length(), text.length());
+    }
+
     /** The counter behind an ID, or {@link #NONE} if the text cannot be an ID of this tenant. */
     public long counter(String text) {
-        if (!TEXT.matcher(text).matches()) {
+        if (!isWellFormed(text)) {
             return NONE;
         }
-        long bits = HexFormat.fromHexDigitsToLong(text, PREFIX.length(), text.length());
+        long bits = scrambledIn(text);
         for (int round = ROUNDS - 1; round >= 0; round--) {
             bits = mix(Long.rotateLeft(bits, Integer.SIZE), round);
         }

@@ -13,7 +13,9 @@ public enum Status {
     /** It named an erased login or email, or nothing but what is erased or expired. */
     ERASED,
     /** An erasure that was meant for one person met what may be several, and did nothing. */
-    SEVERAL_PEOPLE;
+    SEVERAL_PEOPLE,
+    /** An erasure did not meet the profile that its sender saw, and did nothing. */
+    PROFILE_CHANGED;
 
     private final String text = name().toLowerCase(Locale.ROOT);
 

@@ -18,6 +18,7 @@ import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.legacy.OldRules;
 import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.Outcomes;
@@ -288,7 +289,7 @@ public final class Rules {
             return;
         }
         // One that is refused leaves its ID free, for the same request once it is confirmed.
-        if (opHash != null && !event.is(Flags.IF_ONE_PERSON)) {
+        if (opHash != null && !hasTerms(event)) {
             slice.addOp(opHash);
         }
         leftOut = home.mayRemove() ? Barring.screen(home, event, home.leftOutOf(event)) : 0;
@@ -305,8 +306,7 @@ public final class Rules {
 
     private void loadAndApply(Decision decision, EventCursor event, long[] identifierKeys) {
         decision.workspace().load(event, identifierKeys, leftOut);
-        if (event.is(Flags.IF_ONE_PERSON) && meetsSeveralPeople(decision.workspace())) {
-            outcomes.add(Status.SEVERAL_PEOPLE);
+        if (hasTerms(event) && refuse(event, decision.workspace())) {
             return;
         }
         if (!decision.profiles().prepareGiants(decision.workspace())) {
@@ -324,7 +324,7 @@ public final class Rules {
             decision.steps().once(() -> loadAndApply(decision, event, identifierKeys));
             return;
         }
-        if (event.is(Flags.IF_ONE_PERSON)) {
+        if (hasTerms(event)) {
             slice.addOp(opHash(slice.keys(), event));
         }
         prepare(decision, event.op());
@@ -347,9 +347,25 @@ public final class Rules {
         }
     }
 
-    private boolean meetsSeveralPeople(Workspace workspace) {
-        return IntStream.range(0, workspace.endCount())
+    private static boolean hasTerms(EventCursor event) {
+        return event.is(Flags.IF_ONE_PERSON) || event.shown() != null;
+    }
+
+    /** Gives the erasure its outcome if its terms are not met, and says whether it did. */
+    private boolean refuse(EventCursor erasure, Workspace workspace) {
+        List<Profile> met = IntStream.range(0, workspace.endCount())
                 .mapToObj(workspace::end)
-                .anyMatch(end -> end.exists() && home.limits().mayBeSeveralPeople(end.profile()));
+                .filter(End::exists)
+                .map(End::profile)
+                .toList();
+        OpHash refused = ErasureTerms.hashOfRefused(opHash(slice.keys(), erasure));
+        Status refusal = ErasureTerms.refusalOf(home, erasure.event(), met, slice.hasOp(refused));
+        if (refusal == Status.SEVERAL_PEOPLE && home.edition().isAtLeast(Edition.FIFTH)) {
+            slice.addOp(refused);
+        }
+        if (refusal != null) {
+            outcomes.add(refusal);
+        }
+        return refusal != null;
     }
 }

@@ -117,7 +117,13 @@ class ReplayTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, FOURTH, 2857627373", "2, FOURTH, 2797607214", "3, THIRD, 2559124938", "4, SECOND, 3202644864", "5, FIRST, 2632668260"})
+    @CsvSource({
+        "1, FOURTH, 2857627373",
+        "2, FOURTH, 2797607214",
+        "3, THIRD, 2559124938",
+        "4, SECOND, 3202644864",
+        "5, FIRST, 2632668260"
+    })
     void erasuresRepairsAndUpgradesGiveWhatTheFifthReleaseGave(int seed, Edition atFirst, long expected) {
         assertThat(FourthEditionLog.checksum(seed, atFirst)).isEqualTo(expected);
     }

@@ -56,7 +56,12 @@ public final class Api implements Application {
         authenticator = new Authenticator(backend.adminKeys(), backend.administration());
         Tenants tenants = new Tenants(
                 backend.service(), backend.administration(), new ReadFloors.Room(), new QuotaGate(backend.metering()));
-        var intake = new EventIntake(backend.service(), metrics, health, new WriteShedder(authenticator, metrics));
+        var intake = new EventIntake(
+                backend.service(),
+                metrics,
+                health,
+                new WriteShedder(authenticator, metrics),
+                backend.administration()::level);
         routes = Stream.of(
                         new IntakeCalls(tenants, authenticator, metrics, intake).routes(),
                         new MixedEventCalls(tenants, intake).routes(),

@@ -13,6 +13,7 @@ import io.idgraph.server.intake.Submission;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +25,19 @@ final class EventIntake {
     private final Metrics metrics;
     private final NodeHealth health;
     private final WriteShedder shedder;
+    private final IntSupplier level;
     private final LongParses longParses = new LongParses();
 
-    EventIntake(IdentityService service, Metrics metrics, NodeHealth health, WriteShedder shedder) {
+    EventIntake(IdentityService service, Metrics metrics, NodeHealth health, WriteShedder shedder, IntSupplier level) {
+        this.level = level;
         this.shedder = shedder;
         this.health = health;
         this.service = service;
         this.metrics = metrics;
+    }
+
+    int level() {
+        return level.getAsInt();
     }
 
     WriteShedder shedder() {

@@ -195,8 +195,8 @@ final class EventResults {
             throws IOException {
         ByteWriter out = sink.bytes();
         Status status = all.status(event);
-        if (status == Status.SEVERAL_PEOPLE) {
-            writeRefused(new Remark(0, null, RefusalReason.SEVERAL_PEOPLE, List.of()), out);
+        if (status == Status.SEVERAL_PEOPLE || status == Status.PROFILE_CHANGED) {
+            writeRefused(new Remark(0, null, RefusalReason.valueOf(status.name()), List.of()), out);
             sink.passOnIfFull();
             return;
         }

@@ -13,6 +13,7 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Effects;
 import io.idgraph.server.http.JsonFields;
@@ -199,8 +200,13 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
                     json.writeStringField("scope", event.is(Flags.ONLY_NAMED) ? "identifier" : "profile");
                     json.writeBooleanField("suppress", event.is(Flags.SUPPRESS));
                 }
-                if (event.is(Flags.IF_ONE_PERSON)) {
-                    json.writeBooleanField("if_one_person", true);
+                if (event.op() == Op.ERASE && !event.is(Flags.ONLY_NAMED)) {
+                    json.writeBooleanField("if_one_person", event.is(Flags.IF_ONE_PERSON));
+                }
+                if (event.shown() != null) {
+                    json.writeStringField(
+                            "if_profile", ProfileIds.textOf(event.shown().idBits()));
+                    json.writeNumberField("if_version", event.shown().version());
                 }
                 if (event.is(Flags.UNSURE)) {
                     json.writeBooleanField("unsure", true);

@@ -216,8 +216,9 @@ final class IntakeCalls {
             long now = intake.nowMillis();
             Upgrades upgrades = source.equals("segment") ? service.upgradesOf(tenant.entry()) : Upgrades.NONE;
             var recipient = new Recipient(call.tenant(), tenant.spelling(), upgrades);
-            var parser =
-                    new EventParser(body.array(), body.length(), recipient, now).from(EventIntake.originOf(call, now));
+            var parser = new EventParser(body.array(), body.length(), recipient, now)
+                    .from(EventIntake.originOf(call, now))
+                    .atLevel(intake.level());
             return intake.parse(call, body.length(), () -> parse.apply(parser))
                     .thenCompose(sent -> write(call, ticket, tenant, sent)
                             .thenApply(outcomes -> intake.saved(call, tenant.entry(), sent, outcomes, source, now)))

@@ -39,6 +39,7 @@ final class MixedEventCalls {
         RequestBody body = call.request().body();
         var parser = new EventParser(body.array(), body.length(), Policy.DEFAULT.spelling(), now)
                 .from(EventIntake.originOf(call, now))
+                .atLevel(intake.level())
                 .notingLeads(Enrichment.isAsked(call));
         return shedder.runOrRefuse(
                 call,

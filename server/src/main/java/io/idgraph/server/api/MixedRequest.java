@@ -238,6 +238,7 @@ final class MixedRequest {
         private Submission parse(Recipient recipient) {
             var parser = new EventParser(events.json(), events.json().length, recipient, now)
                     .from(EventIntake.originOf(call, now))
+                    .atLevel(intake.level())
                     .notingLeads(Enrichment.isAsked(call));
             return source.equals("segment")
                     ? parser.segmentEvents()

@@ -1,5 +1,6 @@
 package io.idgraph.server.intake;
 
+import io.idgraph.control.api.Levels;
 import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Spelling;
 import java.util.function.Predicate;
@@ -17,6 +18,7 @@ public final class EventParser {
     private final long nowMillis;
     private @Nullable Origin origin;
     private boolean notesLeads;
+    private int level = Levels.OF_THIS_RELEASE.newest();
 
     /**
      * The tenants that a request's events may name.
@@ -44,6 +46,12 @@ public final class EventParser {
         return this;
     }
 
+    /** Has it refuse what a cluster at this level cannot log. */
+    public EventParser atLevel(int ofCluster) {
+        level = ofCluster;
+        return this;
+    }
+
     /** See {@link Submission#leads}. */
     public EventParser notingLeads(boolean wanted) {
         notesLeads = wanted;
@@ -52,7 +60,9 @@ public final class EventParser {
 
     /** Reads a JSON array or JSON Lines of idgraph's own events. */
     public Submission nativeEvents(boolean linksOnly) {
-        return arrayOrLines(() -> single(new NativeFormat(linksOnly))).events().build();
+        return arrayOrLines(() -> single(new NativeFormat(linksOnly, level)))
+                .events()
+                .build();
     }
 
     /** Reads a JSON array or JSON Lines of Segment events. */
@@ -64,7 +74,8 @@ public final class EventParser {
 
     /** Reads a JSON array or JSON Lines of events that each name their tenant, whose spelling then counts. */
     public MixedSubmission mixedEvents(Addressees to, boolean isSegment, boolean linksOnly) {
-        EventFormat format = isSegment ? new SegmentFormat(null, SegmentCall.UNKNOWN) : new NativeFormat(linksOnly);
+        EventFormat format =
+                isSegment ? new SegmentFormat(null, SegmentCall.UNKNOWN) : new NativeFormat(linksOnly, level);
         return arrayOrLines(() -> new TenantSorter(to, format, builder(), length, origin))
                 .build();
     }

@@ -37,9 +37,10 @@ final class NativeFormat implements EventFormat {
     private boolean isOtherTenants;
     private boolean hasIdentifiers;
     private boolean hasEnvelope;
-    private final ErasureOptions erasure = new ErasureOptions();
+    private final ErasureOptions erasure;
 
-    NativeFormat(boolean linksOnly) {
+    NativeFormat(boolean linksOnly, int level) {
+        erasure = new ErasureOptions(level);
         this.linksOnly = linksOnly;
     }
 

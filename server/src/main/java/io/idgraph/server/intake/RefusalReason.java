@@ -28,11 +28,14 @@ public enum RefusalReason {
     OTHER_TENANT("the event's \"tenant\" names another tenant than the one that it was sent to"),
     IN_ENVELOPE(
             "the event seems to lie in an envelope's \"payload\", \"after\", \"data\", \"message\" or the like, as Kafka Connect, Debezium and CloudEvents put it; send it alone"),
-    INVALID_OPTION("an erasure's scope is profile or identifier, and suppress and if_one_person are true or false"),
+    INVALID_OPTION(
+            "an erasure's scope is profile or identifier, suppress and if_one_person are true or false, and if_profile and if_version come together, with a profile's ID and version"),
     UNKNOWN_FIELD(
-            "an erase takes only op, id, ts, tenant, identifiers, scope, suppress and if_one_person, and an unsuppress the first five; check the spelling"),
+            "an erase takes only op, id, ts, tenant, identifiers, scope, suppress, if_one_person and, once an upgrade from 0.5.0 is finalized, if_profile and if_version, and an unsuppress the first five; check the spelling"),
     SEVERAL_PEOPLE(
-            "nothing was erased, since a profile has more logins, emails or members than one person would; split it, erase with the scope identifier, or confirm by leaving out if_one_person");
+            "nothing was erased, since this erasure has met a profile with more logins, emails or members than one person would; split it and use a new id, erase with the scope identifier, or confirm with if_one_person set to false"),
+    PROFILE_CHANGED(
+            "nothing was erased, since the identifiers are not all in the profile if_profile at if_version; look at their profile again");
 
     private final String code = name().toLowerCase(Locale.ROOT);
     private final String explanation;

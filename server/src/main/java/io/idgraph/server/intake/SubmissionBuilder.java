@@ -9,6 +9,7 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.IdentifierSet;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.event.Origin;
+import io.idgraph.graph.event.Shown;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
@@ -62,6 +63,7 @@ final class SubmissionBuilder {
     private boolean idInvalid;
     private boolean confirmed;
     private long ignoredTs = Event.NONE_IGNORED;
+    private @Nullable Shown shown;
 
     /**
      * A value that is normalised once, for many links.
@@ -141,6 +143,7 @@ final class SubmissionBuilder {
         id.resize(0);
         idInvalid = false;
         confirmed = false;
+        shown = null;
         ignoredTs = Event.NONE_IGNORED;
     }
 
@@ -282,7 +285,8 @@ final class SubmissionBuilder {
         accept(Op.LINK, ts, true, Flags.UNSURE);
     }
 
-    void acceptErasure(long ts, int flags) {
+    void acceptErasure(long ts, int flags, @Nullable Shown meant) {
+        shown = meant;
         accept(Op.ERASE, ts, false, flags);
     }
 
@@ -303,7 +307,15 @@ final class SubmissionBuilder {
             boolean received = ts == Timestamps.ABSENT;
             int flags = received ? Flags.RECEIVED : confirmed && op == Op.LINK ? Flags.CONFIRMED : Flags.NONE;
             batch.add(
-                    op, flags | moreFlags, id.array(), 0, id.size(), received ? nowMillis : ts, ignoredTs, identifiers);
+                    op,
+                    flags | moreFlags,
+                    id.array(),
+                    0,
+                    id.size(),
+                    received ? nowMillis : ts,
+                    ignoredTs,
+                    shown,
+                    identifiers);
             hasUnlinks |= op == Op.UNLINK;
             int bytes = batch.byteSize() - bytesBefore;
             measure.add(bytes, EventWeight.of(identifiers.size(), bytes), op == Op.LINK);

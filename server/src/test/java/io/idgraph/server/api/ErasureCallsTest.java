@@ -20,6 +20,7 @@ class ErasureCallsTest {
     private static final String ADA =
             "{ts:1700000000000,identifiers:['login:ada','email:ada@example.com','device:tablet']}";
     private static final String BOB = "{ts:1700000000000,identifiers:['login:bob','device:tablet']}";
+    private static final String MERGE = "{op:'release',id:'r',identifiers:['login:ada','login:bob']}";
     private static final String ERASE = "{op:'erase',id:'for ada@example.com',identifiers:['email:Ada@example.com']";
 
     private final TestCluster cluster;
@@ -101,15 +102,102 @@ class ErasureCallsTest {
     @ValueSource(ints = {1, 3})
     void aMergeJustAheadStopsTheErasureOfOnePerson(int partitions) {
         tenant = cluster.newTenant("{partitions:" + partitions + "}");
-        String merge = "{op:'release',id:'r',identifiers:['login:ada','login:bob']}";
 
-        JsonNode refused = send(admin, ADA, merge, ERASE + ",suppress:true,if_one_person:true}")
+        JsonNode refused = send(admin, ADA, MERGE, ERASE + ",suppress:true,if_one_person:true}")
                 .get(2);
 
         assertThat(refused.get("status").asText()).isEqualTo("refused");
         assertThat(refused.get("reason").asText()).isEqualTo("several_people");
         assertThat(send(admin, ADA).at("/0/status").asText()).isEqualTo("applied");
-        assertThat(send(admin, ERASE + "}").at("/0/removed").asInt()).isEqualTo(4);
+        assertThat(send(admin, ERASE + ",if_one_person:false}").at("/0/removed").asInt())
+                .isEqualTo(4);
+    }
+
+    @Test
+    void theErasureOfSeveralPeopleMustBeAskedForAndTheLogSaysThatItWas() {
+        send(admin, ADA, MERGE);
+
+        assertThat(send(admin, ERASE + "}", ERASE + ",if_one_person:null}").findValuesAsText("reason"))
+                .containsExactly("several_people", "several_people");
+        JsonNode result = send(admin, ERASE + ",if_one_person:false}").get(0);
+
+        assertThat(result.get("removed").asInt()).isEqualTo(4);
+        assertThat(get("/log?after=" + (result.get("position").asLong() - 1)).findValuesAsText("if_one_person"))
+                .containsExactly("false");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aRefusedErasureThatComesAgainAfterASplitErasesNobody(int partitions) {
+        tenant = cluster.newTenant("{partitions:" + partitions + "}");
+        String[] topic = {ADA, MERGE, ERASE + ",if_one_person:true}", MERGE.replace("release", "unlink")};
+
+        assertThat(send(admin, topic).findValuesAsText("reason")).containsExactly("several_people");
+        assertThat(send(admin, topic).findValuesAsText("reason")).containsExactly("several_people");
+        assertThat(send(admin, topic[2]).findValuesAsText("reason")).containsExactly("several_people");
+        assertThat(get("/subject?identifier=login:ada").get("identifiers")).hasSize(3);
+        assertThat(send(admin, "{op:'erase',id:'new',identifiers:['login:ada']}")
+                        .at("/0/removed")
+                        .asInt())
+                .isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void anErasureOfWhatWasShownSparesWhoeverHasTheIdentifierNow(int partitions) {
+        tenant = cluster.newTenant("{partitions:" + partitions + "}");
+        send(admin, ADA);
+        String ofAda = erasureAsShown("device:tablet");
+        send(
+                admin,
+                "{op:'block',id:'b',identifiers:['device:tablet']}",
+                "{op:'unlink',id:'u',identifiers:['login:ada','email:ada@example.com','device:tablet']}",
+                "{op:'unblock',id:'b',identifiers:['device:tablet']}",
+                BOB);
+        String ofBob = erasureAsShown("device:tablet");
+
+        assertThat(send(admin, ofAda, BOB.replace("device:tablet", "cookie:new"), ofBob)
+                        .findValuesAsText("reason"))
+                .containsExactly("profile_changed", "profile_changed");
+        JsonNode result = send(admin, erasureAsShown("device:tablet")).get(0);
+        JsonNode logged =
+                get("/log?after=" + (result.get("position").asLong() - 1)).findParent("if_profile");
+
+        assertThat(result.get("removed").asInt()).isEqualTo(3);
+        assertThat(send(admin, logged.toString()).at("/0/status").asText()).isEqualTo("duplicate");
+    }
+
+    @Test
+    void anErasureOfWhatWasShownSparesItsLikeInAnotherTenant() {
+        send(admin, ADA);
+        String erasure = erasureAsShown("login:ada");
+        tenant = cluster.newTenant("{}");
+
+        assertThat(send(admin, ADA, erasure, erasure.replace("login:ada", "login:nobody"))
+                        .findValuesAsText("reason"))
+                .containsExactly("profile_changed", "profile_changed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "if_version:2",
+                "if_profile:'p0123456789abcdef'",
+                "if_profile:'ada',if_version:2",
+                "if_profile:'p0123456789abcdef',if_version:-1",
+                "if_profile:'p0123456789abcdef',if_version:2.5",
+                "if_profile:null,if_version:null",
+                "if_profile:'p0123456789abcdef',if_version:99999999999999999999"
+            })
+    void anErasureThatNamesWhatWasShownBadlyIsRefused(String fields) {
+        assertThat(send(admin, ADA, ERASE + "," + fields + "}").findValuesAsText("reason"))
+                .containsExactly("invalid_option");
+    }
+
+    private String erasureAsShown(String identifier) {
+        JsonNode shown = get("/subject?identifier=" + identifier);
+        return "{op:'erase',id:'e',identifiers:['%s'],if_profile:%s,if_version:%s}"
+                .formatted(identifier, shown.findValue("profile_id"), shown.findValue("version"));
     }
 
     @Test
@@ -138,7 +226,13 @@ class ErasureCallsTest {
 
         assertThat(send(admin, ERASE + ",if_one_person:true}").at("/0/reason").asText())
                 .isEqualTo("several_people");
+        String outdated = erasureAsShown("login:ada");
+        send(admin, MERGE.replace("release", "unlink"));
+        assertThat(send(admin, ERASE + "}").at("/0/reason").asText()).isEqualTo("several_people");
+        assertThat(send(admin, outdated).at("/0/reason").asText()).isEqualTo("profile_changed");
         assertThat(get("").get("held").asInt()).isEqualTo(crowd);
+        assertThat(send(admin, erasureAsShown("login:ada")).at("/0/removed").asInt())
+                .isEqualTo(3);
     }
 
     @Test
