@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.connectors.kafka.KafkaSettings;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +48,7 @@ public final class KafkaSink {
     private final SinkSettings settings;
     private final IdgraphClient client;
     private final Consumer<String> onTrouble;
-    private final byte[] id = UUID.randomUUID().toString().getBytes(UTF_8);
+    private final String id = UUID.randomUUID().toString();
     private boolean hasOwned;
     private volatile boolean isStopped;
 
@@ -85,29 +85,47 @@ public final class KafkaSink {
 
     private void resume(SinkTopics topics, Transactions out, LongConsumer onCommit) throws InterruptedException {
         topics.prepare();
-        if (hasOwned
-                && !Arrays.equals(
-                        id, saved(topics, IsolationLevel.READ_UNCOMMITTED).getOrDefault(SinkRecords.OWNER_KEY, id))) {
-            throw new KafkaException("another sink has taken over the topic " + settings.topic());
-        }
         var records = new SinkRecords(settings, topics.idOfMap());
+        if (hasOwned) {
+            List<String> owners =
+                    saved(topics, records, IsolationLevel.READ_UNCOMMITTED).owners();
+            if (!owners.isEmpty() && !owners.getLast().startsWith(id)) {
+                throw new KafkaException("another sink has taken over the topic " + settings.topic());
+            }
+        }
         out.takeOver();
         out.send(List.of(records.owner(id)));
         out.commit();
         hasOwned = true;
-        Map<String, String> cursors = new HashMap<>();
-        saved(topics, IsolationLevel.READ_COMMITTED)
-                .forEach((tenant, position) -> cursors.put(tenant, records.cursorOf(position)));
-        cursors.remove(SinkRecords.OWNER_KEY);
-        new Follower(client, topics, records, out, onTrouble).run(cursors, () -> isStopped, onCommit);
+        Saved saved = saved(topics, records, IsolationLevel.READ_COMMITTED);
+        String map = settings.mapTopic();
+        if (map != null) {
+            String mark = " " + records.idOfMap();
+            var leftovers = new Leftovers(topics, records, out, saved.cursors());
+            if (saved.owners().size() < 2) {
+                leftovers.reload(map);
+            } else if (!saved.owners().reversed().get(1).endsWith(mark)) {
+                leftovers.remove(map);
+            }
+            out.send(List.of(records.owner(id + mark)));
+            out.commit();
+        }
+        new Follower(client, topics, records, out, onTrouble).run(saved.cursors(), () -> isStopped, onCommit);
     }
 
-    private Map<String, byte[]> saved(SinkTopics topics, IsolationLevel isolation) {
-        Map<String, byte[]> latest = new HashMap<>();
-        topics.read(
-                settings.positionsTopic(),
-                isolation,
-                (key, value) -> latest.compute(new String(key, UTF_8), (_, _) -> value));
-        return latest;
+    /** @param owners oldest first. Each is a sink's ID, which its map's follows once that has no {@link Leftovers} */
+    private record Saved(Map<String, String> cursors, List<String> owners) {}
+
+    private Saved saved(SinkTopics topics, SinkRecords records, IsolationLevel isolation) {
+        var saved = new Saved(new HashMap<>(), new ArrayList<>());
+        topics.read(settings.positionsTopic(), isolation, (key, value) -> {
+            String name = new String(key, UTF_8);
+            if (!name.equals(SinkRecords.OWNER_KEY)) {
+                saved.cursors().compute(name, (_, _) -> value == null ? null : records.cursorOf(value));
+            } else if (value != null) {
+                saved.owners().add(new String(value, UTF_8));
+            }
+        });
+        return saved;
     }
 }

@@ -29,7 +29,7 @@ record SinkRecords(SinkSettings settings, String idOfMap) {
     static final String OWNER_KEY = "#owner";
 
     private static final ObjectMapper JSON = new ObjectMapper();
-    private static final int TENANT_OFFSET_IN_KEY = "{\"tenant\":\"".length();
+    private static final String START_OF_KEY = "{\"tenant\":\"";
 
     /** Well within Kafka's usual limit of a megabyte, even if a part has only the longest identifiers. */
     private static final int WHOLE_BYTES_MAX = 512 << 10;
@@ -64,9 +64,13 @@ record SinkRecords(SinkSettings settings, String idOfMap) {
         });
     }
 
+    static boolean isMapKey(byte[] key) {
+        return new String(key, UTF_8).startsWith(START_OF_KEY);
+    }
+
     /** A tenant's name needs no escapes. */
     static String tenantOf(byte[] mapKey) {
-        int start = Math.min(TENANT_OFFSET_IN_KEY, mapKey.length);
+        int start = Math.min(START_OF_KEY.length(), mapKey.length);
         int end = start;
         while (end < mapKey.length && mapKey[end] != '\"') {
             end++;
@@ -115,8 +119,8 @@ record SinkRecords(SinkSettings settings, String idOfMap) {
         }
     }
 
-    ProducerRecord<byte[], byte[]> owner(byte[] id) {
-        return new ProducerRecord<>(settings.positionsTopic(), OWNER_KEY.getBytes(UTF_8), id);
+    ProducerRecord<byte[], byte[]> owner(String text) {
+        return new ProducerRecord<>(settings.positionsTopic(), OWNER_KEY.getBytes(UTF_8), text.getBytes(UTF_8));
     }
 
     private ProducerRecord<byte[], byte[]> notice(String tenant, String kind, Fields more) {

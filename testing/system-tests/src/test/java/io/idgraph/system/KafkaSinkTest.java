@@ -40,6 +40,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sink, a broker and the nodes, each a process of its own. */
 @Timeout(600)
@@ -215,6 +217,29 @@ class KafkaSinkTest {
         assertThat(parts).hasSize(parts.getFirst().get("parts").asInt());
         assertThat(parts.stream().mapToInt(part -> part.get("moved").size()).sum())
                 .isEqualTo(3_002);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tenantsThatWereDeletedWhileTheMapWasNotKeptLeaveIt(boolean keptAnother) throws Exception {
+        for (String name : List.of("gone", "again", "stays")) {
+            client.tenant(name).put(Map.of());
+            send(name, event("link", "login:ada", "cookie:a"));
+        }
+        startSink("--map-topic=map");
+        await(() -> table.size() == 6);
+        killSinks();
+        startSink(keptAnother ? new String[] {"--map-topic=another"} : new String[0]);
+        List.of("gone", "again").forEach(this::delete);
+        await(() -> kindsOf("gone").contains("deleted") && kindsOf("again").contains("deleted"));
+        killSinks();
+        client.tenant("again").put(Map.of());
+        send("again", event("link", "login:bob", "cookie:a"));
+
+        startSink("--map-topic=map");
+
+        assertMapEqualsExports();
+        assertThat(kindsOf("gone")).containsOnlyOnce("deleted");
     }
 
     /** Those that it notes as erased are never sent again. */
