@@ -17,6 +17,7 @@ import org.apache.kafka.common.TopicPartition;
 final class Backlog {
     private final Shares shares;
     private final Destination destination;
+    private final ReadRecords read;
     private final Map<TopicPartition, PartitionBacklog> current = new HashMap<>();
     private final Map<TopicPartition, Progress> committed = new HashMap<>();
 
@@ -26,13 +27,14 @@ final class Backlog {
     /** Their offsets no longer count, and Kafka may no longer have their records. */
     private final List<PartitionBacklog> replaced = new ArrayList<>();
 
-    Backlog(Shares shares, Destination destination) {
+    Backlog(Shares shares, Destination destination, ReadRecords read) {
         this.shares = shares;
         this.destination = destination;
+        this.read = read;
     }
 
     PartitionBacklog of(TopicPartition partition) {
-        return current.computeIfAbsent(partition, _ -> new PartitionBacklog(shares, destination));
+        return current.computeIfAbsent(partition, _ -> new PartitionBacklog(shares, destination, read));
     }
 
     Map<TopicPartition, PartitionBacklog> byPartition() {

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeadLetters {
     private static final int UNCUT = Integer.MAX_VALUE;
+    private static final String ORIGIN = "idgraph.topic";
+    private static final String DESTINATION = "idgraph.dead-letter-topic";
 
     /** The key, the value and the record's own headers are each cut to {@code bytesMax}. */
     private record Letter(ConsumerRecord<byte[], byte[]> refused, Result result, int bytesMax) {
@@ -47,6 +49,21 @@ final class DeadLetters {
     DeadLetters(Producer<byte[], byte[]> producer, String topic) {
         this.producer = producer;
         this.topic = topic;
+    }
+
+    /** Whether the record is a dead letter that nobody has copied to another topic, to have it tried again. */
+    static boolean isInItsTopic(ConsumerRecord<?, ?> record) {
+        boolean isThere = false;
+        // The last refusal counts. Before 0.5.1 a letter named only its origin.
+        for (Header header : record.headers()) {
+            if (header.key().equals(ORIGIN)) {
+                isThere = !Arrays.equals(header.value(), textOf(record.topic()));
+            } else if (header.key().equals(DESTINATION) && header.value() != null) {
+                // A mirror of a topic has its cluster's name in front.
+                isThere &= ("." + record.topic()).endsWith("." + new String(header.value(), UTF_8));
+            }
+        }
+        return isThere;
     }
 
     /** Fails now, and not at the first refusal, if the brokers or the topic are missing. */
@@ -115,9 +132,10 @@ final class DeadLetters {
         }
         headers.add("idgraph.reason", textOf(letter.result().reason()));
         headers.add("idgraph.message", textOf(letter.result().message()));
-        headers.add("idgraph.topic", textOf(refused.topic()));
+        headers.add(ORIGIN, textOf(refused.topic()));
         headers.add("idgraph.partition", textOf(refused.partition()));
         headers.add("idgraph.offset", textOf(refused.offset()));
+        headers.add(DESTINATION, textOf(topic));
         if (bytesMax != UNCUT) {
             headers.add("idgraph.cut", textOf(bytesMax));
         }

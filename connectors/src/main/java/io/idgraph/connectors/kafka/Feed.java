@@ -62,18 +62,17 @@ final class Feed implements ConsumerRebalanceListener {
             Positions positions,
             Destination destination,
             DeadLetters deadLetters,
-            DeniedTopics denied,
-            int recordsPerPoll,
+            KafkaSettings settings,
             InstantSource clock) {
         this.clock = clock;
-        this.denied = denied;
+        this.denied = new DeniedTopics(settings, clock);
         this.consumer = consumer;
         this.positions = positions;
         this.deadLetters = deadLetters;
-        polls = new JoinedPolls(recordsPerPoll);
+        polls = new JoinedPolls(settings.recordsPerPoll());
         shares = new Shares(destination.hasManyTenants());
-        backlog = new Backlog(shares, destination);
-        catchUp = new CatchUp(rereader, positions, backlog, shares, recordsPerPoll);
+        backlog = new Backlog(shares, destination, new ReadRecords(settings));
+        catchUp = new CatchUp(rereader, positions, backlog, shares, settings.recordsPerPoll());
     }
 
     Tally tally() {

@@ -43,12 +43,12 @@ public record KafkaSettings(
         }
     }
 
-    /** Where the group remembers its topics' IDs, if it {@linkplain #skipsOldRecords needs to}. */
+    /** Where the group remembers its topics' IDs and its first start, if it {@linkplain #skipsOldRecords needs to}. */
     String seenTopicsTopic() {
         return group.replaceAll("[^\\w.-]", "_") + SEEN_SUFFIX;
     }
 
-    /** Whether a partition with no offset begins past its oldest record. */
+    /** Whether a new group begins past the oldest records. */
     boolean skipsOldRecords() {
         return !startsAtOldest() && !stopsWithoutOffset();
     }
@@ -62,6 +62,11 @@ public record KafkaSettings(
                         "(?!" + Pattern.quote(deadLetterTopic) + "$|.*" + SEEN_SUFFIX + "$)(?:" + topicPattern + ")");
     }
 
+    boolean reads(String topic) {
+        Pattern pattern = subscription();
+        return pattern == null ? topics.contains(topic) : pattern.matcher(topic).matches();
+    }
+
     int recordsPerPoll() {
         String given = properties.get(ConsumerConfig.MAX_POLL_RECORDS_CONFIG);
         return given == null ? RECORDS_PER_POLL : Integer.parseInt(given.strip());
@@ -72,8 +77,7 @@ public record KafkaSettings(
         return IsolationLevel.valueOf(level.strip().toUpperCase(Locale.ROOT));
     }
 
-    /** Whether a partition with no offset is read from its oldest record. */
-    boolean startsAtOldest() {
+    private boolean startsAtOldest() {
         return offsetReset().equals("earliest");
     }
 
@@ -81,7 +85,7 @@ public record KafkaSettings(
         return offsetReset().equals("none");
     }
 
-    /** If a partition with no offset is read from records of some age, that age. */
+    /** If a new group begins at records of some age, that age. */
     @Nullable
     Duration startingAge() {
         return AutoOffsetResetStrategy.fromString(offsetReset()).duration().orElse(null);

@@ -63,15 +63,8 @@ public final class KafkaSource {
                             : SeenTopics.inMemory(),
                     settings,
                     InstantSource.system());
-            Feed feed = new Feed(
-                    consumer,
-                    rereader,
-                    positions,
-                    destination,
-                    deadLetters,
-                    new DeniedTopics(settings, InstantSource.system()),
-                    settings.recordsPerPoll(),
-                    InstantSource.system());
+            Feed feed =
+                    new Feed(consumer, rereader, positions, destination, deadLetters, settings, InstantSource.system());
             subscribe(consumer, feed);
             deadLetters.requireTopic();
             Thread watcher = Thread.ofVirtual().start(() -> watchTransactions(admin));

@@ -27,23 +27,24 @@ final class PartitionBacklog {
 
     private final Shares shares;
     private final Destination destination;
+    private final ReadRecords read;
     private final Map<String, Deque<Sent>> sent = new HashMap<>();
     private final Map<String, Long> behind = new HashMap<>();
 
     /** Every record before it has been offered. */
     private @Nullable OffsetAndMetadata head;
 
-    PartitionBacklog(Shares shares, Destination destination) {
+    PartitionBacklog(Shares shares, Destination destination, ReadRecords read) {
         this.shares = shares;
         this.destination = destination;
+        this.read = read;
     }
 
     /** All before the offset is finished. */
     record Progress(OffsetAndMetadata offset, Bookmarks bookmarks) {}
 
     void offer(ConsumerRecord<byte[], byte[]> record) {
-        // A record without a value is a compacted topic's tombstone.
-        if (record.value() != null) {
+        if (read.contains(record)) {
             byte[] event = Framing.unwrap(record.value());
             String tenant = tenantOf(record, event);
             if (!behind.containsKey(tenant) && !trySend(tenant, record, event)) {
@@ -75,7 +76,7 @@ final class PartitionBacklog {
         });
         Set<String> withRoom = new HashSet<>(within);
         for (ConsumerRecord<byte[], byte[]> record : records) {
-            if (record.value() != null && record.offset() < headOffset && !withRoom.isEmpty()) {
+            if (read.contains(record) && record.offset() < headOffset && !withRoom.isEmpty()) {
                 byte[] event = Framing.unwrap(record.value());
                 String tenant = tenantOf(record, event);
                 if (withRoom.contains(tenant)

@@ -47,6 +47,7 @@ final class Positions {
     private final TopicIds topicIds;
     private final PartitionEnds ends;
     private final SeenTopics seen;
+    private final FirstStart firstStart;
     private final KafkaSettings settings;
     private final InstantSource clock;
     private final Set<TopicPartition> unchecked = new HashSet<>();
@@ -75,6 +76,7 @@ final class Positions {
         this.seen = seen;
         this.settings = settings;
         this.clock = clock;
+        firstStart = new FirstStart(consumer, ends, seen, this::labelsOf, settings, clock);
     }
 
     void assigned(Collection<TopicPartition> partitions) {
@@ -160,9 +162,7 @@ final class Positions {
 
     /** Starts the partitions that are new here, and starts again those whose topics were made anew. */
     void check() {
-        if (!unchecked.isEmpty()) {
-            startUnchecked();
-        }
+        startUnchecked();
         Instant now = clock.instant();
         if (!labels.isEmpty() && Duration.between(checkedAt, now).abs().compareTo(TOPIC_CHECK_INTERVAL) >= 0) {
             labelsOf(labels.keySet()).forEach(this::relabel);
@@ -234,11 +234,14 @@ final class Positions {
     /** The offsets are asked for first: a topic that is made anew between the two calls then shows as such. */
     private void startUnchecked() {
         try {
+            Map<TopicPartition, OffsetAndMetadata> first = firstStart.offsets();
+            if (unchecked.isEmpty()) {
+                return;
+            }
             Map<TopicPartition, OffsetAndMetadata> committed =
                     consumer.committed(Set.copyOf(unchecked), KafkaSettings.CALL_TIMEOUT);
             Map<TopicPartition, String> present = labelsOf(unchecked);
             Set<String> remade = remadeAmong(present);
-            Set<TopicPartition> withoutOffset = new HashSet<>();
             Map<TopicPartition, OffsetAndMetadata> withoutEpoch = new HashMap<>();
             present.forEach((partition, label) -> {
                 OffsetAndMetadata stored = committed.get(partition);
@@ -247,7 +250,8 @@ final class Positions {
                     checked(partition, label);
                     startAnew(partition);
                 } else if (offset == null) {
-                    withoutOffset.add(partition);
+                    checked(partition, label);
+                    startWithoutOffset(partition, label, first.get(partition));
                 } else if (offset.leaderEpoch().isEmpty() && offset.offset() > 0) {
                     withoutEpoch.put(partition, offset);
                 } else {
@@ -264,12 +268,6 @@ final class Positions {
                     startAt(partition, new OffsetAndMetadata(offset, end.leaderEpoch(), ""));
                 });
             }
-            if (!withoutOffset.isEmpty()) {
-                firstStarts(withoutOffset).forEach((partition, offset) -> {
-                    checked(partition, Objects.requireNonNull(present.get(partition)));
-                    startAt(partition, offset);
-                });
-            }
         } catch (TimeoutException e) {
             LOG.warn("The group's offsets are not known yet: {}", e.getMessage());
         }
@@ -280,9 +278,13 @@ final class Positions {
         unchecked.remove(partition);
     }
 
+    /** And not of a tool that resets groups. */
+    static boolean isOfASource(OffsetAndMetadata committed) {
+        return committed.metadata().startsWith(ID_PREFIX);
+    }
+
     private static boolean isOfOtherTopic(OffsetAndMetadata committed, String label) {
-        return committed.metadata().startsWith(ID_PREFIX)
-                && !committed.metadata().equals(label);
+        return isOfASource(committed) && !committed.metadata().equals(label);
     }
 
     private Set<String> remadeAmong(Map<TopicPartition, String> present) {
@@ -291,30 +293,12 @@ final class Positions {
         return byTopic.isEmpty() ? Set.of() : seen.remadeAmong(byTopic);
     }
 
-    /** What {@code auto.offset.reset} says of partitions for which the group has no offset. */
-    private Map<TopicPartition, OffsetAndMetadata> firstStarts(Set<TopicPartition> partitions) {
+    private void startWithoutOffset(TopicPartition partition, String label, @Nullable OffsetAndMetadata first) {
         if (settings.stopsWithoutOffset()) {
-            throw new NoOffsetForPartitionException(partitions);
+            throw new NoOffsetForPartitionException(partition);
         }
-        if (settings.startsAtOldest()) {
-            return eachWith(partitions, FIRST_OFFSET);
-        }
-        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(ends.of(partitions));
-        Duration age = settings.startingAge();
-        if (age != null) {
-            long since = Math.max(0, clock.millis() - age.toMillis());
-            consumer.offsetsForTimes(eachWith(partitions, since), KafkaSettings.CALL_TIMEOUT)
-                    .forEach((partition, first) -> {
-                        if (first != null) {
-                            offsets.put(partition, new OffsetAndMetadata(first.offset(), first.leaderEpoch(), ""));
-                        }
-                    });
-        }
-        return offsets;
-    }
-
-    private static <T> Map<TopicPartition, T> eachWith(Set<TopicPartition> partitions, T value) {
-        return partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> value));
+        OffsetAndMetadata offset = first == null ? FIRST_OFFSET : fromStored(first);
+        startAt(partition, isOfOtherTopic(offset, label) ? FIRST_OFFSET : offset);
     }
 
     private Map<TopicPartition, String> labelsOf(Set<TopicPartition> partitions) {

@@ -1,14 +1,29 @@
 package io.idgraph.connectors.kafka;
 
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 
-/** The IDs that a group has seen each topic's name have. Kafka deletes a topic's offsets with it, so those cannot tell. */
+/**
+ * What a group's offsets cannot tell, since they expire and go with their topics: the IDs that it has seen each topic's
+ * name have, and where it first started.
+ */
 final class SeenTopics {
+    /** No topic's name begins so. */
+    private static final String NO_TOPIC = "#";
+
+    private static final String START = NO_TOPIC + "start ";
+    private static final String STARTED = NO_TOPIC + "started ";
+
     /** Both calls may throw Kafka's {@code TimeoutException}. */
     interface Store {
+        /** Oldest first. */
         Set<String> read();
 
         /** Returns once they are safe. */
@@ -23,7 +38,7 @@ final class SeenTopics {
 
     /** Enough where a topic with no offset is read from its start anyway. */
     static SeenTopics inMemory() {
-        Set<String> kept = new HashSet<>();
+        Set<String> kept = new LinkedHashSet<>();
         return new SeenTopics(new Store() {
             @Override
             public Set<String> read() {
@@ -35,6 +50,45 @@ final class SeenTopics {
                 kept.addAll(entries);
             }
         });
+    }
+
+    boolean hasAny() {
+        return store.read().stream().anyMatch(entry -> !entry.startsWith(NO_TOPIC));
+    }
+
+    /** Members may do so at once, or die meanwhile. The first proposal that is whole counts. */
+    void proposeFirstStart(Map<TopicPartition, OffsetAndMetadata> offsets) {
+        UUID proposal = UUID.randomUUID();
+        Set<String> entries = new HashSet<>();
+        offsets.forEach((partition, at) -> entries.add(START
+                + proposal
+                + ' '
+                + partition.topic()
+                + ' '
+                + partition.partition()
+                + ' '
+                + at.offset()
+                + ' '
+                + at.metadata()));
+        store.add(entries);
+        store.add(Set.of(STARTED + proposal));
+    }
+
+    Optional<Map<TopicPartition, OffsetAndMetadata>> firstStart() {
+        Set<String> known = store.read();
+        return known.stream()
+                .filter(entry -> entry.startsWith(STARTED))
+                .findFirst()
+                .map(whole -> offsetsAfter(START + whole.substring(STARTED.length()) + ' ', known));
+    }
+
+    private static Map<TopicPartition, OffsetAndMetadata> offsetsAfter(String prefix, Set<String> entries) {
+        return entries.stream()
+                .filter(entry -> entry.startsWith(prefix))
+                .map(entry -> entry.substring(prefix.length()).split(" ", 4))
+                .collect(Collectors.toMap(
+                        words -> new TopicPartition(words[0], Integer.parseInt(words[1])),
+                        words -> new OffsetAndMetadata(Long.parseLong(words[2]), words[3])));
     }
 
     /** Remembers these topics' labels, and gives the topics that have had another. */

@@ -3,7 +3,7 @@ package io.idgraph.connectors.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,7 +55,7 @@ final class SeenTopicsTopic implements SeenTopics.Store {
 
     @Override
     public Set<String> read() {
-        Set<String> keys = new HashSet<>();
+        Set<String> keys = new LinkedHashSet<>();
         try (Consumer<byte[], byte[]> reader = new KafkaConsumer<>(
                 settings.readerOutsideGroup(), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             reader.assign(List.of(partition));

@@ -24,10 +24,12 @@ import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 
@@ -51,6 +53,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     final Set<String> denied = new HashSet<>();
 
     byte[] header = new byte[0];
+    Headers moreHeaders = new RecordHeaders();
     /** How many times smaller the records travel than they are. */
     int compression = 1;
 
@@ -90,8 +93,11 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     }
 
     TopicPartition create(String topic) {
-        TopicPartition partition = new TopicPartition(topic, 0);
         ids.put(topic, "id" + topicsMade++);
+        return add(new TopicPartition(topic, 0));
+    }
+
+    TopicPartition add(TopicPartition partition) {
         logs.put(partition, new ArrayList<>());
         epochEnds.put(partition, new ArrayList<>());
         epochsSeen.remove(partition);
@@ -148,6 +154,13 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
 
     Set<String> topics() {
         return ids.keySet();
+    }
+
+    @Override
+    public synchronized Map<String, List<PartitionInfo>> listTopics() {
+        return logs.keySet().stream()
+                .map(it -> new PartitionInfo(it.topic(), it.partition(), null, null, null))
+                .collect(Collectors.groupingBy(PartitionInfo::topic));
     }
 
     long committed(TopicPartition partition) {
@@ -370,7 +383,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
                 at++) {
             fetched.add(new ConsumerRecord<>(
                     partition.topic(),
-                    0,
+                    partition.partition(),
                     at,
                     -1,
                     TimestampType.NO_TIMESTAMP_TYPE,
@@ -381,6 +394,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
                     new RecordHeaders(),
                     epochAt(partition, at)));
             fetched.getLast().headers().add("trace", header);
+            moreHeaders.forEach(fetched.getLast().headers()::add);
             bytes += log.get(at).length + header.length;
             bytesOfLargestFetch = Math.max(bytesOfLargestFetch, bytes);
         }

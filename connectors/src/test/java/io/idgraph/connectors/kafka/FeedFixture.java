@@ -22,7 +22,7 @@ abstract class FeedFixture implements Destination {
     final TopicPartition well = kafka.create("well");
     final TopicPartition down = kafka.create("down");
     /** Outlives a source, as the topic that keeps it does. */
-    final SeenTopics seenTopics = SeenTopics.inMemory();
+    SeenTopics seenTopics = SeenTopics.inMemory();
 
     final List<String> saved = new ArrayList<>();
     final List<CompletableFuture<Result>> waiting = new ArrayList<>();
@@ -38,7 +38,10 @@ abstract class FeedFixture implements Destination {
     }
 
     void start(Map<String, String> properties) {
-        var settings = new KafkaSettings(List.of(), ".*", "group", "refused", properties);
+        start(new KafkaSettings(List.of(), ".*", "group", "refused", properties));
+    }
+
+    void start(KafkaSettings settings) {
         kafka.resetsToLatest = "latest".equals(settings.consumer().get("auto.offset.reset"));
         kafka.recordsPerPoll =
                 Integer.parseInt(settings.consumer().get("max.poll.records").toString());
@@ -49,8 +52,7 @@ abstract class FeedFixture implements Destination {
                 positions,
                 this,
                 new DeadLetters(new MockProducer<>(), "refused"),
-                new DeniedTopics(settings, () -> now),
-                settings.recordsPerPoll(),
+                settings,
                 () -> now);
         kafka.subscribe(List.of("well", "down", "other"), feed);
         kafka.rebalanceEagerly();

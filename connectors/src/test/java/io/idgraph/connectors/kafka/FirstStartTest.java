@@ -1,0 +1,110 @@
+package io.idgraph.connectors.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only what was written before a group's first start is ever passed over. */
+class FirstStartTest extends FeedFixture {
+    private static final Map<String, String> LATEST = Map.of("auto.offset.reset", "latest");
+
+    @BeforeEach
+    void writeABacklog() {
+        kafka.produce(well, 2, "old");
+        now = now.plus(Duration.ofDays(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"latest", "by_duration:PT2S"})
+    void anAddedPartitionAndANewTopicAreReadWhole(String reset) {
+        start(Map.of("auto.offset.reset", reset));
+        steps(2);
+
+        kafka.produce(kafka.add(new TopicPartition("well", 1)), 2, "added");
+        kafka.produce(kafka.create("other"), 1, "other");
+        kafka.rebalanceEagerly();
+        steps(3);
+
+        assertThat(saved).containsExactlyInAnyOrder("added0", "added1", "other0");
+    }
+
+    @Test
+    void aGroupWhoseOffsetsExpiredGoesOnFromItsFirstStart() {
+        start(LATEST);
+        steps(2);
+        kafka.rebalance(List.of());
+        kafka.offsets.clear();
+
+        kafka.produce(well, 1, "meanwhile");
+        kafka.produce(kafka.add(new TopicPartition("well", 1)), 1, "added");
+        start(LATEST);
+        steps(3);
+
+        assertThat(saved).containsExactlyInAnyOrder("meanwhile2", "added0");
+    }
+
+    @Test
+    void aPartitionThatIsAssignedLateBeginsWhereTheGroupDid() {
+        start(LATEST);
+        kafka.rebalance(List.of(down));
+        steps(2);
+
+        kafka.produce(well, 1, "meanwhile");
+        kafka.rebalanceEagerly();
+        steps(3);
+
+        assertThat(saved).containsExactly("meanwhile2");
+    }
+
+    @Test
+    void aGroupThatRanWithAnotherSettingHasHadItsFirstStart() {
+        steps(3);
+        kafka.rebalance(List.of());
+        seenTopics = SeenTopics.inMemory();
+
+        kafka.produce(kafka.add(new TopicPartition("well", 1)), 1, "added");
+        start(LATEST);
+        steps(3);
+
+        assertThat(saved).containsExactly("old0", "old1", "added0");
+    }
+
+    @Test
+    void soHasOneWhoseReleaseKeptOnlyItsTopics() {
+        seenTopics.remadeAmong(Map.of("well", "topic-id=id0"));
+
+        start(LATEST);
+        steps(3);
+
+        assertThat(saved).containsExactly("old0", "old1");
+    }
+
+    @Test
+    void anOffsetThatAToolSetIsNoStart() {
+        kafka.offsets.put(down, new OffsetAndMetadata(0));
+
+        start(LATEST);
+        steps(3);
+
+        assertThat(saved).isEmpty();
+        assertThat(kafka.committed(well)).isEqualTo(2);
+    }
+
+    @Test
+    void ofTwoMembersThatStartAtOnceTheFirstToFinishDecides() {
+        var first = Map.of(well, new OffsetAndMetadata(1, "topic-id=id0;leader-epoch=0"));
+
+        seenTopics.proposeFirstStart(first);
+        seenTopics.proposeFirstStart(Map.of(down, new OffsetAndMetadata(7, "topic-id=id1")));
+
+        assertThat(seenTopics.firstStart()).contains(first);
+    }
+}

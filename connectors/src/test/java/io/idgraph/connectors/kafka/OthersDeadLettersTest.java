@@ -1,0 +1,66 @@
+package io.idgraph.connectors.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.client.Result;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+
+/** The topic that is read, "well", holds what another source has refused. */
+class OthersDeadLettersTest extends FeedFixture {
+    @Test
+    void aPatternPassesOverThem() {
+        read(headersOfALetter("events", "well"));
+
+        assertThat(saved).isEmpty();
+    }
+
+    @Test
+    void alsoOverThoseThatDoNotNameTheirTopic() {
+        read(headersOfALetter("events", "well").remove("idgraph.dead-letter-topic"));
+
+        assertThat(saved).isEmpty();
+    }
+
+    @Test
+    void aTopicThatIsNamedIsRead() {
+        start(new KafkaSettings(List.of("well"), null, "group", "refused", Map.of()));
+
+        read(headersOfALetter("events", "well"));
+
+        assertThat(saved).containsExactly("letter0");
+    }
+
+    @Test
+    void aLetterThatSomebodyCopiedOutOfItsTopicIsRead() {
+        read(headersOfALetter("events", "refused-by-other"));
+
+        assertThat(saved).containsExactly("letter0");
+    }
+
+    @Test
+    void soIsOneThatDoesNotNameItsTopicOnceItIsBackWhereItCameFrom() {
+        read(headersOfALetter("well", "refused-by-other").remove("idgraph.dead-letter-topic"));
+
+        assertThat(saved).containsExactly("letter0");
+    }
+
+    private void read(Headers headers) {
+        kafka.moreHeaders = headers;
+        kafka.produce(well, 1, "letter");
+        steps(3);
+        assertThat(kafka.committed(well)).isEqualTo(1);
+    }
+
+    private static Headers headersOfALetter(String origin, String deadLetterTopic) {
+        var producer = new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer());
+        new DeadLetters(producer, deadLetterTopic)
+                .add(new ConsumerRecord<>(origin, 0, 0, new byte[0], new byte[0]), Result.refused("forbidden", "no"));
+        return producer.history().getFirst().headers();
+    }
+}
