@@ -22,6 +22,11 @@ public interface ObjectStore {
     /** Does nothing if there is no such object. */
     CompletableFuture<Void> delete(String name);
 
+    /** Whether another place may silently take its writes and deletions for a while. */
+    default boolean canBeUnmounted() {
+        return true;
+    }
+
     /** Finds stores by URL. */
     interface Opener {
         /** Touches nothing yet. Throws {@code IllegalArgumentException}, with a message for users, if the URL names no store. */

@@ -11,6 +11,8 @@ import io.idgraph.wire.Checksum;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
@@ -18,7 +20,7 @@ import java.util.random.RandomGenerator;
 /**
  * The checksummed objects at one URL. Used on the loop. A call is tried once, and fails with a {@link ServiceException}
  * that names the cause: {@code UNAVAILABLE} if the store is unreachable or full, {@code NOT_FOUND} if the object is
- * missing, and {@code CONFLICT} if it is damaged.
+ * missing, and {@code CONFLICT} if it is damaged. A directory that is not mounted is unreachable, and never empty.
  */
 public final class Archive {
     /** "IDGA", the format, and a checksum of the name and the content. */
@@ -32,11 +34,16 @@ public final class Archive {
     private final String url;
     private final ObjectStore store;
     private final Faults faults;
+    private final Mount mount;
+    private boolean isKnown;
 
-    Archive(String url, ObjectStore store, Faults faults) {
+    /** @param isKnown whether a cluster is known to have written there */
+    Archive(String url, ObjectStore store, Faults faults, boolean isKnown) {
         this.url = url;
         this.store = store;
         this.faults = faults;
+        this.isKnown = isKnown;
+        mount = new Mount(store);
     }
 
     public String url() {
@@ -64,6 +71,7 @@ public final class Archive {
                 .followedBy(content.reader());
         return explained(requireClaim(name)
                 .thenCompose(_ -> store.create(name, object))
+                .thenCompose(isNew -> confirm(name, isNew))
                 .thenCompose(isNew -> isNew
                         ? CompletableFuture.completedFuture(true)
                         : store.get(name).thenApply(found -> Arrays.equals(found, object)))
@@ -71,35 +79,41 @@ public final class Archive {
     }
 
     public CompletableFuture<ByteReader> get(String name) {
-        return explained(store.get(name).thenApply(object -> open(name, object)));
+        return explained(find(name)
+                .thenApply(object -> open(
+                        name,
+                        object.orElseThrow(() ->
+                                new CompletionException(new StoreException(Kind.MISSING, name + " is missing"))))));
     }
 
     /** For the objects that only mark something. One that is damaged counts. */
     public CompletableFuture<Boolean> has(String name) {
-        return explained(store.get(name)
-                .thenApply(_ -> true)
-                .exceptionallyCompose(thrown -> causeOf(thrown).kind() == Kind.MISSING
-                        ? CompletableFuture.completedFuture(false)
-                        : CompletableFuture.failedFuture(thrown)));
+        return explained(find(name).thenApply(Optional::isPresent));
     }
 
     /** See {@link ObjectStore#list}. */
     public CompletableFuture<List<String>> list(String folder) {
-        return explained(store.list(folder));
+        return explained(mount.checked(folder, () -> store.list(folder), List::isEmpty));
     }
 
     public CompletableFuture<Void> delete(String name) {
-        return explained(store.delete(name));
+        return explained(
+                store.canBeUnmounted() ? mount.checked(name, () -> store.delete(name), _ -> true) : store.delete(name));
     }
 
-    /** The IDs of the clusters that have written here, in the order in which they began. */
+    /** The IDs of the clusters that have written here, in the order in which they began. The cluster's own archive has some. */
     public CompletableFuture<List<Long>> clusters() {
-        return list("").thenApply(ArchivePaths::numbersAmong);
+        return folders().thenCompose(found -> {
+            isKnown |= !found.isEmpty();
+            return found.isEmpty() && isKnown
+                    ? explained(mount.require("")).thenCompose(_ -> clusters())
+                    : CompletableFuture.completedFuture(found);
+        });
     }
 
     /** Draws an ID that sorts after every other here. Nothing can be written under an ID that was not claimed. */
     public CompletableFuture<Long> claim(RandomGenerator random) {
-        return clusters().thenCompose(earlier -> {
+        return folders().thenCompose(earlier -> {
             long turn = earlier.isEmpty() ? 1 : (earlier.getLast() >>> Integer.SIZE) + 1;
             long cluster = turn << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
             return put(ArchivePaths.claim(cluster), new ByteWriter()).thenApply(_ -> cluster);
@@ -121,12 +135,34 @@ public final class Archive {
         return new ServiceException(Failure.CONFLICT, Faults.describe(url, new StoreException(Kind.DAMAGED, how)));
     }
 
+    private CompletableFuture<List<Long>> folders() {
+        return explained(store.list("")).thenApply(ArchivePaths::numbersAmong);
+    }
+
+    private CompletableFuture<Optional<byte[]>> find(String name) {
+        return mount.checked(name, () -> mount.find(name), found -> found.isEmpty() && !ArchivePaths.isClaim(name));
+    }
+
+    /** An object that an unmount has overtaken must go, or the bare directory would list it. */
+    private CompletableFuture<Boolean> confirm(String name, boolean isNew) {
+        return isNew && store.canBeUnmounted()
+                ? requireClaim(name)
+                        .thenApply(_ -> true)
+                        .exceptionallyCompose(thrown -> causeOf(thrown).kind() == Kind.MISSING
+                                ? store.delete(name).thenCompose(_ -> CompletableFuture.failedFuture(thrown))
+                                : CompletableFuture.failedFuture(thrown))
+                : CompletableFuture.completedFuture(isNew);
+    }
+
     /** A node whose shared directory is not mounted would otherwise fill its own disk, and take that for the archive. */
     private CompletableFuture<?> requireClaim(String name) {
-        List<Long> cluster = ArchivePaths.numbersAmong(List.of(name.substring(0, name.indexOf('/') + 1)));
-        return cluster.isEmpty() || name.equals(ArchivePaths.claim(cluster.getFirst()))
+        OptionalLong cluster = ArchivePaths.clusterOf(name);
+        if (cluster.isEmpty()) {
+            return mount.require(name);
+        }
+        return ArchivePaths.isClaim(name)
                 ? CompletableFuture.completedFuture(null)
-                : store.get(ArchivePaths.claim(cluster.getFirst()));
+                : store.get(ArchivePaths.claim(cluster.getAsLong()));
     }
 
     private ByteReader open(String name, byte[] object) {
@@ -158,7 +194,7 @@ public final class Archive {
         });
     }
 
-    private static StoreException causeOf(Throwable thrown) {
+    static StoreException causeOf(Throwable thrown) {
         Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
         if (cause instanceof StoreException expected) {
             return expected;

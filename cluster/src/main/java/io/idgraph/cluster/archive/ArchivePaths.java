@@ -2,6 +2,7 @@ package io.idgraph.cluster.archive;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
 /**
@@ -33,6 +34,17 @@ public final class ArchivePaths {
 
     public static String claim(long cluster) {
         return number(cluster) + "/claim";
+    }
+
+    static boolean isClaim(String name) {
+        return clusterOf(name).stream().anyMatch(cluster -> name.equals(claim(cluster)));
+    }
+
+    /** In whose folder an object or a folder lies. */
+    static OptionalLong clusterOf(String name) {
+        return numbersAmong(List.of(name.substring(0, name.indexOf('/') + 1))).stream()
+                .mapToLong(Long::longValue)
+                .findFirst();
     }
 
     public static String closed(long cluster) {

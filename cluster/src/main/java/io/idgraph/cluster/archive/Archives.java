@@ -40,7 +40,8 @@ public final class Archives {
     /** Throws {@code INVALID} if the URL names no store. */
     public Archive open(String url) {
         try {
-            return new Archive(url, stores.open(url), url.equals(setting().url()) ? ownFaults() : new Faults(loop));
+            boolean isOwn = url.equals(setting().url());
+            return new Archive(url, stores.open(url), isOwn ? ownFaults() : new Faults(loop), isOwn);
         } catch (IllegalArgumentException e) {
             throw new ServiceException(Failure.INVALID, String.valueOf(e.getMessage()));
         }

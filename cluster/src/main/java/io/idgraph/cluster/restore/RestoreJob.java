@@ -76,8 +76,8 @@ final class RestoreJob {
 
     void start() {
         CompletableFuture<Void> run = patience.with(() -> context.directory().refresh(context.deadline()))
-                .thenCompose(
-                        _ -> new Patience(context.loop(), FIRST_PATIENCE_MILLIS).with(() -> Registers.read(archive)))
+                .thenCompose(_ -> new Patience(context.loop(), FIRST_PATIENCE_MILLIS).with(archive::clusters))
+                .thenCompose(_ -> patience.with(() -> Registers.read(archive)))
                 .thenCompose(registers -> findOrigins(registers)
                         .thenRun(() -> chooseKeys(registers))
                         .thenCompose(_ -> readLogs())

@@ -65,7 +65,8 @@ final class TenantRestore {
         snapshot = origin.snapshot();
         lineage = snapshot.lineage().child(context.loop().random().nextLong());
         reached = snapshot.position();
-        origin.bars().forEach(folder -> removals.add(folder::forEach));
+        origin.bars()
+                .forEach(folder -> removals.add((after, taker) -> patience.with(() -> folder.forEach(after, taker))));
         if (namesake != null && namesake.lineage().root() == lineage.root()) {
             removals.add(new LiveSource(context, patience, namesake, origin.bars(), request.acceptsLoss()));
         }

@@ -59,6 +59,11 @@ final class ThreadedStore implements ObjectStore {
                 .thenAccept(_ -> {});
     }
 
+    @Override
+    public boolean canBeUnmounted() {
+        return store instanceof DirectoryStore;
+    }
+
     private <T> CompletableFuture<T> run(String name, Call<T> call) {
         // Names are also read from manifests, and none may lead out of the store.
         if (!NAME.matcher(name).matches()) {

@@ -17,7 +17,8 @@ public final class SimulatedStore {
     private static final long SILENCE_MILLIS = 2_000;
 
     private final World world;
-    private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    private final NavigableMap<String, byte[]> share = new TreeMap<>();
+    private NavigableMap<String, byte[]> objects = share;
     private boolean full;
     private boolean unreachable;
     private double failureRate;
@@ -35,6 +36,11 @@ public final class SimulatedStore {
 
     public void setUnreachable(boolean unreachable) {
         this.unreachable = unreachable;
+    }
+
+    /** In its place is then an empty directory, which takes writes. */
+    public void setMounted(boolean isMounted) {
+        objects = isMounted ? share : new TreeMap<>();
     }
 
     /** This share of calls fails, half of them after taking effect. */
