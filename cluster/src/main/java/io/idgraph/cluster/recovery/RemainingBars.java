@@ -6,6 +6,7 @@ import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.history.LogSource;
 import io.idgraph.cluster.replay.LaterBars;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.state.Address;
@@ -39,7 +40,8 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                         boolean isBehind = archivedTo.getMax() > home.certainPosition();
                         sources.add(isBehind ? 0 : sources.size(), (since, taker) -> fromHome(home, since, taker));
                     }
-                    return new LaterBars(after, sources);
+                    return new LaterBars(
+                            after, sources, LogSource.NONE, context.directory().roughMillis());
                 });
     }
 

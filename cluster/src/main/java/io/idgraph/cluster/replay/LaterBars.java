@@ -1,5 +1,6 @@
 package io.idgraph.cluster.replay;
 
+import io.idgraph.cluster.history.LogSource;
 import io.idgraph.graph.state.Bars;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,9 +10,11 @@ import java.util.function.Function;
  * The horizons and floors that a tenant got after the position to which it goes back.
  *
  * @param sources oldest first
+ * @param log may go on past that position
+ * @param nowMillis by the cluster's clock
  */
-public record LaterBars(long after, List<Source> sources) {
-    public static final LaterBars NONE = new LaterBars(0, List.of());
+public record LaterBars(long after, List<Source> sources, LogSource log, long nowMillis) {
+    public static final LaterBars NONE = new LaterBars(0, List.of(), LogSource.NONE, 0);
 
     /** Hands over its pages one at a time, oldest first. */
     public interface Source {

@@ -10,11 +10,15 @@ import io.idgraph.cluster.replay.ReplayMessages.ReplayRecords;
 import io.idgraph.cluster.replay.ReplayMessages.ReplayRepairs;
 import io.idgraph.cluster.replay.ReplayMessages.SweepStandIn;
 import io.idgraph.cluster.snapshot.Patience;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.BarsPage;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.state.Horizons;
+import io.idgraph.graph.table.Keys;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -63,8 +67,8 @@ public record Replay(Loop loop, GroupCalls groups) {
                     last.position(),
                     1,
                     LogEntry.encode(last.policy(), false).reader());
-            return sendLast(standIn, record, reached.position())
-                    .thenCompose(_ -> remove(standIn, later))
+            return sendWhole(standIn, record)
+                    .thenCompose(_ -> remove(standIn, later, last.policy()))
                     .thenCompose(_ -> call(
                             standIn,
                             Method.FINISH_STAND_IN,
@@ -73,7 +77,61 @@ public record Replay(Loop loop, GroupCalls groups) {
         });
     }
 
-    private CompletableFuture<Void> remove(TenantEntry standIn, LaterBars later) {
+    /** The removals are read again after the sweep, which takes long in a large tenant. */
+    private CompletableFuture<Void> remove(TenantEntry standIn, LaterBars later, Policy policy) {
+        if (later.sources().isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return followExpiry(standIn, later, policy)
+                .thenCompose(expiry -> removeBeyond(Horizons.NONE, standIn, later, expiry));
+    }
+
+    private CompletableFuture<Void> removeBeyond(
+            Horizons swept, TenantEntry standIn, LaterBars later, LaterExpiry expiry) {
+        return bar(standIn, later).thenCompose(highest -> {
+            Horizons wanted = swept.raisedTo(expiry.toSweep(highest));
+            return wanted.equals(swept)
+                    ? CompletableFuture.completedFuture(null)
+                    : sweep(standIn, wanted).thenCompose(_ -> removeBeyond(wanted, standIn, later, expiry));
+        });
+    }
+
+    /** Its entries come before the floors, since they may name somebody who has been erased since. */
+    private CompletableFuture<LaterExpiry> followExpiry(TenantEntry standIn, LaterBars later, Policy policy) {
+        var log = new LaterLog(loop, later.log(), later.after());
+        return barsOf(standIn, 0, Keys.END).thenCompose(own -> {
+            var expiry = new LaterExpiry(own.bars().horizons(), policy, later.nowMillis());
+            return log.forEach(entries -> {
+                        expiry.follow(entries);
+                        return CompletableFuture.completedFuture(null);
+                    })
+                    .thenCompose(_ -> expiry.isAnyWithdrawn()
+                            ? log.forEach(entries -> append(standIn, expiry.withdrawnAmong(entries)))
+                            : CompletableFuture.completedFuture(null))
+                    .thenApply(_ -> expiry);
+        });
+    }
+
+    public CompletableFuture<BarsPage> barsOf(TenantEntry standIn, long after, long fromKey) {
+        var home = new Address(standIn.home(), standIn.id());
+        return new Patience(loop, PATIENCE_MILLIS)
+                .with(() -> BarsPage.ask(groups, home, after, fromKey, loop.millis() + CALL_MILLIS));
+    }
+
+    private CompletableFuture<Void> append(TenantEntry standIn, EventBatch events) {
+        if (events.count() == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return send(standIn, List.of(), List.of()).thenCompose(reached -> {
+            long last = reached.position() + events.count();
+            var record = new HistoryRecord(
+                    standIn.id(), last, events.count(), LogEntry.encode(events).reader());
+            return sendWhole(standIn, record);
+        });
+    }
+
+    /** Gives the highest horizons among the removals. */
+    private CompletableFuture<Horizons> bar(TenantEntry standIn, LaterBars later) {
         Horizons[] highest = {Horizons.NONE};
         return Sweep.over(
                         later.sources(),
@@ -87,7 +145,7 @@ public record Replay(Loop loop, GroupCalls groups) {
                                             Method.BAR_STAND_IN,
                                             (home, ref) -> new BarStandIn(home, ref, later.after(), bars).encode());
                         }))
-                .thenCompose(_ -> sweep(standIn, highest[0]));
+                .thenApply(_ -> highest[0]);
     }
 
     private CompletableFuture<Void> sweep(TenantEntry standIn, Horizons horizons) {
@@ -101,11 +159,11 @@ public record Replay(Loop loop, GroupCalls groups) {
     /** The entry that ends the leap of a stand-in that may take the name. */
     public record Finished(long position, Policy policy) {}
 
-    /** A slow home answers before it has run anything. */
-    private CompletableFuture<Void> sendLast(TenantEntry standIn, HistoryRecord record, long after) {
+    /** A slow home answers before it has run everything. */
+    private CompletableFuture<Void> sendWhole(TenantEntry standIn, HistoryRecord record) {
         return new Patience(loop, PATIENCE_MILLIS)
                 .with(() -> send(standIn, List.of(), List.of(record)).thenAccept(reached -> {
-                    if (reached.position() == after) {
+                    if (reached.position() < record.lastPosition()) {
                         throw new ServiceException(
                                 Failure.UNAVAILABLE, "the tenant's new shard is too slow; try again");
                     }
@@ -158,7 +216,8 @@ public record Replay(Loop loop, GroupCalls groups) {
                                 .map(record -> LogEntry.part(record, position, through))
                                 .toList();
                         if (wanted.isEmpty()) {
-                            Futures.forward(end(page.isEmpty()).thenApply(_ -> position), result);
+                            Futures.forward(
+                                    repairedAmong(page).thenCompose(this::end).thenApply(_ -> position), result);
                         } else {
                             goOnAfter(replay.send(standIn, standIn.wantedShards(), wanted)
                                     .exceptionallyCompose(thrown -> reachedPast(position, thrown)));
@@ -180,9 +239,22 @@ public record Replay(Loop loop, GroupCalls groups) {
             });
         }
 
+        /** Only a record of events says how far repairs have come, and none made an entry before the next such record. */
+        private CompletableFuture<Long> repairedAmong(List<HistoryRecord> page) {
+            return page.isEmpty()
+                    ? CompletableFuture.completedFuture(log.repairedBefore())
+                    : page.stream()
+                            .filter(record -> LogEntry.eventsOf(record) != null)
+                            .findFirst()
+                            .map(record -> CompletableFuture.completedFuture(LogEntry.repairedBefore(record)))
+                            .orElseGet(() -> new Patience(replay.loop, PATIENCE_MILLIS)
+                                    .with(() -> log.after(page.getLast().lastPosition()))
+                                    .thenCompose(this::repairedAmong));
+        }
+
         /** A replay queues every split for repair again. Those that the source had repaired by its end are dropped. */
-        private CompletableFuture<?> end(boolean isEndOfLog) {
-            long position = Math.max(repairedBefore.get(), isEndOfLog ? log.repairedBefore() : 0);
+        private CompletableFuture<?> end(long repairedLater) {
+            long position = Math.max(repairedBefore.get(), repairedLater);
             return position > 0
                     ? replay.call(
                             standIn,

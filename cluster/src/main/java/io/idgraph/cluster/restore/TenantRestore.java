@@ -3,6 +3,7 @@ package io.idgraph.cluster.restore;
 import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.history.LogSource;
 import io.idgraph.cluster.logarchive.ArchivedRun;
 import io.idgraph.cluster.replay.LaterBars;
 import io.idgraph.cluster.replay.Replay;
@@ -192,7 +193,11 @@ final class TenantRestore {
                     return replay.finish(
                             made,
                             era,
-                            new LaterBars(position, removals),
+                            new LaterBars(
+                                    position,
+                                    removals,
+                                    Objects.requireNonNullElse(log, LogSource.NONE),
+                                    context.directory().roughMillis()),
                             policy -> withPartitions(Objects.requireNonNull(policy)));
                 })
                 .exceptionallyCompose(thrown -> context.directory().cachedTenant(made.id()) == null

@@ -1,0 +1,80 @@
+package io.idgraph.cluster.replay;
+
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.state.Horizons;
+import io.idgraph.graph.sweep.SweepSearch;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * What has expired in a tenant, by the end of its log. A horizon says that only while the policy stands by it: a longer
+ * expiry ends the sweep, and leaves the horizon where it was. Only the log's entries tell what went below such a
+ * withdrawn horizon.
+ */
+final class LaterExpiry {
+    private final long nowMillis;
+    private Horizons logged;
+    private Horizons ofPolicy;
+
+    /** Takes the stand-in's own horizons and policy. */
+    LaterExpiry(Horizons horizons, Policy policy, long nowMillis) {
+        this.nowMillis = nowMillis;
+        logged = horizons;
+        ofPolicy = SweepSearch.horizonsAt(policy, nowMillis);
+    }
+
+    void follow(List<LogEntry> entries) {
+        for (LogEntry entry : entries) {
+            if (entry instanceof LogEntry.OfPolicy change) {
+                ofPolicy = SweepSearch.horizonsAt(change.policy(), nowMillis);
+            }
+        }
+        expiriesAmong(entries).forEach(expiry -> logged = logged.raised(typeOf(expiry), expiry.ts()));
+    }
+
+    boolean isAnyWithdrawn() {
+        return logged.byType().keySet().stream().anyMatch(this::isWithdrawn);
+    }
+
+    EventBatch withdrawnAmong(List<LogEntry> entries) {
+        var batch = new EventBatch.Builder();
+        expiriesAmong(entries).filter(expiry -> isWithdrawn(typeOf(expiry))).forEach(batch::add);
+        return batch.build();
+    }
+
+    /** A horizon that the log does not reach is of a later policy, and counts in full. */
+    Horizons toSweep(Horizons ofRemovals) {
+        Horizons wanted = Horizons.NONE;
+        for (Map.Entry<String, Long> horizon : ofRemovals.byType().entrySet()) {
+            String type = horizon.getKey();
+            long ts = horizon.getValue();
+            wanted = wanted.raised(type, ts > of(logged, type) ? ts : Math.min(ts, of(ofPolicy, type)));
+        }
+        return wanted;
+    }
+
+    private boolean isWithdrawn(String type) {
+        return of(logged, type) > of(ofPolicy, type);
+    }
+
+    private static long of(Horizons horizons, String type) {
+        return horizons.byType().getOrDefault(type, Marks.NONE);
+    }
+
+    private static Stream<Event> expiriesAmong(List<LogEntry> entries) {
+        return entries.stream()
+                .flatMap(entry -> entry instanceof LogEntry.OfEvent saved ? Stream.of(saved.event()) : Stream.empty())
+                .filter(event -> event.op() == Op.EXPIRE);
+    }
+
+    private static String typeOf(Event expiry) {
+        return Objects.requireNonNull(expiry.id());
+    }
+}
