@@ -58,6 +58,10 @@ public record ClusterId(SortedMap<String, Long> marks) {
         return !marks.isEmpty();
     }
 
+    public boolean isRestored() {
+        return marks.containsKey(RESTORED);
+    }
+
     public boolean agreesWith(ClusterId other) {
         return marks.keySet().equals(other.marks.keySet()) && with(other).equals(other.with(this));
     }

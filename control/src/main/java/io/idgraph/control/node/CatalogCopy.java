@@ -37,6 +37,7 @@ public final class CatalogCopy {
     private volatile long awaitedVersion;
     private IntConsumer levelListener = _ -> {};
     private boolean isNewcomer;
+    private boolean awaitsLeader;
     private boolean foundRetired;
     private boolean foundUnretired;
     private long forkedVersion = -1;
@@ -51,6 +52,7 @@ public final class CatalogCopy {
         catalog = saved.catalog();
         NodeEntry own = catalog.node(network.localNode());
         isNewcomer = saved.isNewcomer();
+        awaitsLeader = isNewcomer;
         activeAtStart = own == null || isNewcomer ? Long.MAX_VALUE : own.isActive() ? catalog.version() : 0;
 
         outsider = lacksSelf();
@@ -92,8 +94,23 @@ public final class CatalogCopy {
         awaitedVersion = 0;
         foundRetired = catalog.isRetired(network.localNode());
         foundUnretired |= !foundRetired;
-        if (isNewcomer && !lacksSelf()) {
-            isNewcomer = false;
+        if (awaitsLeader || (isNewcomer && !lacksSelf())) {
+            isNewcomer &= lacksSelf();
+            awaitsLeader = false;
+            edits++;
+            Futures.detach(save());
+        }
+    }
+
+    /** Whether no control leader of its present cluster has ever answered this disk. */
+    boolean awaitsLeader() {
+        return awaitsLeader;
+    }
+
+    /** For a copy that may be of the cluster before a restore. */
+    void awaitLeader() {
+        if (!awaitsLeader) {
+            awaitsLeader = true;
             edits++;
             Futures.detach(save());
         }
@@ -195,19 +212,20 @@ public final class CatalogCopy {
         if (written == savedEdits) {
             return CompletableFuture.completedFuture(null);
         }
-        return file.save(new CatalogFile.Content(catalog, isNewcomer)).handle((_, thrown) -> {
-            if (thrown == null) {
-                savedEdits = written;
-            } else if (!saveFailed) {
-                LOG.warn("Could not save the directory, and will keep trying: {}", thrown.toString());
-            }
-            saveFailed = thrown != null;
-            if (saveFailed) {
-                // A disk that is full or failing is no internal error.
-                throw new ServiceException(Failure.UNAVAILABLE, "the directory could not be saved");
-            }
-            return null;
-        });
+        return file.save(new CatalogFile.Content(catalog, isNewcomer || awaitsLeader))
+                .handle((_, thrown) -> {
+                    if (thrown == null) {
+                        savedEdits = written;
+                    } else if (!saveFailed) {
+                        LOG.warn("Could not save the directory, and will keep trying: {}", thrown.toString());
+                    }
+                    saveFailed = thrown != null;
+                    if (saveFailed) {
+                        // A disk that is full or failing is no internal error.
+                        throw new ServiceException(Failure.UNAVAILABLE, "the directory could not be saved");
+                    }
+                    return null;
+                });
     }
 
     private void learnAllAddresses() {

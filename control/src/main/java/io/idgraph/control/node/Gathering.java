@@ -64,6 +64,7 @@ public final class Gathering {
     private @Nullable Replicas replicas;
     private long lastIncompleteMillis;
     private boolean isFollowing;
+    private boolean isJoining;
 
     private enum Kind {
         REPORT,
@@ -100,12 +101,17 @@ public final class Gathering {
         tick(whenOver);
     }
 
-    /** False while the node is in no cluster, or its directory is still that of the one which is being restored. */
+    /**
+     * False while the node is in no cluster, or its directory may be that of the one which was restored. A node that joined
+     * too late for the plan cannot tell by itself, and its peers may still pass on the old directory.
+     */
     public boolean isOver() {
         RestorePlan plan = identity.plan();
         return identity.cluster().isKnown()
                 && !identity.isSealed()
-                && (plan == null || !plan.isAwaitedBy(copy.catalog()));
+                && !(plan == null
+                        ? identity.cluster().isRestored() && copy.awaitsLeader()
+                        : plan.isAwaitedBy(copy.catalog()));
     }
 
     Identity identity() {
@@ -164,6 +170,10 @@ public final class Gathering {
     }
 
     private void tick(Runnable whenOver) {
+        if (isJoining && identity.cluster().isRestored() && !identity.isSealed()) {
+            copy.awaitLeader();
+        }
+        isJoining = !identity.cluster().isKnown() && !identity.isSealed();
         if (isOver()) {
             heard.clear();
             whenOver.run();

@@ -17,6 +17,7 @@ public final class PeerNews {
 
     private static final int TICKS_BEFORE_ASKING_WIDELY = 10;
     private static final int ASKED_MAX = 32;
+    private static final int FETCHES_MAX = 5;
 
     private final Loop loop;
     private final CatalogCopy copy;
@@ -63,9 +64,19 @@ public final class PeerNews {
 
     /** Fetches a peer's copy if that is ahead. One fetch at a time will do. */
     public void heardOf(String peer, long version) {
+        fetchIfAhead(peer, version, FETCHES_MAX);
+    }
+
+    /** A starting peer asks only once, and may be the only node that still calls this one. */
+    private void fetchIfAhead(String peer, long version, int fetchesLeft) {
         if (version > copy.catalog().version() && !fetching) {
             fetching = true;
-            Futures.whenDone(link.fetch(peer), (_, _) -> fetching = false);
+            Futures.whenDone(link.fetch(peer), (_, thrown) -> {
+                fetching = false;
+                if (thrown != null && fetchesLeft > 1) {
+                    loop.schedule(TICK_MILLIS, () -> fetchIfAhead(peer, version, fetchesLeft - 1));
+                }
+            });
         }
     }
 

@@ -36,8 +36,16 @@ record RouteCalls(IdentityService service, Administration administration) {
 
     private CompletableFuture<RouteTable> ofAll(Call call) {
         return call.onLoop(() -> CompletableFuture.completedFuture(administration.cachedTenants()))
+                .thenCompose(listed -> call.aside(() -> resolvedAmong(listed)))
                 .thenCompose(all -> call.aside(() -> spreadAmong(all))
                         .thenCompose(spread -> call.onLoop(() -> gather(all, spread))));
+    }
+
+    /** Until the census of a restore has ended, the directory may list deleted tenants. */
+    private List<TenantEntry> resolvedAmong(List<TenantEntry> listed) {
+        return listed.stream()
+                .filter(tenant -> administration.cachedTenant(tenant.name()) != null)
+                .toList();
     }
 
     private CompletableFuture<RouteTable> gather(List<TenantEntry> tenants, List<TenantEntry> spread) {
