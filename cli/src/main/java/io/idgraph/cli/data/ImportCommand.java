@@ -10,25 +10,22 @@ import io.idgraph.client.EventWriter;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.IdgraphException;
 import io.idgraph.client.Tenant;
-import io.idgraph.connectors.file.Brands;
+import io.idgraph.connectors.file.AllChecks;
 import io.idgraph.connectors.file.ColumnChoice;
 import io.idgraph.connectors.file.CsvHeader;
 import io.idgraph.connectors.file.CsvOptions;
 import io.idgraph.connectors.file.CsvRows;
+import io.idgraph.connectors.file.Fields;
 import io.idgraph.connectors.file.FileCheck;
 import io.idgraph.connectors.file.Importer;
 import io.idgraph.connectors.file.JsonLines;
-import io.idgraph.connectors.file.LoginSample;
 import io.idgraph.connectors.file.Part;
 import io.idgraph.connectors.file.PartRows;
 import io.idgraph.connectors.file.Routing;
 import io.idgraph.connectors.file.Rows;
-import io.idgraph.connectors.file.SharedValues;
-import io.idgraph.connectors.file.StaffLogins;
 import io.idgraph.connectors.file.TenantChecks;
 import io.idgraph.connectors.file.TextFile;
 import io.idgraph.connectors.file.Times;
-import io.idgraph.connectors.file.ZeroedIds;
 import io.idgraph.server.intake.Recipient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,7 +33,6 @@ import java.nio.charset.Charset;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,7 +58,10 @@ public final class ImportCommand implements Callable<Integer> {
     private static final Duration RETRY_FOR = Duration.ofMinutes(2);
 
     /** What the checks may keep of a row, with room to spare. */
-    private static final int CHECK_BYTES_PER_ROW = 1_500;
+    private static final int CHECK_BYTES_PER_ROW = 2_500;
+
+    private static final String PARTIAL =
+            "The checks remember only a sample of so many identifiers, and can miss a fault that is in few rows.";
 
     @Mixin
     private Terminal terminal = new Terminal();
@@ -108,7 +107,8 @@ public final class ImportCommand implements Callable<Integer> {
             names = "--accept",
             split = ",",
             paramLabel = "NAME",
-            description = "Read these columns, and neither repair nor question their values.")
+            description =
+                    "Read these columns, and neither repair nor question their values. In JSON, do not question these types.")
     private Set<String> accepted = new LinkedHashSet<>();
 
     @Option(
@@ -216,19 +216,9 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private List<FileCheck> checksFor(String name, @Nullable CsvHeader header, ImportTenants tenants) {
-        List<FileCheck> checks = new ArrayList<>();
-        if (header != null) {
-            checks.addAll(List.of(new SharedValues(header), new StaffLogins(header)));
-            LoginSample logins = new LoginSample(header, tenants.client().tenant(name));
-            if (!newEmails && logins.hasColumnsToCheck() && tenants.hasLoginsToCompare(name)) {
-                checks.add(logins);
-            }
-        }
-        checks.add(new Brands(name));
-        if (!roundIds) {
-            checks.add(header == null ? ZeroedIds.inJson() : ZeroedIds.inCsv(header));
-        }
-        return checks;
+        Fields fields = header == null ? new Fields.InJson(accepted) : header;
+        return List.of(new AllChecks(
+                name, fields, newEmails ? null : tenants.known(name), roundIds, () -> tenants.remarkOnce(PARTIAL)));
     }
 
     private int rehearse(PartRows rows, EventFormat eventFormat, ImportTenants tenants) throws IOException {
@@ -267,7 +257,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private Rows json(TextFile text, Routing routing) throws IOException {
-        if (!renames.isEmpty() || !only.isEmpty() || !accepted.isEmpty()) {
+        if (!renames.isEmpty() || !only.isEmpty()) {
             throw new IOException("the file is JSON, which has no columns to choose");
         }
         if (timeFormat != null || !timeZone.normalized().equals(ZoneOffset.UTC)) {

@@ -6,14 +6,18 @@ import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.IdgraphException;
 import io.idgraph.client.Request;
 import io.idgraph.client.Tenant;
+import io.idgraph.connectors.file.LoginSample;
 import io.idgraph.connectors.file.Target;
 import io.idgraph.graph.identifier.Spelling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What an import asks the cluster about its tenants, as far as its key may read. */
@@ -31,7 +35,8 @@ final class ImportTenants {
     private final boolean isDryRun;
     private final Map<String, Spelling> spellings = new HashMap<>();
     private final Set<String> named = new HashSet<>();
-    private final Set<String> remarked = new HashSet<>();
+    private final Set<String> remarked = ConcurrentHashMap.newKeySet();
+    private final Map<String, Boolean> hasIdentifiers = new ConcurrentHashMap<>();
     private @Nullable IdgraphClient client;
     private @Nullable Set<String> existing;
 
@@ -41,7 +46,7 @@ final class ImportTenants {
         this.isDryRun = isDryRun;
     }
 
-    IdgraphClient client() {
+    synchronized IdgraphClient client() {
         try {
             if (client == null) {
                 client = connector.connect();
@@ -73,12 +78,25 @@ final class ImportTenants {
         return new Target(name, () -> spelling(name));
     }
 
-    boolean hasLoginsToCompare(String name) {
-        try {
-            return client().tenant(name).info().identifiers() > 0;
-        } catch (IdgraphException e) {
-            goOnWithout(e, "The file's logins are not compared with the tenant's");
-            return false;
+    /** It may be asked from any thread. */
+    LoginSample.Known known(String name) {
+        return (identifiers, withMembers) -> {
+            try {
+                Tenant tenant = client().tenant(name);
+                if (hasIdentifiers.computeIfAbsent(name, _ -> tenant.info().identifiers() > 0)) {
+                    return tenant.resolveAll(identifiers, withMembers);
+                }
+            } catch (IdgraphException e) {
+                goOnWithout(e, "The file's logins are not compared with the tenant's");
+                hasIdentifiers.put(name, false);
+            }
+            return Collections.nCopies(identifiers.size(), Optional.empty());
+        };
+    }
+
+    void remarkOnce(String remark) {
+        if (remarked.add(remark)) {
+            terminal.remark(remark);
         }
     }
 

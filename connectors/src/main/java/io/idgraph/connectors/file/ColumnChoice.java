@@ -93,6 +93,13 @@ public record ColumnChoice(
                 .toList();
     }
 
+    /** Those that are to be read, but that only the names of folders hold. */
+    List<String> unreadableInFolders(List<String> names) {
+        return inFolders.stream()
+                .filter(name -> isNamed(name) && typeOf(name) != null && !has(names, name))
+                .toList();
+    }
+
     private boolean isNamed(String name) {
         return named().anyMatch(name::equalsIgnoreCase);
     }

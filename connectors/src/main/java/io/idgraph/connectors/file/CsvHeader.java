@@ -3,12 +3,14 @@ package io.idgraph.connectors.file;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The row that names a CSV file's columns, and what is made of each. */
-public final class CsvHeader {
+public final class CsvHeader implements Fields {
     private static final Pattern TYPE = Pattern.compile("[a-z][a-z0-9_]{0,31}");
 
     private final HeadRow row;
@@ -44,6 +46,28 @@ public final class CsvHeader {
         return lines;
     }
 
+    @Override
+    public @Nullable String nameOf(String type) {
+        return questioned(type)
+                .min(Comparator.comparing(column -> !KnownColumns.mayHoldModels(column)))
+                .map(Column::name)
+                .orElse(null);
+    }
+
+    @Override
+    public boolean mayHoldModels(String type) {
+        return questioned(type).anyMatch(KnownColumns::mayHoldModels);
+    }
+
+    @Override
+    public boolean areColumns() {
+        return true;
+    }
+
+    private Stream<Column> questioned(String type) {
+        return columns.stream().filter(column -> type.equals(column.type()) && !column.isVerbatim());
+    }
+
     HeadRow row() {
         return row;
     }
@@ -61,6 +85,11 @@ public final class CsvHeader {
         List<String> missing = choice.missingFrom(row.cells());
         if (!missing.isEmpty()) {
             problems.add("no column is named " + quoted(missing));
+        }
+        List<String> inFolders = choice.unreadableInFolders(row.cells());
+        if (!inFolders.isEmpty()) {
+            problems.add("a folder's name can say which tenant or brand its rows have, but nothing else. Export "
+                    + quoted(inFolders) + " as a column of the files");
         }
         List<String> untyped = columns.stream()
                 .filter(column ->
@@ -94,8 +123,9 @@ public final class CsvHeader {
             problems.add("there may be at most one ts column");
         }
         if (problems.isEmpty() && columns.stream().allMatch(column -> column.type() == null || column.isTime())) {
-            problems.add("no column of identifiers is known or named among " + quoted(row.cells())
-                    + ". Name one, as in --column 'NAME=login', or add a header such as login,email");
+            problems.add(
+                    "no column of identifiers is known or named among " + quoted(row.cells())
+                            + ". Name one, as in --column 'NAME=login', add a header such as login,email, or remove any title above it");
         }
         return problems;
     }

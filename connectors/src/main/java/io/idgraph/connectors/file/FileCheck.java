@@ -1,31 +1,30 @@
 package io.idgraph.connectors.file;
 
+import io.idgraph.graph.identifier.Normaliser;
 import java.io.IOException;
 import java.util.List;
 
-/** Looks through a file, before any of it is sent, for a sign that it would merge strangers. */
+/** Looks through a whole file, before any of it is sent, for a sign that it would merge strangers. */
 public interface FileCheck {
-    /** Whether another row could change the verdict. */
-    boolean wantsRows();
-
-    void look(Row row);
+    void look(Row row, Person person);
 
     /** A sentence for each fault, which names the remedy. */
     List<String> objections();
 
-    static void show(List<FileCheck> checks, Row row) {
-        for (FileCheck check : checks) {
-            if (check.wantsRows()) {
-                check.look(row);
-            }
-        }
+    /** Whether the file had more identifiers than the check can remember. */
+    default boolean isPartial() {
+        return false;
     }
 
-    /** Runs all the checks in one pass, which ends once none wants more. */
+    /** Runs all the checks in one pass. */
     static List<String> run(List<FileCheck> checks, Rows rows) throws IOException {
+        var normaliser = new Normaliser(null);
         try {
-            for (Row row; checks.stream().anyMatch(FileCheck::wantsRows) && (row = rows.next()) != null; ) {
-                show(checks, row);
+            for (Row row; (row = rows.next()) != null; ) {
+                Person person = Person.among(row.identifiers(), normaliser);
+                for (FileCheck check : checks) {
+                    check.look(row, person);
+                }
             }
         } catch (BadFileException reportedLater) {
             // The import will stop there too, and say why.

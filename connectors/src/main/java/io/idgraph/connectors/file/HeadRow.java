@@ -65,7 +65,7 @@ record HeadRow(int line, char delimiter, List<String> cells) {
     private boolean followsTitles(List<HeadRow> above, long known) {
         long fullest = above.stream().mapToLong(HeadRow::filled).max().orElseThrow();
         boolean followsGap = above.getLast().line < line - 1;
-        return (fullest == 1 && filled() > 1)
+        return ((fullest == 1 || followsGap) && filled() > fullest)
                 || (known > 1 && (2 * fullest <= filled() || (followsGap && known == filled())));
     }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Repairs the identifiers in a JSON event. The rest keeps its text: written anew, a number or a string could change. */
 final class JsonEvents {
+    private static final String EXTERNAL = "external";
     private static final Map<String, String> SEGMENT_TYPES = Map.of(
             "/userid",
             "login",
@@ -37,7 +38,7 @@ final class JsonEvents {
             "/context/device/id",
             "device",
             "/context/externalids//id",
-            "external",
+            EXTERNAL,
             "/anonymousid",
             "cookie",
             "/previousid",
@@ -50,8 +51,8 @@ final class JsonEvents {
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:(u\\p{XDigit}{4}|[\"\\\\/bfnrt])|.)", Pattern.DOTALL);
     private static final Set<String> REACH_BOTH_SPELLINGS = Set.of("unlink", "block", "unblock", "erase", "unsuppress");
 
-    /** A string or number, by its path without places in arrays, and where it stands in the line. */
-    private record Value(String place, String text, int start, int end) {}
+    /** A string, a number or a confirmation, by its path without places in arrays, and where it and its object stand. */
+    private record Value(String place, String text, int start, int end, int object) {}
 
     private final EventFormat format;
     private final Routing routing;
@@ -106,12 +107,16 @@ final class JsonEvents {
         StringBuilder repaired = new StringBuilder(text);
         List<String> identifiers = new ArrayList<>();
         for (Value value : values.reversed()) {
-            String prefix = prefixOf(value);
-            if (prefix == null) {
+            if (format == EventFormat.SEGMENT
+                    ? segmentTypeOf(value) == null
+                    : !value.place().equals(NATIVE_PLACE)) {
                 continue;
             }
             String repair = repairOf(value, repairs);
-            identifiers.add(prefix + Objects.requireNonNullElse(repair, value.text()));
+            String prefix = prefixOf(value, values);
+            if (prefix != null) {
+                identifiers.add(prefix + Objects.requireNonNullElse(repair, value.text()));
+            }
             // Written anew, a value that a node refuses for its escape would pass as another.
             if (repair != null && !hasBrokenEscape(text.substring(value.start(), value.end()))) {
                 String quoted = TextNode.valueOf(repair).toString();
@@ -122,7 +127,10 @@ final class JsonEvents {
                 }
             }
         }
-        return new Row.Json(line, route.named(), repaired.toString().getBytes(UTF_8), identifiers, brands);
+        boolean isConfirmed = format == EventFormat.SEGMENT
+                ? textAt("/type", values).equalsIgnoreCase("identify")
+                : textAt("/confirmed", values).equals("true");
+        return new Row.Json(line, route.named(), repaired.toString().getBytes(UTF_8), identifiers, isConfirmed, brands);
     }
 
     /** Whether {@code --ignore} can mean this field, as in {@code context.brand}. */
@@ -155,13 +163,34 @@ final class JsonEvents {
                 value.place().toLowerCase(Locale.ROOT).replace("_", "").replace("$", ""));
     }
 
-    /** What makes an identifier of the value's text, or null if it is none. */
-    private @Nullable String prefixOf(Value value) {
+    /** What makes an identifier of the value's text, or null if the event does not link it. */
+    private @Nullable String prefixOf(Value value, List<Value> values) {
         if (format != EventFormat.SEGMENT) {
-            return value.place().equals(NATIVE_PLACE) ? "" : null;
+            return Set.of("", "link").contains(textAt("/op", values)) ? "" : null;
+        }
+        if (value.place().startsWith("/traits/") && textAt("/type", values).equalsIgnoreCase("group")) {
+            return null;
         }
         String type = segmentTypeOf(value);
-        return type == null ? null : type + ':';
+        if (!EXTERNAL.equals(type)) {
+            return type + ':';
+        }
+        String entry = value.place().substring(0, value.place().lastIndexOf('/') + 1);
+        List<Value> beside = values.stream()
+                .filter(other -> other.object() == value.object())
+                .toList();
+        String named = textAt(entry + "type", beside).replace('.', '_');
+        return textAt(entry + "collection", beside).equals("users")
+                ? (named.equals("user_id") ? "login" : named) + ':'
+                : null;
+    }
+
+    private static String textAt(String place, List<Value> values) {
+        return values.stream()
+                .filter(value -> value.place().equals(place))
+                .map(Value::text)
+                .findFirst()
+                .orElse("");
     }
 
     private @Nullable String repairOf(Value value, Repairs repairs) {
@@ -196,13 +225,17 @@ final class JsonEvents {
             for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
                 if (token.isStructStart() && json.getParsingContext().getNestingDepth() > DEPTH_MAX) {
                     json.skipChildren();
-                } else if (token == JsonToken.VALUE_STRING || token.isNumeric()) {
+                } else if (token == JsonToken.VALUE_STRING
+                        || token.isNumeric()
+                        || (token == JsonToken.VALUE_TRUE && "confirmed".equals(json.currentName()))) {
                     int start = (int) json.currentTokenLocation().getCharOffset();
                     String text = json.getText();
-                    int end = token.isNumeric()
+                    int end = token != JsonToken.VALUE_STRING
                             ? start + text.length()
                             : (int) json.currentLocation().getCharOffset();
-                    values.add(new Value(placeOf(json.getParsingContext()), text, start, end));
+                    JsonStreamContext context = json.getParsingContext();
+                    int object = context.inRoot() ? 0 : context.getParent().getCurrentIndex();
+                    values.add(new Value(placeOf(context), text, start, end, object));
                 }
             }
             return values;

@@ -1,5 +1,6 @@
 package io.idgraph.connectors.file;
 
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.VendorTypes;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +53,14 @@ final class KnownColumns {
     /** Each may divide a file among businesses that number their customers separately, or among one's branches. */
     private static final Pattern BRANDS = Pattern.compile(
             "(tenant|brand|store|shop|site|website|workspace|org|organi[sz]ation|merchant|business|portal|project|app|market"
-                    + "|instance)(id|name|key|slug|code|uuid|domain|url)?|writekey|sourcerelation");
+                    + "|instance)(id|name|key|slug|code|uuid|domain|url|no|nr|num|number|#)?|writekey|sourcerelation");
+
+    /** These more often describe the person, so it takes more to show that they divide a file. */
+    private static final Pattern WORDS_OF_BRANDS = Pattern.compile(
+            "tenant|brand|store|shop|site|workspace|organi[sz]ation|merchant|business|portal|project|market|instance"
+                    + "|company|account|client|banner|chain|franchise|retailer|seller|vendor|partner|dealer|division"
+                    + "|subsidiary|entity|branch|outlet|location|venue|property|program|source|system|database|schema"
+                    + "|origin|platform|channel|domain|country|region|locale|mandant|filiale|marke|marque|marca|tienda");
 
     private static final Pattern PUNCTUATION = Pattern.compile("[\\s\\p{Z}_.$-]");
 
@@ -72,7 +80,10 @@ final class KnownColumns {
 
     /** Whether the rules know nothing of this type, and so believe whatever its values join. */
     static boolean isCustomType(@Nullable String type) {
-        return type != null && !TYPES.containsValue(type) && VendorTypes.kindOf(type) == null;
+        return type != null
+                && !type.equals("login")
+                && !NAMES_BY_TYPE.containsKey(type)
+                && VendorTypes.kindOf(type) == null;
     }
 
     /** Whether a well-known name means, in an export with these columns, something that may be a stranger's. */
@@ -97,7 +108,25 @@ final class KnownColumns {
     }
 
     static boolean mayNameBrand(String name) {
-        return BRANDS.matcher(fold(name)).matches();
+        return BRANDS.matcher(fold(name)).matches()
+                || WORDS_OF_BRANDS.matcher(fold(name)).find();
+    }
+
+    /** Takes a JSON field's path too. */
+    static boolean usuallyNamesBrand(String name) {
+        return BRANDS.matcher(fold(name)).matches()
+                || BRANDS.matcher(fold(name.substring(name.lastIndexOf('.') + 1)))
+                        .matches();
+    }
+
+    static boolean isDevice(@Nullable String type) {
+        return type != null && (type.equals("device") || VendorTypes.kindOf(type) == Kind.DEVICE);
+    }
+
+    /** Only a name such as {@code device_id} or {@code idfa} says that a column holds IDs. */
+    static boolean mayHoldModels(Column column) {
+        String name = column.name().toLowerCase(Locale.ROOT);
+        return isDevice(column.type()) && (fold(name).equals("device") || !(isDevice(typeOf(name)) || isDevice(name)));
     }
 
     static boolean isCustomers(String name) {
@@ -153,10 +182,5 @@ final class KnownColumns {
     /** A question mark or a # stays: "Email?" asks for consent, and holds no address. */
     private static String fold(String name) {
         return PUNCTUATION.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
-    }
-
-    /** Whether an identifier is an address or the hash of one, which the rules take alike. */
-    static boolean isEmail(String identifier) {
-        return identifier.startsWith("email:") || identifier.startsWith("email_sha256:");
     }
 }

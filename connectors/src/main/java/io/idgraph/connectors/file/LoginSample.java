@@ -1,31 +1,27 @@
 package io.idgraph.connectors.file;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.idgraph.client.Profile;
-import io.idgraph.client.Tenant;
+import io.idgraph.connectors.file.Person.Id;
 import io.idgraph.graph.identifier.HashedEmails;
-import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.identifier.InvalidIdentifierException;
 import io.idgraph.graph.identifier.Normaliser;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
-import java.util.zip.CRC32;
 
 /**
- * Some of a file's logins with their emails, to tell whether it numbers people as the tenant does. If another system
- * numbered them, nearly every login that the tenant knows has another email there.
+ * Some of a file's logins and other IDs with their emails, to tell whether it numbers people as the tenant does. If
+ * another system numbered them, nearly every ID that the tenant knows has another email there.
  */
 public final class LoginSample implements FileCheck {
-    private static final int LOGINS_MAX = 5_000;
-    private static final int EMAILS_PER_LOGIN_MAX = 20;
+    private static final int IDS_MAX = 5_000;
+    private static final int EMAILS_PER_ID_MAX = 20;
     private static final int LOOKUPS_PER_CALL = 1_000;
     private static final int COMPARED_MAX = 200;
     private static final int MEMBERS_MAX = 1_000;
@@ -33,98 +29,101 @@ public final class LoginSample implements FileCheck {
     /** Fewer may well be all that a day's changes of address come to. */
     private static final int STRANGERS_MIN = 5;
 
-    /** Emails are kept as hashes, since either side may have only those. */
-    private record Person(String login, long line, Set<Identifier> emails) {}
+    /** The tenant's profiles. */
+    public interface Known {
+        List<Optional<Profile>> resolveAll(List<String> identifiers, boolean withMembers);
+    }
 
-    private final List<Column> columns;
-    private final Tenant tenant;
+    private static final class Holder {
+        /** As hashes, since either side may have only those. */
+        final NavigableSet<String> emails = new TreeSet<>();
+
+        long line;
+    }
+
+    private final Fields fields;
+    private final Known tenant;
     private final Normaliser normaliser = new Normaliser(null);
+    private final Map<String, Sample<Holder>> byType = new TreeMap<>();
 
-    /** The lowest checksums are kept, so the sample is even, and has all the rows of each login in it. */
-    private final TreeMap<Long, Person> people = new TreeMap<>();
-
-    public LoginSample(CsvHeader header, Tenant tenant) {
-        columns = header.columns();
+    LoginSample(Fields fields, Known tenant) {
+        this.fields = fields;
         this.tenant = tenant;
     }
 
-    public boolean hasColumnsToCheck() {
-        return namesOf("login").findAny().isPresent()
-                && Stream.concat(namesOf("email"), namesOf("email_sha256"))
-                        .findAny()
-                        .isPresent();
-    }
-
     @Override
-    public boolean wantsRows() {
-        return true;
-    }
-
-    /** Says so if most of the logins that have an email in the tenant have none of those that the file gives them. */
-    @Override
-    public List<String> objections() {
-        List<Person> strangers = new ArrayList<>();
-        int same = 0;
-        for (Person person : knownToTenant()) {
-            List<Identifier> emails = tenant.resolveAll(List.of(person.login()), true).getFirst().stream()
-                    .flatMap(profile -> emailsAmong(profile.identifiers()))
-                    .toList();
-            if (!Collections.disjoint(emails, person.emails())) {
-                same++;
-            } else if (!emails.isEmpty()) {
-                strangers.add(person);
+    public void look(Row row, Person person) {
+        if (person.all("email").isEmpty()) {
+            return;
+        }
+        for (Id id : person.ids()) {
+            Holder holder = id.isIssued()
+                    ? byType.computeIfAbsent(id.type(), _ -> new Sample<>(IDS_MAX, Holder::new))
+                            .of(id.text())
+                    : null;
+            if (holder != null) {
+                holder.line = row.line();
+                holder.emails.addAll(emailsOf(person));
+                while (holder.emails.size() > EMAILS_PER_ID_MAX) {
+                    holder.emails.removeLast();
+                }
             }
         }
-        return strangers.size() < STRANGERS_MIN || strangers.size() <= same
-                ? List.of()
-                : List.of(objection(strangers, same));
     }
 
     @Override
-    public void look(Row row) {
-        List<String> cells = row.identifiers();
-        cells.stream()
-                .filter(text -> text.startsWith("login:"))
-                .flatMap(this::linkable)
-                .forEach(login -> emailsAmong(cells).forEach(email -> note(login.toString(), email, row.line())));
+    public List<String> objections() {
+        return byType.entrySet().stream()
+                .flatMap(type -> objection(type.getKey(), type.getValue()).stream())
+                .toList();
     }
 
-    private void note(String login, Identifier email, long line) {
-        CRC32 checksum = new CRC32();
-        checksum.update(login.getBytes(UTF_8));
-        Person person = people.computeIfAbsent(checksum.getValue(), _ -> new Person(login, line, new HashSet<>()));
-        if (person.login().equals(login) && person.emails().size() < EMAILS_PER_LOGIN_MAX) {
-            person.emails().add(email);
+    /** Says so if most of the IDs that have an email in the tenant have none of those that the file gives them. */
+    private Optional<String> objection(String type, Sample<Holder> sample) {
+        List<Map.Entry<String, Holder>> strangers = new ArrayList<>();
+        int same = 0;
+        for (Map.Entry<String, Holder> id : knownToTenant(sample)) {
+            List<String> emails = tenant.resolveAll(List.of(id.getKey()), true).getFirst().stream()
+                    .flatMap(profile -> emailsOf(Person.among(profile.identifiers(), normaliser)).stream())
+                    .toList();
+            if (!Collections.disjoint(emails, id.getValue().emails)) {
+                same++;
+            } else if (!emails.isEmpty()) {
+                strangers.add(id);
+            }
         }
-        if (people.size() > LOGINS_MAX) {
-            people.pollLastEntry();
+        if (strangers.size() < STRANGERS_MIN || strangers.size() <= same) {
+            return Optional.empty();
         }
+        String ownType = type.equals("login") ? "crm_id" : "other_" + type;
+        return Optional.of(("%s seems to number people otherwise than the tenant does: of %d values that both have,"
+                        + " %d have only other emails there, such as %s on line %d."
+                        + " Give it a type of its own%s, or add --new-emails if these are the same people.")
+                .formatted(
+                        fields.subject(type),
+                        strangers.size() + same,
+                        strangers.size(),
+                        strangers.getFirst().getKey(),
+                        strangers.getFirst().getValue().line,
+                        fields.areColumns() ? ", as in --column '" + fields.nameOf(type) + "=" + ownType + "'" : ""));
     }
 
-    private Stream<Identifier> emailsAmong(List<String> identifiers) {
-        return identifiers.stream()
-                .filter(KnownColumns::isEmail)
-                .flatMap(this::linkable)
-                .map(email -> HashedEmails.hashOfAny(email.packed(), 0));
+    private List<String> emailsOf(Person person) {
+        return person.all("email").stream()
+                .map(email -> HashedEmails.hashOfAny(
+                                normaliser.parse(email.text()).packed(), 0)
+                        .toString())
+                .toList();
     }
 
-    /** A filler says nothing of whose row it is. */
-    private Stream<Identifier> linkable(String text) {
-        try {
-            Identifier identifier = normaliser.parse(text);
-            return normaliser.linkFlaw() == null ? Stream.of(identifier) : Stream.empty();
-        } catch (InvalidIdentifierException theClusterLeavesItOut) {
-            return Stream.empty();
-        }
-    }
-
-    private List<Person> knownToTenant() {
-        List<Person> known = new ArrayList<>();
-        for (List<Person> some : people.values().stream()
+    private List<Map.Entry<String, Holder>> knownToTenant(Sample<Holder> sample) {
+        List<Map.Entry<String, Holder>> known = new ArrayList<>();
+        for (var some : sample.kept().entrySet().stream()
+                .sorted(Comparator.comparingLong(id -> Distinct.hash(id.getKey())))
                 .gather(Gatherers.windowFixed(LOOKUPS_PER_CALL))
                 .toList()) {
             List<Optional<Profile>> profiles =
-                    tenant.resolveAll(some.stream().map(Person::login).toList(), false);
+                    tenant.resolveAll(some.stream().map(Map.Entry::getKey).toList(), false);
             for (int i = 0; i < some.size() && known.size() < COMPARED_MAX; i++) {
                 int size = profiles.get(i).map(Profile::size).orElse(0);
                 if (size > 1 && size <= MEMBERS_MAX) {
@@ -133,23 +132,5 @@ public final class LoginSample implements FileCheck {
             }
         }
         return known;
-    }
-
-    private String objection(List<Person> strangers, int same) {
-        Person example = strangers.getFirst();
-        return ("The column \"%1$s\" seems to number people otherwise than the tenant does: of %2$d logins that both have,"
-                        + " %3$d have only other emails there, such as %4$s on line %5$d."
-                        + " Give it a type of its own, as in --column '%1$s=crm_id', or add --new-emails if these are"
-                        + " the same people.")
-                .formatted(
-                        namesOf("login").findFirst().orElseThrow(),
-                        strangers.size() + same,
-                        strangers.size(),
-                        example.login(),
-                        example.line());
-    }
-
-    private Stream<String> namesOf(String type) {
-        return columns.stream().filter(column -> type.equals(column.type())).map(Column::name);
     }
 }

@@ -4,33 +4,96 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** A row's first login, email and phone that a link would use, in a spelling that can be compared. Each may be empty. */
-record Person(String login, String email, String phone) {
-    static Person in(Row row, Normaliser normaliser) {
-        return new Person(
-                firstOf(row, "login:", normaliser),
-                firstOf(row, "email", normaliser),
-                firstOf(row, "phone", normaliser));
+/** The identifiers of a row that a link would use, in a spelling that can be compared, and in a fixed order. */
+public final class Person {
+    /** The digits that every spelling of one number ends in. */
+    private static final int PHONE_DIGITS = 7;
+
+    private static final Pattern NOT_A_DIGIT = Pattern.compile("[^0-9]");
+
+    /** @param text as {@code type:value} */
+    record Id(String type, String text) {
+        String value() {
+            return text.substring(type.length() + 1);
+        }
+
+        /** A hash is of the sort of what it hashes. */
+        String sort() {
+            return switch (type) {
+                case "email_sha256" -> "email";
+                case "phone_sha256" -> "phone";
+                default -> type;
+            };
+        }
+
+        /** Whether some system gave it out, so that another may have given it to somebody else. */
+        boolean isIssued() {
+            return type.equals("login") || KnownColumns.isCustomType(type);
+        }
     }
 
-    String contact() {
-        return email.isEmpty() ? phone : email;
-    }
+    private final List<Id> ids = new ArrayList<>();
 
-    private static String firstOf(Row row, String prefix, Normaliser normaliser) {
-        for (String identifier : row.identifiers()) {
-            if (!identifier.startsWith(prefix)) {
-                continue;
-            }
-            if (identifier.startsWith("phone:")) {
-                return SharedValues.endOfPhone(identifier);
-            }
-            byte[] text = identifier.getBytes(UTF_8);
-            if (normaliser.normalise(text, 0, text.length) == null && normaliser.linkFlaw() == null) {
-                return Identifier.at(normaliser.packed(), 0).toString();
+    private Person() {}
+
+    static Person among(List<String> identifiers, Normaliser normaliser) {
+        var person = new Person();
+        for (String text : identifiers) {
+            Id id = linkable(text, normaliser);
+            if (id != null && !person.ids.contains(id)) {
+                person.ids.add(id);
             }
         }
-        return "";
+        person.ids.sort(Comparator.comparing(Id::text));
+        return person;
+    }
+
+    static String typeOf(String identifier) {
+        return identifier.substring(0, identifier.indexOf(':'));
+    }
+
+    List<Id> ids() {
+        return ids;
+    }
+
+    List<Id> all(String sort) {
+        List<Id> found = new ArrayList<>(ids);
+        found.removeIf(id -> !id.sort().equals(sort));
+        return found;
+    }
+
+    /** What best tells whose row this is, apart from the ID: its emails, or else its phones, or else its other IDs. */
+    List<Id> besides(Id id) {
+        for (String sort : List.of("email", "phone")) {
+            List<Id> contacts = all(sort);
+            if (!contacts.isEmpty() && !sort.equals(id.sort())) {
+                return contacts;
+            }
+        }
+        return ids.stream()
+                .filter(other -> other.isIssued() && !other.type().equals(id.type()))
+                .toList();
+    }
+
+    private static @Nullable Id linkable(String text, Normaliser normaliser) {
+        // Only the tenant knows the region that a whole number needs.
+        if (text.startsWith("phone:")) {
+            String digits = NOT_A_DIGIT.matcher(text).replaceAll("");
+            return digits.length() < PHONE_DIGITS
+                    ? null
+                    : new Id("phone", "phone:" + digits.substring(digits.length() - PHONE_DIGITS));
+        }
+        byte[] bytes = text.getBytes(UTF_8);
+        if (normaliser.normalise(bytes, 0, bytes.length) != null || normaliser.linkFlaw() != null) {
+            return null;
+        }
+        Identifier identifier = Identifier.at(normaliser.packed(), 0);
+        return new Id(identifier.type(), identifier.toString());
     }
 }

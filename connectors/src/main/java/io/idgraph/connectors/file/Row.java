@@ -12,8 +12,13 @@ public sealed interface Row {
     /** The tenant that the row chose. Empty if the whole import is for one, or the row is unusable. */
     String tenant();
 
-    /** As {@code type:value}, for the checks before an import. */
+    /** Those that the row links, as {@code type:value}, for the checks before an import. */
     List<String> identifiers();
+
+    /** Whether the row vouches for its emails and phones. */
+    default boolean isConfirmed() {
+        return true;
+    }
 
     /** The values that may say whose customer this is, by the name of their column or field. */
     Map<String, String> brands();
@@ -25,7 +30,13 @@ public sealed interface Row {
         }
     }
 
-    record Json(long line, String tenant, byte[] event, List<String> identifiers, Map<String, String> brands)
+    record Json(
+            long line,
+            String tenant,
+            byte[] event,
+            List<String> identifiers,
+            boolean isConfirmed,
+            Map<String, String> brands)
             implements Row {}
 
     record Unusable(long line, String code, String reason) implements Row {

@@ -69,6 +69,13 @@ final class RowShape {
                 .filter(i -> isName(cells.get(i)))
                 .map(i -> String.valueOf(columns.get(i).type()))
                 .toList();
+        // Somebody may have typed it into a form. If it is a header, the rows below it have nothing to link either.
+        boolean isLoneWord = cells.size() == columns.size()
+                && read.stream().filter(i -> !cells.get(i).isEmpty()).count() == 1
+                && typesNamed.stream().anyMatch(type -> type.equals("email") || type.equals("phone"));
+        if (isLoneWord) {
+            return false;
+        }
         return typesNamed.size() > 1
                 || typesNamed.stream().anyMatch(NEVER_A_WORD::contains)
                 || (typesNamed.size() == 1

@@ -1,78 +1,138 @@
 package io.idgraph.connectors.file;
 
-import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.connectors.file.Person.Id;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
-/**
- * Finds a column of logins that names the cashier, the agent or the owner of a record, and not the person in it. In a file
- * without logins, it looks at the emails.
- */
-public final class StaffLogins implements FileCheck {
+/** Finds logins or emails that name the cashier, the agent or the owner of a record, and not the person in it. */
+final class StaffLogins implements FileCheck {
     /** A customer may have this many addresses or phones, but most customers do not. */
     private static final int CONTACTS_OF_FEW = 3;
+
+    /** The same for cards and other IDs. */
+    private static final int IDS_OF_FEW = 5;
 
     /** Only a test account has this many, unless staff have entered some of the rows. */
     private static final int CONTACTS_OF_NONE = 11;
 
-    private static final int ROWS_MAX = 100_000;
+    private static final int SAMPLE_MAX = 50_000;
+    private static final String CONTACTS = "emails or phones";
 
-    private final List<Column> suspects;
-    private final boolean hasLogins;
-    private final Normaliser normaliser = new Normaliser(null);
-    private final Map<String, Set<String>> contacts = new HashMap<>();
-    private int rows;
+    /** Those who share rows with one suspect, by the sort of identifier that tells them apart. */
+    private static final class Partners {
+        final Map<String, Distinct> bySort = new TreeMap<>();
 
-    public StaffLogins(CsvHeader header) {
-        hasLogins = header.columns().stream().anyMatch(column -> "login".equals(column.type()));
-        suspects = header.columns().stream()
-                .filter(column -> (hasLogins ? "login" : "email").equals(column.type()) && !column.isVerbatim())
-                .toList();
+        void add(String sort, String partner) {
+            bySort.computeIfAbsent(sort, _ -> new Distinct()).add(partner);
+        }
+
+        Map.Entry<String, Distinct> most() {
+            return bySort.entrySet().stream()
+                    .max(Comparator.comparingLong(Partners::people))
+                    .orElseThrow();
+        }
+
+        long people() {
+            return people(most());
+        }
+
+        static long people(Map.Entry<String, Distinct> ofSort) {
+            long count = ofSort.getValue().count();
+            return ofSort.getKey().equals(CONTACTS) || count >= IDS_OF_FEW ? count : 1;
+        }
+    }
+
+    private static final class OfType {
+        final Sample<Partners> suspects = new Sample<>(SAMPLE_MAX, Partners::new);
+
+        /** A few clerks among millions of customers are in no sample of suspects, but they are in one of pairs. */
+        final Sample<Boolean> pairs = new Sample<>(SAMPLE_MAX, () -> true);
+
+        void add(String suspect, String sort, String partner) {
+            Optional.ofNullable(suspects.of(suspect)).ifPresent(partners -> partners.add(sort, partner));
+            pairs.of(suspect + '\0' + sort + '\0' + partner);
+        }
+
+        Optional<Map.Entry<String, Partners>> busiestOfStaff() {
+            Map<String, Partners> inPairs = new HashMap<>();
+            for (String pair : pairs.kept().keySet()) {
+                String[] parts = pair.split("\0", 3);
+                inPairs.computeIfAbsent(parts[0], _ -> new Partners()).add(parts[1], parts[2]);
+            }
+            return busiestIfStaff(suspects.kept()).or(() -> busiestIfStaff(inPairs));
+        }
+    }
+
+    private final Fields fields;
+    private final Map<String, OfType> byType = new TreeMap<>();
+
+    StaffLogins(Fields fields) {
+        this.fields = fields;
     }
 
     @Override
-    public boolean wantsRows() {
-        return !suspects.isEmpty() && rows < ROWS_MAX;
-    }
-
-    @Override
-    public void look(Row row) {
-        rows++;
-        Person person = Person.in(row, normaliser);
-        String suspect = hasLogins ? person.login() : person.email();
-        String contact = hasLogins ? person.contact() : person.phone();
-        if (!suspect.isEmpty() && !contact.isEmpty()) {
-            contacts.computeIfAbsent(suspect, _ -> new HashSet<>()).add(contact);
+    public void look(Row row, Person person) {
+        // The rules keep logins apart, whatever email they share.
+        List<Id> logins = person.all("login");
+        for (Id suspect : logins.isEmpty() ? person.all("email") : logins) {
+            // A row with three emails is still one person's.
+            Map<String, String> partners = person.besides(suspect).stream()
+                    .collect(Collectors.toMap(
+                            id -> id.isIssued() ? "values of " + id.type() : CONTACTS, Id::text, String::concat));
+            if (!row.isConfirmed()) {
+                // These may be gifts or invitations, which the rules hold.
+                partners.remove(CONTACTS);
+            }
+            partners.forEach((sort, partner) ->
+                    byType.computeIfAbsent(suspect.type(), _ -> new OfType()).add(suspect.text(), sort, partner));
         }
     }
 
     @Override
     public List<String> objections() {
-        int all = contactsOfThoseWith(1);
-        if (2 * contactsOfThoseWith(CONTACTS_OF_FEW) <= all && 10 * contactsOfThoseWith(CONTACTS_OF_NONE) <= all) {
-            return List.of();
-        }
-        String busiest = contacts.keySet().stream()
-                .sorted()
-                .max(Comparator.comparingInt(
-                        suspect -> contacts.getOrDefault(suspect, Set.of()).size()))
-                .orElseThrow();
-        return List.of(
-                ("The column \"%1$s\" seems to name staff and not customers: %2$s has %3$d different emails or phones."
-                                + " Leave it out with --ignore '%1$s', or link such rows with --accept '%1$s'.")
-                        .formatted(
-                                suspects.getFirst().name(),
-                                busiest,
-                                contacts.getOrDefault(busiest, Set.of()).size()));
+        return byType.entrySet().stream()
+                .filter(type -> fields.nameOf(type.getKey()) != null)
+                .flatMap(type -> type.getValue().busiestOfStaff().stream())
+                .map(busiest -> objection(busiest.getKey(), busiest.getValue()))
+                .toList();
     }
 
-    private int contactsOfThoseWith(int least) {
-        return contacts.values().stream()
-                .mapToInt(Set::size)
+    @Override
+    public boolean isPartial() {
+        return byType.values().stream().anyMatch(type -> type.suspects.isPartial());
+    }
+
+    private String objection(String suspect, Partners partners) {
+        String type = Person.typeOf(suspect);
+        return "%s seems to name staff and not customers: %s has %d different %s. %s"
+                .formatted(
+                        fields.subject(type),
+                        suspect,
+                        partners.people(),
+                        partners.most().getKey(),
+                        fields.remedy(type, '\''));
+    }
+
+    private static Optional<Map.Entry<String, Partners>> busiestIfStaff(Map<String, Partners> suspects) {
+        long all = peopleOfThoseWith(1, suspects);
+        if (2 * peopleOfThoseWith(CONTACTS_OF_FEW, suspects) <= all
+                && 10 * peopleOfThoseWith(CONTACTS_OF_NONE, suspects) <= all) {
+            return Optional.empty();
+        }
+        return new TreeMap<>(suspects)
+                .entrySet().stream()
+                        .max(Comparator.comparingLong(
+                                suspect -> suspect.getValue().people()));
+    }
+
+    private static long peopleOfThoseWith(int least, Map<String, Partners> suspects) {
+        return suspects.values().stream()
+                .mapToLong(Partners::people)
                 .filter(count -> count >= least)
                 .sum();
     }

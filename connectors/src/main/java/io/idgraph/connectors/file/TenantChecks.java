@@ -59,18 +59,13 @@ public final class TenantChecks implements FileCheck {
     }
 
     @Override
-    public boolean wantsRows() {
-        return true;
-    }
-
-    @Override
-    public void look(Row row) {
+    public void look(Row row, Person person) {
         String name = row.tenant();
         if (row instanceof Row.Unusable || done.contains(name) || waiting.contains(name)) {
             return;
         }
         OfTenant tenant = open.computeIfAbsent(name, _ -> new OfTenant(checksFor.apply(name)));
-        FileCheck.show(tenant.checks, row);
+        tenant.checks.forEach(check -> check.look(row, person));
         if (tenant.rowsKept < ROWS_KEPT_PER_TENANT) {
             tenant.rowsKept++;
             if (++rowsKept > rowsKeptMax && open.size() > 1) {

@@ -28,6 +28,10 @@ public final class TextFile {
 
     private static final Pattern OBJECT = Pattern.compile("\\s*\\{\\s*\"");
 
+    /** As in the title "[Confidential] Customers", or in SQL Server's names of columns. */
+    private static final Pattern BRACKETED_WORDS =
+            Pattern.compile("\\[ *[\\p{L}\\p{N}_]|\\{[\\p{L}\\p{N}_ -]*[\\p{L}\\p{N}]}");
+
     private final BufferedReader reader;
     private long rowLine = 1;
     private int rowChars;
@@ -50,9 +54,9 @@ public final class TextFile {
     /** Whether the file starts as JSON does, perhaps below comments. Consumes nothing. */
     public boolean looksLikeJson() throws IOException {
         String start = head().stripLeading();
+        boolean isBracket = start.startsWith("{") || start.startsWith("[");
         // Below "#id,email" a row may start with a GUID in braces.
-        return start.startsWith("{")
-                || start.startsWith("[")
+        return (isBracket && !BRACKETED_WORDS.matcher(start).lookingAt())
                 || start.lines()
                         .filter(line -> !line.isBlank() && !isComment(line))
                         .limit(1)

@@ -1,12 +1,11 @@
 package io.idgraph.connectors.file;
 
 import java.math.BigInteger;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -17,7 +16,7 @@ import java.util.regex.Pattern;
  * to 17, and both print zeros for the rest, so neighbours become one. Saved as 6.40012E+12 and read again, an ID keeps six.
  * A true ID may end in zeros too, but most do not.
  */
-public final class ZeroedIds implements FileCheck {
+final class ZeroedIds implements FileCheck {
     private static final int DIGITS_KEPT = 15;
     private static final int DIGITS_SHOWN = 6;
     private static final Pattern LONG_NUMBER = Pattern.compile("-?0*+([1-9]\\d{11,511})");
@@ -29,89 +28,94 @@ public final class ZeroedIds implements FileCheck {
     private static final int ZEROS_OF_RARE_ID = 3;
 
     private static final int IDS_MAX = 10_000;
-    private static final int ROWS_MAX = 100_000;
 
     /** IDs that a double holds whole are counted apart, so that they hide no others. */
     private record Sort(String type, boolean isTooLong) {}
 
-    private static final class OfType {
-        final Set<String> ids = new HashSet<>();
-        final Map<String, String> emails = new HashMap<>();
+    /** An ID counts again with each further email, since that is how two people who became one look. */
+    private static final class OfId {
+        final Distinct emails = new Distinct();
+        long line;
+    }
+
+    private static final class Counts {
         final SortedSet<String> shared = new TreeSet<>();
         boolean hasWhole;
-        int zeroed;
-        int zeros;
-        int rare;
+        long ids;
+        long withEmail;
+        long zeroed;
+        long zeros;
+        long rare;
         String example = "";
+
+        Counts(Sample<OfId> sample) {
+            sample.kept().entrySet().stream()
+                    .sorted(Comparator.comparingLong(id -> id.getValue().line))
+                    .forEach(id -> add(id.getKey(), id.getValue()));
+        }
+
+        void add(String id, OfId seen) {
+            long people = Math.max(1, seen.emails.count());
+            ids += people;
+            withEmail += Math.min(1, seen.emails.count());
+            if (people > 1) {
+                shared.add(id);
+            }
+            int lost = zerosForLostDigits(id);
+            if (lost == 0) {
+                hasWhole |= !isExactDouble(id);
+                return;
+            }
+            if (zeroed == 0) {
+                example = id + " on line " + seen.line;
+            }
+            zeroed += people;
+            zeros += people * lost;
+            rare += lost >= ZEROS_OF_RARE_ID ? people : 0;
+        }
 
         /** The second test finds a file of which only a part has been rounded. */
         boolean hasTooManyZeros() {
-            return (zeros >= ZEROS_MIN && 2 * zeroed > ids.size()) || (rare >= 3 && 10 * rare > ids.size());
+            return (zeros >= ZEROS_MIN && 2 * zeroed > ids) || (rare >= 3 && 10 * rare > ids);
         }
 
         /** Snowflake IDs may all be exact doubles too, but few of them have two emails. */
         boolean joinsPeople() {
-            return !hasWhole && 10 * shared.size() > emails.size();
+            return !hasWhole && 10L * shared.size() > withEmail;
         }
     }
 
-    private final List<Column> columns;
-    private final Map<Sort, OfType> byType = new LinkedHashMap<>();
-    private int rows;
+    private final Fields fields;
+    private final Map<Sort, Sample<OfId>> bySort = new LinkedHashMap<>();
 
-    private ZeroedIds(List<Column> columns) {
-        this.columns = columns;
-    }
-
-    public static ZeroedIds inCsv(CsvHeader header) {
-        return new ZeroedIds(header.columns());
-    }
-
-    public static ZeroedIds inJson() {
-        return new ZeroedIds(List.of());
+    ZeroedIds(Fields fields) {
+        this.fields = fields;
     }
 
     @Override
-    public boolean wantsRows() {
-        return rows < ROWS_MAX;
-    }
-
-    @Override
-    public void look(Row row) {
-        rows++;
+    public void look(Row row, Person person) {
         for (String identifier : row.identifiers()) {
             int colon = identifier.indexOf(':');
             Matcher number = LONG_NUMBER.matcher(identifier).region(colon + 1, identifier.length());
             if (colon > 0 && number.matches()) {
-                String id = number.group(1);
-                var sort = new Sort(identifier.substring(0, colon), id.length() > DIGITS_KEPT);
-                note(byType.computeIfAbsent(sort, _ -> new OfType()), id, row);
+                note(identifier.substring(0, colon), number.group(1), person.all("email"), row.line());
             }
         }
     }
 
-    /** An ID counts again with each further email, since that is how two people who became one look. */
-    private static void note(OfType seen, String id, Row row) {
-        String email = row.identifiers().stream()
-                .filter(KnownColumns::isEmail)
-                .findFirst()
-                .orElse("");
-        int zeros = zerosForLostDigits(id);
-        if (seen.ids.size() == IDS_MAX || !seen.ids.add(id + ' ' + email)) {
+    private void note(String type, String id, List<Person.Id> emails, long line) {
+        OfId seen = bySort.computeIfAbsent(
+                        new Sort(type, id.length() > DIGITS_KEPT), _ -> new Sample<>(IDS_MAX, OfId::new))
+                .of(id);
+        if (seen == null) {
             return;
         }
-        if (!email.isEmpty() && seen.emails.putIfAbsent(id, email) != null) {
-            seen.shared.add(id);
+        if (seen.line == 0) {
+            seen.line = line;
         }
-        if (zeros == 0) {
-            seen.hasWhole |= !isExactDouble(id);
-            return;
+        if (!emails.isEmpty()) {
+            seen.emails.add(emails.toString());
         }
-        if (seen.zeroed++ == 0) {
-            seen.example = id + " on line " + row.line();
-        }
-        seen.zeros += zeros;
-        seen.rare += zeros >= ZEROS_OF_RARE_ID ? 1 : 0;
     }
 
     /** As Python prints a long ID that it has rounded. */
@@ -130,29 +134,23 @@ public final class ZeroedIds implements FileCheck {
 
     @Override
     public List<String> objections() {
-        return byType.entrySet().stream()
-                .filter(entry -> isQuestioned(entry.getKey().type()))
-                .filter(entry ->
-                        entry.getValue().hasTooManyZeros() || entry.getValue().joinsPeople())
-                .map(entry -> objection(entry.getKey().type(), entry.getValue()))
+        return bySort.entrySet().stream()
+                .filter(sort -> fields.nameOf(sort.getKey().type()) != null)
+                .flatMap(sort -> objection(sort.getKey().type(), new Counts(sort.getValue())).stream())
                 .toList();
     }
 
-    private boolean isQuestioned(String type) {
-        return columns.isEmpty()
-                || columns.stream().anyMatch(column -> type.equals(column.type()) && !column.isVerbatim());
-    }
-
-    private String objection(String type, OfType seen) {
-        List<String> names = columns.stream()
-                .filter(column -> type.equals(column.type()))
-                .map(Column::name)
-                .toList();
+    private Optional<String> objection(String type, Counts seen) {
+        if (!seen.hasTooManyZeros() && !seen.joinsPeople()) {
+            return Optional.empty();
+        }
         String sign = seen.hasTooManyZeros()
-                ? "%d of %d long ones end in zeros, such as %s".formatted(seen.zeroed, seen.ids.size(), seen.example)
+                ? "%d of %d long ones end in zeros, such as %s".formatted(seen.zeroed, seen.ids, seen.example)
                 : "none has more digits than a floating-point number, and %s has several emails"
                         .formatted(seen.shared.getFirst());
-        return "A spreadsheet or a script seems to have rounded the IDs %s: %s. Export them again as text, or add --round-ids if they are whole."
-                .formatted(names.isEmpty() ? "of type " + type : "in " + CsvHeader.quoted(names), sign);
+        return Optional.of(
+                "A spreadsheet or a script seems to have rounded the IDs %s: %s. Export them again as text, or add --round-ids if they are whole."
+                        .formatted(
+                                fields.areColumns() ? "in \"" + fields.nameOf(type) + '"' : "of type " + type, sign));
     }
 }

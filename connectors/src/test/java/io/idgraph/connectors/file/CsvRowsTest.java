@@ -378,6 +378,29 @@ class CsvRowsTest {
                 .containsExactly("2 0 [login:a, email:a@x.org]", "4 0 [login:b, email:b@x.org]");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Name,Email/Joe,email/Ann,a@x.org", "Email,Phone/,mobile/a@x.org,", "Email/e-mail/a@x.org"})
+    void goesOnAfterAWordThatSomebodyTypedIntoAForm(String file) throws IOException {
+        assertThat(read(file.replace('/', '\n'))).endsWith("3 0 [email:a@x.org]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[Confidential] Customers", "Customers, January 2026", "{Draft} Customers"})
+    void aTitleMayHaveBracketsOrAComma(String title) throws IOException {
+        String file = title + "\n\nFirst,Last,Email\nAda,Byron,a@x.org";
+
+        assertThat(new TextFile(new ByteArrayInputStream(file.getBytes(UTF_8)), UTF_8).looksLikeJson())
+                .isFalse();
+        assertThat(read(file)).containsExactly("4 0 [email:a@x.org]");
+    }
+
+    @Test
+    void saysThatAColumnInAFoldersNameCannotBeRead() {
+        var choice = new ColumnChoice(Map.of("dt", "ts"), Set.of(), Set.of(), Set.of(), Set.of("dt"));
+
+        assertThatThrownBy(() -> read("login\na", choice)).hasMessageContainingAll("\"dt\"", "folder");
+    }
+
     @Test
     void aMissingQuoteCannotSwallowAHugeFile() {
         String file = "login\n\"open\n" + "row\n".repeat(TextFile.ROW_CHARS_MAX);

@@ -103,7 +103,8 @@ class MisleadingFilesTest {
                         + BigDecimal.valueOf(Double.parseDouble(id(18))).toBigInteger() + "}");
 
         assertThat(FileCheck.run(
-                        List.of(ZeroedIds.inJson()), new JsonLines(text(lines), EventFormat.SEGMENT, Targets.SHOP)))
+                        List.of(new ZeroedIds(new Fields.InJson(Set.of()))),
+                        new JsonLines(text(lines), EventFormat.SEGMENT, Targets.SHOP)))
                 .hasSize(1);
     }
 
@@ -270,7 +271,7 @@ class MisleadingFilesTest {
 
     private static List<String> objections(CsvRows rows) throws IOException {
         return FileCheck.run(
-                List.of(ZeroedIds.inCsv(rows.header()), new StaffLogins(rows.header()), new Brands("shop")), rows);
+                List.of(new ZeroedIds(rows.header()), new StaffLogins(rows.header()), new Brands("shop")), rows);
     }
 
     private static CsvRows csv(String file) throws IOException {

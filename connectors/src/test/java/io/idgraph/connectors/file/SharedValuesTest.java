@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.graph.identifier.Normaliser;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -117,13 +118,22 @@ class SharedValuesTest {
         "cookie, 5, computer",
         "cookie, 5, Pixel 8a",
         "cookie, 5, iPhone14.2",
-        "cookie, 100, 020000000000"
+        "cookie, 100, a4c3f0850000"
     })
     void butNoValueThatStandsOutAmongThem(String person, int people, String value) throws IOException {
         assertThat(objections(devicesAfter(person, people, value)))
                 .singleElement()
                 .asString()
                 .contains(value, "lines 2, 3, 4, 5, 6");
+    }
+
+    @Test
+    void aFillerThatLinksLeaveOutJoinsNobody() throws IOException {
+        var normaliser = new Normaliser(null);
+        normaliser.parse("device:020000000000");
+
+        assertThat(normaliser.linkFlaw()).isNotNull();
+        assertThat(objections(devicesAfter("cookie", 100, "020000000000"))).isEmpty();
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -317,6 +318,27 @@ class ImportTest {
         importing("other-numbering", customers(9_900, 10_000, "crm"), "--column", "user_id=crm_id")
                 .succeeded();
         assertThat(tenant.info().profiles()).isEqualTo(200);
+    }
+
+    @Test
+    void checksJsonLinesAsItDoesCsv() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("json-numbering", Map.of());
+        IntFunction<String> identifies = logins -> IntStream.range(0, 12)
+                .mapToObj(i -> "{\"type\":\"identify\",\"userId\":\"u%d\",\"traits\":{\"email\":\"p%d@s%d.org\"}}"
+                        .formatted(i % logins, i, logins))
+                .collect(Collectors.joining("\n"));
+        importing("json-numbering", identifies.apply(12), "--format=segment").succeeded();
+
+        assertThat(importing("json-numbering", identifies.apply(13), "--format=segment")
+                        .err())
+                .contains("--new-emails");
+        assertThat(importing("json-numbering", identifies.apply(3), "--format=segment")
+                        .err())
+                .contains("--accept 'login'");
+        assertThat(tenant.info().identifiers()).isEqualTo(24);
+
+        importing("json-numbering", identifies.apply(3), "--format=segment", "--accept=login")
+                .succeeded();
     }
 
     @Test

@@ -1,0 +1,37 @@
+package io.idgraph.connectors.file;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The checks of one tenant's rows, which are the same for every format. */
+public final class AllChecks implements FileCheck {
+    private final List<FileCheck> checks = new ArrayList<>();
+    private final Runnable ifPartial;
+
+    /** @param known null if the file's IDs are not to be compared with the tenant's */
+    public AllChecks(
+            String tenant, Fields fields, LoginSample.@Nullable Known known, boolean areIdsWhole, Runnable ifPartial) {
+        this.ifPartial = ifPartial;
+        checks.addAll(List.of(new SharedValues(fields), new StaffLogins(fields), new Brands(tenant)));
+        if (known != null) {
+            checks.add(new LoginSample(fields, known));
+        }
+        if (!areIdsWhole) {
+            checks.add(new ZeroedIds(fields));
+        }
+    }
+
+    @Override
+    public void look(Row row, Person person) {
+        checks.forEach(check -> check.look(row, person));
+    }
+
+    @Override
+    public List<String> objections() {
+        if (checks.stream().anyMatch(FileCheck::isPartial)) {
+            ifPartial.run();
+        }
+        return checks.stream().flatMap(check -> check.objections().stream()).toList();
+    }
+}
