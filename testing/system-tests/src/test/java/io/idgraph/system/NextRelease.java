@@ -17,15 +17,14 @@ import javax.tools.ToolProvider;
  * one of those without having switched stops its node, as this build does.
  */
 final class NextRelease {
-    static final int LEVEL = Levels.OF_THIS_RELEASE.newest() + 1;
+    private static final int LEVEL = Levels.OF_THIS_RELEASE.newest() + 1;
     static final String NEW_FORMAT_APPLIED = "An entry of the new format is applied on shard ";
     private static final Path PROJECT = Path.of("../..");
     private static final String SHARD = "cluster/src/main/java/io/idgraph/cluster/shard/";
 
     private NextRelease() {}
 
-    /** Gives the JVM options that make a node run it. */
-    static List<String> build(Path directory) throws IOException {
+    static Release build(Path directory) throws IOException {
         Files.createDirectories(directory);
         String classPath = System.getProperty("java.class.path");
         List<String> javac = new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", directory.toString()));
@@ -65,10 +64,7 @@ final class NextRelease {
                 """.formatted(LEVEL, NEW_FORMAT_APPLIED)));
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new)))
                 .isZero();
-        // In a file, since a local cluster cannot find a process whose command line is long.
-        return List.of("@"
-                + Files.writeString(
-                        directory.resolve("options"), "-cp \"" + directory + File.pathSeparator + classPath + "\""));
+        return Release.of(LEVEL, directory + File.pathSeparator + classPath, directory);
     }
 
     private static String edit(Path directory, String file, Map<String, String> replacements, String members)

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.idgraph.cli.local.LocalCluster;
 import io.idgraph.client.ClusterInfo;
 import io.idgraph.client.Event;
+import io.idgraph.client.Export;
 import io.idgraph.client.IdgraphClient;
+import io.idgraph.client.Profile;
 import io.idgraph.client.Tenant;
 import io.idgraph.testkit.Workers;
 import io.idgraph.testkit.clients.Exercise;
@@ -20,44 +22,43 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** This build is the old side of an upgrade to the {@link NextRelease}. The second node has two loops. */
+/** This build is each side of an upgrade in turn. The second node has two loops. */
 @Tag("long")
 @Timeout(600)
 class RollingUpgradeTest {
     private static final int NODES = 3;
-    private static final int AFTER = NextRelease.LEVEL;
-    private static final int BEFORE = AFTER - 1;
-    private static final List<String> OLD = List.of();
     private static final Duration REST = Duration.ofMillis(100);
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     private Path directory;
 
-    private final Map<Integer, List<String>> releases = new HashMap<>();
-    private List<String> next;
+    private final Map<Integer, Release> releases = new HashMap<>();
+    private Release old;
+    private Release next;
     private LocalCluster cluster;
     private IdgraphClient client;
     private volatile boolean isOver;
 
-    @BeforeEach
-    void start() throws IOException {
-        next = NextRelease.build(directory.resolve("next"));
+    private void start(Release from, Release to) throws IOException {
+        old = from;
+        next = to;
         cluster = LocalCluster.onFreePorts(directory.resolve("cluster"), NODES)
-                .jvmOptions(node -> releases.getOrDefault(node, OLD))
+                .jvmOptions(node -> releases.getOrDefault(node, old).jvmOptions())
                 .nodeOptions(node -> List.of("--loops=" + (node == 1 ? 2 : 1)));
         cluster.up(NODES);
         client = cluster.client();
@@ -66,11 +67,58 @@ class RollingUpgradeTest {
     @AfterEach
     void stop() throws IOException {
         isOver = true;
-        cluster.close();
+        if (cluster != null) {
+            cluster.close();
+        }
     }
 
     @Test
     void aClusterGoesForwardBackAndForwardForGoodWithNoFailedCall() throws Exception {
+        start(Release.THIS, NextRelease.build(directory.resolve("next")));
+
+        goForwardBackAndForward(() -> {});
+    }
+
+    @Test
+    void soDoesOneOfTheLastReleaseWhoseArchiveServesThroughout() throws Exception {
+        start(LastRelease.build(directory.resolve("last")), Release.THIS);
+        String archive = Files.createDirectory(directory.resolve("archive")).toString();
+        run("backup", "set", archive).succeeded();
+        client.tenant("archived").put(Map.of("partitions", 2));
+
+        goForwardBackAndForward(() -> changeAndRestore(archive));
+
+        changeAndRestore(archive);
+        run("backup", "now").succeeded();
+        run("backup", "verify").succeeded();
+    }
+
+    private void changeAndRestore(String archive) {
+        Tenant tenant = client.tenant("archived");
+        long now = System.currentTimeMillis();
+        String copy = "copy-" + now;
+        tenant.send(List.of(
+                Event.link(now, "login:stays" + now, "cookie:a" + now),
+                Event.link(now, "login:leaves" + now, "cookie:b" + now)));
+        run("backup", "now", "-t", "archived").succeeded();
+        long beforeErasure = tenant.position();
+        run("erase", "-t", "archived", "login:leaves" + now, "--yes").succeeded();
+
+        run("restore", archive, "-t", "archived", "--to", "" + beforeErasure, "--as", copy)
+                .succeeded();
+
+        assertThat(profilesOf(client.tenant(copy))).isNotEmpty().isEqualTo(profilesOf(tenant));
+    }
+
+    private static Set<Profile> profilesOf(Tenant tenant) {
+        Set<Profile> profiles = new HashSet<>();
+        try (Export export = tenant.export()) {
+            export.forEach(profiles::add);
+        }
+        return profiles;
+    }
+
+    private void goForwardBackAndForward(Runnable atEachStage) throws Exception {
         String id = run("status", "--json").json().path("id").asText();
         List<Subject> subjects =
                 Subject.usual("check-", 1, new Subject.Shoppers(5_000, 25, Long.MAX_VALUE), Long.MAX_VALUE);
@@ -84,16 +132,23 @@ class RollingUpgradeTest {
             Run refused = run("upgrade", "finalize");
             assertThat(refused.exitCode()).isNotZero();
             assertThat(refused.err()).contains("older release: node-1, node-2.");
+            atEachStage.run();
             restart(1, next);
+            atEachStage.run();
             restart(2, next);
-            roll(OLD);
+            atEachStage.run();
+            roll(old);
+            atEachStage.run();
             roll(next);
-            assertThat(run("status").out()).contains(BEFORE + "-" + AFTER, "at level " + BEFORE, "upgrade finalize");
+            assertThat(run("status").out())
+                    .contains(old.level() + "-" + next.level(), "at level " + old.level(), "upgrade finalize");
             assertThat(logOf(0) + logOf(1) + logOf(2)).doesNotContain(NextRelease.NEW_FORMAT_APPLIED);
 
-            assertThat(run("upgrade", "finalize").succeeded().out()).contains("at level " + AFTER);
-            for (int node : List.of(0, 1, 2)) {
-                await(() -> logOf(node).contains(NextRelease.NEW_FORMAT_APPLIED));
+            assertThat(run("upgrade", "finalize").succeeded().out()).contains("at level " + next.level());
+            if (old.equals(Release.THIS)) {
+                for (int node : List.of(0, 1, 2)) {
+                    await(() -> logOf(node).contains(NextRelease.NEW_FORMAT_APPLIED));
+                }
             }
             theOldReleaseRefusesItsDirectory(1);
             peersRefuseTheOldRelease(2);
@@ -106,7 +161,7 @@ class RollingUpgradeTest {
                             assertThat(verdict.passed()).as("%s", verdict).isTrue());
             assertThat(Replicas.differences(api)).isEmpty();
         }
-        assertThat(client.cluster().level()).isEqualTo(AFTER);
+        assertThat(client.cluster().level()).isEqualTo(next.level());
         assertThat(run("status", "--json").json().path("id").asText()).isEqualTo(id);
         assertThat(logOf(0) + logOf(1) + logOf(2)).doesNotContain("Internal error", "malformed message");
     }
@@ -115,10 +170,10 @@ class RollingUpgradeTest {
         cluster.stop(node);
         Map<Path, Integer> files = hashesOfFiles(node);
 
-        assertThatThrownBy(() -> restart(node, OLD))
+        assertThatThrownBy(() -> restart(node, old))
                 .hasMessageContainingAll(
                         "has stopped",
-                        "the data directory is at level " + AFTER,
+                        "the data directory is at level " + next.level(),
                         "start the node with the newer release");
 
         assertThat(hashesOfFiles(node)).isEqualTo(files);
@@ -128,12 +183,12 @@ class RollingUpgradeTest {
     private void peersRefuseTheOldRelease(int node) throws Exception {
         cluster.stop(node);
         Files.move(cluster.nodeDir(node), directory.resolve("lost"));
-        releases.put(node, OLD);
+        releases.put(node, old);
 
         cluster.start(node);
 
         await(() -> logOf(node).contains("Problem (wrong_release)"));
-        await(() -> run("status").out().contains("is refused: the cluster is at level " + AFTER));
+        await(() -> run("status").out().contains("is refused: the cluster is at level " + next.level()));
         restart(node, next);
     }
 
@@ -148,13 +203,13 @@ class RollingUpgradeTest {
         }
     }
 
-    private void roll(List<String> release) throws Exception {
+    private void roll(Release release) throws Exception {
         for (int node = 0; node < NODES; node++) {
             restart(node, release);
         }
     }
 
-    private void restart(int node, List<String> release) throws Exception {
+    private void restart(int node, Release release) throws Exception {
         cluster.stop(node);
         releases.put(node, release);
         cluster.start(node);
@@ -162,7 +217,7 @@ class RollingUpgradeTest {
         await(() -> {
             List<ClusterInfo.Node> nodes = client.cluster().nodes();
             return nodes.stream().allMatch(ClusterInfo.Node::isUp)
-                    && nodes.get(node).maxLevel() == (release.equals(OLD) ? BEFORE : AFTER);
+                    && nodes.get(node).maxLevel() == release.level();
         });
     }
 

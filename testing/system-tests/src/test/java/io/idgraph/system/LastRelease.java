@@ -1,0 +1,40 @@
+package io.idgraph.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.idgraph.control.api.Levels;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Release 0.5.0, built unchanged from this repository's history. */
+final class LastRelease {
+    private static final String COMMIT = "99909a71";
+    private static final Path CHECKOUT = Path.of("target", "release-" + COMMIT).toAbsolutePath();
+    private static final Path LOG = CHECKOUT.resolveSibling("release.log");
+
+    private LastRelease() {}
+
+    static synchronized Release build(Path directory) throws IOException, InterruptedException {
+        Path jars = CHECKOUT.resolve("target/builds/current/lib");
+        if (!Files.exists(jars)) {
+            Files.createDirectories(CHECKOUT);
+            assumeTrue(succeeds("git cat-file -e " + COMMIT), "this copy of the source has no history");
+            assertThat(succeeds("git -C \"$(git rev-parse --show-toplevel)\" archive " + COMMIT
+                            + " | tar -x && ./idgraph --version"))
+                    .as("see %s", LOG)
+                    .isTrue();
+        }
+        return Release.of(Levels.OF_THIS_RELEASE.oldest(), jars + "/*", directory);
+    }
+
+    private static boolean succeeds(String script) throws IOException, InterruptedException {
+        Process shell = new ProcessBuilder("bash", "-c", script)
+                .directory(CHECKOUT.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(LOG.toFile())
+                .start();
+        return shell.waitFor() == 0;
+    }
+}
