@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class Backups {
     private final Caller caller;
 
+    /** Null rather than false, since nodes of 0.5.0 refuse the parameter. */
+    private final @Nullable Boolean abandons;
+
     /**
      * Where the cluster's backups go.
      *
@@ -54,7 +57,17 @@ public final class Backups {
     public record Reach(String tenant, long position) {}
 
     Backups(Caller caller) {
+        this(caller, null);
+    }
+
+    private Backups(Caller caller, @Nullable Boolean abandons) {
         this.caller = caller;
+        this.abandons = abandons;
+    }
+
+    /** Its {@link #set} and {@link #turnOff} also leave an archive that is lost, and so cannot be marked as left. */
+    public Backups abandoning() {
+        return new Backups(caller, true);
     }
 
     /**
@@ -66,12 +79,13 @@ public final class Backups {
     public Setting set(String url, @Nullable Duration keep) {
         Map<String, Object> body =
                 keep == null ? Map.of("url", url) : Map.of("url", url, "keep_seconds", keep.toSeconds());
-        return caller.call(Request.of("PUT", "v1", "backup").withJson(body), Setting.class);
+        return caller.call(
+                Request.of("PUT", "v1", "backup").with("abandon", abandons).withJson(body), Setting.class);
     }
 
     /** Leaves the archive as it is. */
     public Setting turnOff() {
-        return caller.call(Request.of("DELETE", "v1", "backup"), Setting.class);
+        return caller.call(Request.of("DELETE", "v1", "backup").with("abandon", abandons), Setting.class);
     }
 
     public Status status() {

@@ -147,7 +147,12 @@ final class RestoreFixture {
                 archive.clusters()
                         .thenCompose(all -> new ArchivedBars(
                                         archive, all.getLast(), tenant.lineage().id())
-                                .add(Integer.MAX_VALUE, ArchivedBars.Kind.SMALL, pages, cluster.world.random())),
+                                .add(
+                                        ArchivedBars.Name.unchained(
+                                                Integer.MAX_VALUE,
+                                                ArchivedBars.Kind.SMALL,
+                                                cluster.world.random().nextLong()),
+                                        pages)),
                 60_000);
     }
 

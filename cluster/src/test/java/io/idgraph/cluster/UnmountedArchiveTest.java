@@ -76,7 +76,8 @@ class UnmountedArchiveTest extends BackupFixture {
     void aFolderThatHasLostOnlyItsClaimDoesNotHideTheOthers() {
         now(null, null);
         store.lose(ArchivePaths.claim(id));
-        assertThatThrownBy(this::registers).hasMessageContaining(ArchivePaths.claim(id));
+        assertThatThrownBy(() -> await(archive.list(ArchivePaths.removals(id))))
+                .hasMessageContaining(ArchivePaths.claim(id));
 
         set(Duration.ofDays(7));
         now(null, null);

@@ -77,8 +77,20 @@ public final class BackupCommand {
         }
     }
 
+    abstract static class Leaving extends OnBackups {
+        @Option(
+                names = "--abandon",
+                description = "Leave the present archive though it is lost, and cannot be marked as left.")
+        private boolean abandons;
+
+        @Override
+        Backups backups() throws IOException {
+            return abandons ? super.backups().abandoning() : super.backups();
+        }
+    }
+
     @Command(name = "set", description = "Archive every tenant's snapshots and log from now on.")
-    static final class SetArchive extends OnBackups {
+    static final class SetArchive extends Leaving {
         @Parameters(
                 paramLabel = "URL",
                 converter = ArchiveUrl.class,
@@ -101,7 +113,7 @@ public final class BackupCommand {
     }
 
     @Command(name = "off", description = "Stop backing up. The archive stays as it is.")
-    static final class Off extends OnBackups {
+    static final class Off extends Leaving {
         @Override
         public Integer call() throws IOException {
             backups().turnOff();

@@ -13,11 +13,19 @@ public interface BackupService {
      * Fails with {@code CONFLICT}, and changes nothing, if this node cannot write there or another cannot read what it wrote.
      *
      * @param keepMillis if empty, as before, or else a week
+     * @param abandons whether to leave the present archive even if it cannot be marked as left
      */
-    CompletableFuture<BackupSetting> set(String url, OptionalLong keepMillis, TimeLimit limit);
+    CompletableFuture<BackupSetting> set(String url, OptionalLong keepMillis, boolean abandons, TimeLimit limit);
 
-    /** Leaves the archive as it is. */
-    CompletableFuture<Void> turnOff(TimeLimit limit);
+    default CompletableFuture<BackupSetting> set(String url, OptionalLong keepMillis, TimeLimit limit) {
+        return set(url, keepMillis, false, limit);
+    }
+
+    CompletableFuture<Void> turnOff(boolean abandons, TimeLimit limit);
+
+    default CompletableFuture<Void> turnOff(TimeLimit limit) {
+        return turnOff(false, limit);
+    }
 
     CompletableFuture<BackupStatus> status(TimeLimit limit);
 

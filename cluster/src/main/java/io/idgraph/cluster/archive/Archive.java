@@ -130,6 +130,17 @@ public final class Archive {
         return list(folder).thenCompose(parts -> Sweep.over(parts, part -> delete(folder + part)));
     }
 
+    /** What a reading found missing or damaged. It fails if the archive gave no answer. */
+    public static CompletableFuture<Optional<String>> flawIn(CompletableFuture<?> reading) {
+        return reading.handle((_, thrown) -> {
+            ServiceException failure = thrown == null ? null : ServiceException.of(thrown);
+            if (failure != null && failure.failure() == Failure.UNAVAILABLE) {
+                throw failure;
+            }
+            return Optional.ofNullable(failure).map(ServiceException::getMessage);
+        });
+    }
+
     /** For damage that no single call shows. */
     public ServiceException damaged(String how) {
         return new ServiceException(Failure.CONFLICT, Faults.describe(url, new StoreException(Kind.DAMAGED, how)));

@@ -12,10 +12,12 @@ import java.util.regex.Pattern;
  * eras/ERA                                   claimed by a restore before it serves
  * CLUSTER/claim                              written by `backup set`
  * CLUSTER/closed                             the cluster went on without this archive
+ * CLUSTER/succeeded                          so did one that was restored from it. A running cluster deletes this
  * CLUSTER/damage                             what a check found
  * CLUSTER/rivals/CLUSTER                     a later cluster that began while this one was still writing
  * CLUSTER/registers/VERSION-COPY             tenants' names, keys and revocations, at a version of the catalog
  * CLUSTER/removals/LINEAGE/POSITION-KIND-NONCE  a tenant's horizons, and the floors that changed up to a position
+ *     ...-AFTER-INDEX                        from the second level: since which position, and after how many parts
  * CLUSTER/tenants/LINEAGE/SNAPSHOT/PART      a snapshot's parts
  * CLUSTER/tenants/LINEAGE/SNAPSHOT.POSITION  its manifest, written last
  * CLUSTER/log/SHARD/...                      committed log records
@@ -49,6 +51,10 @@ public final class ArchivePaths {
 
     public static String closed(long cluster) {
         return number(cluster) + "/closed";
+    }
+
+    public static String succeeded(long cluster) {
+        return number(cluster) + "/succeeded";
     }
 
     public static String damage(long cluster) {

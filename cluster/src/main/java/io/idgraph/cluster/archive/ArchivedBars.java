@@ -6,12 +6,17 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -24,7 +29,8 @@ public record ArchivedBars(Archive archive, long cluster, long lineage) {
     private static final int FORMAT = 1;
     private static final int SMALL_OBJECTS_MAX = 32;
     private static final int LISTINGS_MAX = 5;
-    private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}-(part|small|whole)-[0-9a-f]{16}");
+    private static final Pattern NAME =
+            Pattern.compile("[0-9a-f]{16}-(?:part|small|whole)-([0-9a-f]{16})(?:-([0-9a-f]{16})-(\\d{1,9}))?");
 
     /** Its kinds sort in this order, after its position. */
     public enum Kind {
@@ -35,8 +41,38 @@ public record ArchivedBars(Archive archive, long cluster, long lineage) {
         WHOLE
     }
 
-    /** An object's name within the folder. */
-    public record Name(String text) {
+    /**
+     * An object's name within the folder.
+     *
+     * @param copy the same for the objects that were written together
+     * @param isChained whether it has the two fields that follow, as from the second cluster level. Otherwise they are 0
+     * @param after the copy has all changes past this position, up to its own
+     * @param index how many objects of the copy came before it
+     */
+    public record Name(String text, String copy, boolean isChained, long after, int index) {
+        public static Name unchained(long position, Kind kind, long nonce) {
+            return parse(ArchivePaths.number(position) + "-" + kind.name().toLowerCase(Locale.ROOT) + "-"
+                            + ArchivePaths.number(nonce))
+                    .orElseThrow();
+        }
+
+        public Name chained(long after, int index) {
+            return parse(text + "-" + ArchivePaths.number(after) + "-" + index).orElseThrow();
+        }
+
+        static Optional<Name> parse(String text) {
+            return Optional.of(NAME.matcher(text))
+                    .filter(Matcher::matches)
+                    .map(parts -> parts.group(2) == null
+                            ? new Name(text, parts.group(1), false, 0, 0)
+                            : new Name(
+                                    text,
+                                    parts.group(1),
+                                    true,
+                                    HexFormat.fromHexDigitsToLong(parts.group(2)),
+                                    Integer.parseInt(parts.group(3))));
+        }
+
         public long position() {
             return HexFormat.fromHexDigitsToLong(text, 0, 16);
         }
@@ -50,8 +86,7 @@ public record ArchivedBars(Archive archive, long cluster, long lineage) {
     public CompletableFuture<List<Name>> list() {
         return archive.list(folder())
                 .thenApply(children -> children.stream()
-                        .filter(NAME.asMatchPredicate())
-                        .map(Name::new)
+                        .flatMap(child -> Name.parse(child).stream())
                         .toList());
     }
 
@@ -62,32 +97,54 @@ public record ArchivedBars(Archive archive, long cluster, long lineage) {
 
     /** The position up to which no change is missing, or 0. */
     public CompletableFuture<Long> completeThrough() {
-        return list().thenApply(names -> names.stream()
-                .filter(name -> !name.is(Kind.PART))
-                .mapToLong(Name::position)
-                .max()
-                .orElse(0));
+        return chain().thenApply(BarsChain::completeThrough);
     }
 
-    public CompletableFuture<Void> add(long position, Kind kind, ByteWriter pages, RandomGenerator random) {
-        String name = ArchivePaths.number(position) + "-" + kind.name().toLowerCase(Locale.ROOT) + "-"
-                + ArchivePaths.number(random.nextLong());
-        return archive.put(folder() + name, new ByteWriter().u8(FORMAT).raw(pages.array(), 0, pages.size()));
+    /** By the names alone. */
+    public CompletableFuture<BarsChain> chain() {
+        return list().thenApply(names -> new BarsChain(names, Map.of()));
     }
 
-    /** Hands over, oldest first and one at a time, the pages from after a position. Some may come twice. */
+    public CompletableFuture<Void> add(Name name, ByteWriter pages) {
+        return archive.put(folder() + name.text, new ByteWriter().u8(FORMAT).raw(pages.array(), 0, pages.size()));
+    }
+
+    public CompletableFuture<Void> delete(Collection<Name> names) {
+        return Sweep.over(names, name -> archive.delete(folder() + name.text));
+    }
+
+    /** Hands over, oldest first and one at a time, the pages from after a position. Some may come twice. It fails if any is lost. */
     public CompletableFuture<Void> forEach(long after, Function<Bars, CompletableFuture<?>> taker) {
-        return forEach(after, taker, LISTINGS_MAX);
+        return forEachLeft(after, taker)
+                .thenAccept(chain -> chain.flawsAfter(after).stream()
+                        .findFirst()
+                        .ifPresent(flaw -> {
+                            throw new ServiceException(Failure.CONFLICT, flaw);
+                        }));
+    }
+
+    /** The same for those that can be read. */
+    public CompletableFuture<BarsChain> forEachLeft(long after, Function<Bars, CompletableFuture<?>> taker) {
+        return list().thenCompose(names -> read(names, after, taker, LISTINGS_MAX));
+    }
+
+    /** Why {@link #forEach} would fail. */
+    public CompletableFuture<List<String>> flawsAfter(long position) {
+        return forEachLeft(position, _ -> CompletableFuture.completedFuture(null))
+                .thenApply(chain -> chain.flawsAfter(position));
     }
 
     /** Joins the small objects at the end, if they are many. It deletes only what it has copied, so two writers lose nothing. */
     public CompletableFuture<Void> joinSmall(RandomGenerator random) {
         return list().thenCompose(names -> {
             List<Name> small = names.reversed().stream()
-                    .takeWhile(name -> name.is(Kind.SMALL))
+                    .takeWhile(name ->
+                            name.is(Kind.SMALL) && name.index == 0 && name.isChained == names.getLast().isChained)
                     .toList()
                     .reversed();
-            if (small.size() < SMALL_OBJECTS_MAX) {
+            long after = small.stream().mapToLong(Name::after).min().orElse(0);
+            if (small.size() < SMALL_OBJECTS_MAX
+                    || !new BarsChain(small, Map.of()).flawsAfter(after).isEmpty()) {
                 return CompletableFuture.completedFuture(null);
             }
             var joined = new ByteWriter();
@@ -95,8 +152,9 @@ public record ArchivedBars(Archive archive, long cluster, long lineage) {
                             small,
                             1,
                             name -> get(name).thenAccept(in -> joined.raw(in.array(), in.position(), in.remaining())))
-                    .thenCompose(_ -> add(small.getLast().position(), kindOf(joined), joined, random))
-                    .thenCompose(_ -> Sweep.over(small, name -> archive.delete(folder() + name.text)));
+                    .thenApply(_ -> Name.unchained(small.getLast().position(), kindOf(joined), random.nextLong()))
+                    .thenCompose(name -> add(small.getLast().isChained ? name.chained(after, 0) : name, joined))
+                    .thenCompose(_ -> delete(small));
         });
     }
 
@@ -105,17 +163,26 @@ public record ArchivedBars(Archive archive, long cluster, long lineage) {
         return pages.size() < FULL_BYTES / 8 ? Kind.SMALL : Kind.WHOLE;
     }
 
-    private CompletableFuture<Void> forEach(long after, Function<Bars, CompletableFuture<?>> taker, int listingsLeft) {
-        return list().thenCompose(names -> Sweep.over(
-                        names.stream().filter(name -> name.position() > after).toList(),
-                        1,
-                        name -> get(name)
-                                .thenCompose(in -> Sweep.over(pagesIn(in), 1, page -> taker.apply(Bars.read(page))))))
+    private CompletableFuture<BarsChain> read(
+            List<Name> names, long after, Function<Bars, CompletableFuture<?>> taker, int listingsLeft) {
+        var chain = new BarsChain(names, new LinkedHashMap<>());
+        return Sweep.over(names.stream().filter(name -> name.position() > after).toList(), 1, name -> {
+                    CompletableFuture<List<ByteReader>> pages = get(name).thenApply(ArchivedBars::pagesIn);
+                    return Archive.flawIn(pages).thenCompose(flaw -> {
+                        flaw.ifPresent(why -> chain.unreadable().put(name, why));
+                        return Sweep.over(
+                                flaw.isEmpty() ? pages.join() : List.of(), 1, page -> taker.apply(Bars.read(page)));
+                    });
+                })
                 // A running cluster may have joined some since the listing.
-                .exceptionallyCompose(
-                        thrown -> ServiceException.of(thrown).failure() == Failure.NOT_FOUND && listingsLeft > 1
-                                ? forEach(after, taker, listingsLeft - 1)
-                                : CompletableFuture.failedFuture(thrown));
+                .thenCompose(_ -> listingsLeft == 1
+                                || (chain.unreadable().isEmpty()
+                                        && chain.flawsAfter(after).isEmpty())
+                        ? CompletableFuture.completedFuture(names)
+                        : list())
+                .thenCompose(now -> now.equals(names)
+                        ? CompletableFuture.completedFuture(chain)
+                        : read(now, after, taker, listingsLeft - 1));
     }
 
     public static void writePage(Bars bars, ByteWriter pages) {

@@ -4,6 +4,7 @@ import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.Quota;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
@@ -15,14 +16,18 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The newest register of each cluster that has written to an archive: what can be restored, and with which keys. */
 public final class Registers {
@@ -30,12 +35,35 @@ public final class Registers {
     private final Map<Long, List<KeyEntry>> clusterKeys = new HashMap<>();
     private final Map<Long, List<Long>> ranBeside = new HashMap<>();
     private final SortedMap<Long, Register> byCluster = new TreeMap<>();
+    private final Set<TenantFolder> folders = new HashSet<>();
     private final Set<Long> closed = new HashSet<>();
+    private final Set<Long> succeeded = new HashSet<>();
+    private final SortedSet<Long> withLog = new TreeSet<>();
+
+    /** By the root of their lineage. */
+    private final Map<Long, List<Listed>> listed = new HashMap<>();
+
+    private final Map<Long, List<Deleted>> deleted = new HashMap<>();
     private OptionalLong latestWithKeys = OptionalLong.empty();
 
     /** A tenant of one of the clusters, with those of its keys that are not {@link #revokedFor revoked}. */
     public record Source(
-            long cluster, String name, TenantLineage lineage, Quota quota, List<KeyEntry> keys, boolean isLone) {}
+            long cluster,
+            String name,
+            TenantLineage lineage,
+            Quota quota,
+            List<KeyEntry> keys,
+            boolean isLone,
+            @Nullable Long seed) {
+        public TenantFolder folder() {
+            return new TenantFolder(cluster, lineage.id());
+        }
+    }
+
+    private record Listed(long cluster, String name, TenantLineage lineage) {}
+
+    /** Heirs copy a deletion, so it is also in registers later than that of the cluster which made it. */
+    private record Deleted(long cluster, long firstCluster, Deletion deletion) {}
 
     private Registers() {}
 
@@ -45,6 +73,7 @@ public final class Registers {
         return archive.clusters()
                 .thenCompose(clusters -> Sweep.over(clusters, cluster -> registers.fetch(archive, cluster)))
                 .thenApply(_ -> {
+                    registers.index();
                     registers.byCluster.forEach(registers::add);
                     return registers;
                 });
@@ -96,6 +125,36 @@ public final class Registers {
         return closed.contains(cluster);
     }
 
+    /** Whether this cluster, the latest one, or one that was restored from either went on without this archive. */
+    public boolean mayLackRevocations(long cluster) {
+        long latest = byCluster.keySet().stream()
+                .mapToLong(Long::longValue)
+                .filter(countsFor(cluster))
+                .max()
+                .orElse(cluster);
+        return Stream.of(cluster, latest).anyMatch(one -> closed.contains(one) || succeeded.contains(one));
+    }
+
+    public List<Long> clustersWithAnyOf(Set<KeyHash> keys) {
+        return byCluster.entrySet().stream()
+                .filter(entry -> entry.getValue().keys().stream().anyMatch(key -> keys.contains(key.hash())))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** A later cluster that has archived some log, but no register to say whose it is. */
+    public Optional<Long> unregisteredAfter(long cluster) {
+        return withLog.tailSet(cluster + 1).stream()
+                .filter(later ->
+                        !byCluster.containsKey(later) && countsFor(cluster).test(later))
+                .findFirst();
+    }
+
+    /** Whether the cluster's register has the tenant. */
+    public boolean lists(TenantFolder folder) {
+        return folders.contains(folder);
+    }
+
     /** Those of every cluster. */
     public Set<KeyHash> revoked() {
         return revokedBy(_ -> true);
@@ -118,20 +177,47 @@ public final class Registers {
                 .toList();
     }
 
-    /** The same for a tenant's removals, oldest first. Those of whatever was restored under its name count too. */
-    public List<ArchivedBars> barsFor(Archive archive, long cluster, String name, TenantLineage lineage) {
+    /** For a cluster that has gone back: those, after one for each of its tenants that a namesake's has ended. */
+    public List<Deletion> deletionsFor(long cluster, List<TenantEntry> tenants) {
+        return Stream.concat(
+                        tenants.stream()
+                                .flatMap(tenant -> endOf(cluster, tenant.name(), tenant.lineage()).stream()
+                                        .filter(end -> end.lineage().id()
+                                                != tenant.lineage().id())
+                                        .map(end ->
+                                                new Deletion(tenant.id(), tenant.name(), tenant.lineage(), end.era()))),
+                        deletedFor(cluster).stream())
+                .toList();
+    }
+
+    /** The folders that count for a tenant, latest first. Those of whatever was restored under its name count too. */
+    public List<TenantFolder> foldersFor(long cluster, String name, TenantLineage lineage) {
         LongPredicate counts = countsFor(cluster).or(other -> other == cluster);
-        Stream<ArchivedBars> own =
-                byCluster.keySet().stream().map(other -> new ArchivedBars(archive, other, lineage.id()));
-        Stream<ArchivedBars> namesakes = sources.getOrDefault(name, List.of()).stream()
-                .filter(source -> source.lineage().root() == lineage.root())
-                .map(source -> new ArchivedBars(
-                        archive, source.cluster(), source.lineage().id()));
+        Stream<TenantFolder> own = byCluster.keySet().stream().map(other -> new TenantFolder(other, lineage.id()));
+        Stream<TenantFolder> namesakes = listed.getOrDefault(lineage.root(), List.of()).stream()
+                .filter(other -> other.name().equals(name))
+                .map(other -> new TenantFolder(other.cluster(), other.lineage().id()));
         return Stream.concat(own, namesakes)
                 .filter(folder -> counts.test(folder.cluster()))
                 .distinct()
-                .sorted(Comparator.comparingLong(ArchivedBars::cluster))
+                .sorted(Comparator.comparingLong(TenantFolder::cluster))
+                .toList()
+                .reversed();
+    }
+
+    /** Their removals, oldest first. */
+    public List<ArchivedBars> barsFor(Archive archive, long cluster, String name, TenantLineage lineage) {
+        return foldersFor(cluster, name, lineage).reversed().stream()
+                .map(folder -> new ArchivedBars(archive, folder.cluster(), folder.lineage()))
                 .toList();
+    }
+
+    /** Whether the archive has the deletion, so that those of the cluster's tenants which it offers have outlived it. */
+    public boolean hasJudged(Deletion deletion, long cluster) {
+        return deleted.getOrDefault(deletion.lineage().root(), List.of()).stream()
+                .anyMatch(one ->
+                        one.deletion().lineage().id() == deletion.lineage().id()
+                                && countsFor(cluster).test(one.cluster()));
     }
 
     /** Whether any cluster has deleted a tenant of this name. */
@@ -139,6 +225,25 @@ public final class Registers {
         return byCluster.values().stream()
                 .flatMap(register -> register.deleted().stream())
                 .anyMatch(deletion -> deletion.name().equals(name));
+    }
+
+    /** The deletion that ends a tenant of this cluster. A cluster without a folder, which is 0, has no place in the order. */
+    private Optional<Deletion> endOf(long cluster, String name, TenantLineage lineage) {
+        return deleted.getOrDefault(lineage.root(), List.of()).stream()
+                .filter(one -> countsFor(cluster).test(one.cluster()))
+                .filter(one -> one.deletion().ends(name, lineage)
+                        || (one.deletion().isOfNamesake(name, lineage)
+                                && cluster != 0
+                                && cluster < one.firstCluster()
+                                && !hasSuccessor(one)))
+                .map(Deleted::deletion)
+                .findFirst();
+    }
+
+    private boolean hasSuccessor(Deleted one) {
+        return listed.getOrDefault(one.deletion().lineage().root(), List.of()).stream()
+                .anyMatch(other -> other.cluster() == one.firstCluster()
+                        && one.deletion().isOfNamesake(other.name(), other.lineage()));
     }
 
     private LongPredicate countsFor(long cluster) {
@@ -166,16 +271,45 @@ public final class Registers {
     }
 
     private CompletableFuture<Void> fetch(Archive archive, long cluster) {
+        String folder = ArchivePaths.number(cluster) + "/";
         return Register.fetch(archive, cluster)
                 .thenAccept(register -> register.ifPresent(it -> byCluster.put(cluster, it)))
-                .thenCompose(_ -> archive.list(ArchivePaths.rivals(cluster)))
-                .thenAccept(rivals -> ranBeside.put(cluster, ArchivePaths.numbersAmong(rivals)))
-                .thenCompose(_ -> archive.has(ArchivePaths.closed(cluster)))
-                .thenAccept(isClosed -> {
-                    if (isClosed) {
-                        closed.add(cluster);
-                    }
-                });
+                .thenCompose(_ -> archive.list(folder))
+                .thenApply(children -> children.stream().map(folder::concat).toList())
+                .thenCompose(names -> {
+                    Map.of(
+                                    ArchivePaths.closed(cluster),
+                                    closed,
+                                    ArchivePaths.succeeded(cluster),
+                                    succeeded,
+                                    ArchivePaths.logs(cluster),
+                                    withLog)
+                            .forEach((name, having) -> {
+                                if (names.contains(name)) {
+                                    having.add(cluster);
+                                }
+                            });
+                    return names.contains(ArchivePaths.rivals(cluster))
+                            ? archive.list(ArchivePaths.rivals(cluster))
+                            : CompletableFuture.completedFuture(List.<String>of());
+                })
+                .thenAccept(rivals -> ranBeside.put(cluster, ArchivePaths.numbersAmong(rivals)));
+    }
+
+    private void index() {
+        Map<Long, Long> firstClusters = new HashMap<>();
+        byCluster.forEach((cluster, register) -> {
+            for (Register.Tenant tenant : register.tenants()) {
+                folders.add(new TenantFolder(cluster, tenant.lineage().id()));
+                listed.computeIfAbsent(tenant.lineage().root(), _ -> new ArrayList<>())
+                        .add(new Listed(cluster, tenant.name(), tenant.lineage()));
+            }
+            for (Deletion deletion : register.deleted()) {
+                long first = firstClusters.computeIfAbsent(deletion.lineage().id(), _ -> cluster);
+                deleted.computeIfAbsent(deletion.lineage().root(), _ -> new ArrayList<>())
+                        .add(new Deleted(cluster, first, deletion));
+            }
+        });
     }
 
     private void add(long cluster, Register register) {
@@ -185,17 +319,20 @@ public final class Registers {
                 .filter(key -> !revoked.contains(key.hash()))
                 .collect(Collectors.groupingBy(KeyEntry::tenant));
         clusterKeys.put(cluster, keys.getOrDefault(KeyEntry.EVERY_TENANT, List.of()));
-        Map<Long, List<Deletion>> deleted = deletedFor(cluster).stream()
-                .collect(Collectors.groupingBy(one -> one.lineage().root()));
         for (Register.Tenant tenant : register.tenants()) {
-            if (deleted.getOrDefault(tenant.lineage().root(), List.of()).stream()
-                    .anyMatch(deletion -> deletion.ends(tenant.name(), tenant.lineage()))) {
+            if (endOf(cluster, tenant.name(), tenant.lineage()).isPresent()) {
                 continue;
             }
             List<KeyEntry> own = keys.getOrDefault(tenant.name(), List.of());
             sources.computeIfAbsent(tenant.name(), _ -> new ArrayList<>())
                     .addFirst(new Source(
-                            cluster, tenant.name(), tenant.lineage(), tenant.quota(), own, register.isLone()));
+                            cluster,
+                            tenant.name(),
+                            tenant.lineage(),
+                            tenant.quota(),
+                            own,
+                            register.isLone(),
+                            tenant.seed()));
         }
     }
 }

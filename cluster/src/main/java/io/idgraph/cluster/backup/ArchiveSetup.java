@@ -44,7 +44,7 @@ final class ArchiveSetup {
     }
 
     /** It begins again if another call came first, or the cluster could go back to a folder that it claimed earlier. */
-    CompletableFuture<BackupSetting> set(String url, OptionalLong keepMillis, long deadline) {
+    CompletableFuture<BackupSetting> set(String url, OptionalLong keepMillis, boolean abandons, long deadline) {
         return context.directory().refresh(deadline).thenCompose(_ -> {
             BackupSetting old = context.catalog().setting();
             long keep = keepMillis.orElse(old.keepMillis() > 0 ? old.keepMillis() : USUAL_KEEP_MILLIS);
@@ -58,33 +58,23 @@ final class ArchiveSetup {
                                 keep,
                                 cluster.orElseThrow(() -> new ServiceException(
                                         Failure.UNAVAILABLE, "the archive " + url + " did not answer in time")));
-                        return change(old, setting, deadline)
-                                .thenCompose(
-                                        isSet -> isSet ? completedFuture(setting) : set(url, keepMillis, deadline));
+                        return change(old, setting, abandons, deadline)
+                                .thenCompose(isSet ->
+                                        isSet ? completedFuture(setting) : set(url, keepMillis, abandons, deadline));
                     });
         });
     }
 
-    CompletableFuture<Void> turnOff(long deadline) {
+    CompletableFuture<Void> turnOff(boolean abandons, long deadline) {
         return context.directory()
                 .refresh(deadline)
-                .thenCompose(_ -> change(context.catalog().setting(), BackupSetting.NONE, deadline))
-                .thenCompose(isOff -> isOff ? completedFuture(null) : turnOff(deadline));
+                .thenCompose(_ -> change(context.catalog().setting(), BackupSetting.NONE, abandons, deadline))
+                .thenCompose(isOff -> isOff ? completedFuture(null) : turnOff(abandons, deadline));
     }
 
-    /**
-     * Copies of the nodes' directories still name the old archive, so it is told that it will miss later revocations. One
-     * that is failing must not keep the cluster from leaving it.
-     */
-    private CompletableFuture<Boolean> change(BackupSetting old, BackupSetting next, long deadline) {
-        CompletableFuture<Boolean> closing = old.writes() && old.cluster() != next.cluster()
-                ? context.archives().open(old.url()).create(ArchivePaths.closed(old.cluster()), new ByteWriter())
-                : completedFuture(false);
-        return Waits.until(
-                        context.loop(),
-                        context.loop().millis() + CHECK_MILLIS,
-                        closing.exceptionally(Futures.fallingBackTo(() -> false)))
-                .thenCompose(_ -> context.catalog().replace(old, next, deadline));
+    private CompletableFuture<Boolean> change(BackupSetting old, BackupSetting next, boolean abandons, long deadline) {
+        return new Leaving(context, old, next)
+                .with(abandons, () -> context.catalog().replace(old, next, deadline));
     }
 
     /** The cluster keeps its ID only where it has been writing all along. A refusal is final, so clients show it at once. */

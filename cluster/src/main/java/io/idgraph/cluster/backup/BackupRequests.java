@@ -35,13 +35,14 @@ final class BackupRequests implements BackupService {
     }
 
     @Override
-    public CompletableFuture<BackupSetting> set(String url, OptionalLong keepMillis, TimeLimit limit) {
-        return setup.set(url, keepMillis, deadline(limit));
+    public CompletableFuture<BackupSetting> set(
+            String url, OptionalLong keepMillis, boolean abandons, TimeLimit limit) {
+        return setup.set(url, keepMillis, abandons, deadline(limit));
     }
 
     @Override
-    public CompletableFuture<Void> turnOff(TimeLimit limit) {
-        return setup.turnOff(deadline(limit));
+    public CompletableFuture<Void> turnOff(boolean abandons, TimeLimit limit) {
+        return setup.turnOff(abandons, deadline(limit));
     }
 
     @Override

@@ -1,16 +1,22 @@
 package io.idgraph.cluster.backup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.idgraph.cluster.archive.ArchivedBars;
+import io.idgraph.cluster.archive.ArchivedBars.Name;
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.BarsChain;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.BarsPage;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -67,53 +73,94 @@ final class BarKeeper {
 
     /** Completes once the archive has every change up to a position that the home has reached. */
     CompletableFuture<Void> save(TenantEntry tenant, long through) {
-        var folder = new ArchivedBars(
-                destination.archive(), destination.cluster(), tenant.lineage().id());
+        ArchivedBars folder = folderOf(tenant);
         RandomGenerator random = context.loop().random();
-        return savedIn(folder)
-                .thenCompose(after -> after >= through
-                        ? CompletableFuture.completedFuture(null)
-                        : new Copy(context, tenant, folder, after, through).from(0, new ByteWriter()))
-                .thenRun(() -> saved.merge(folder.lineage(), through, Math::max))
-                .thenCompose(_ -> random.nextInt(SAVES_PER_JOINING) == 0
-                        ? folder.joinSmall(random)
-                        : CompletableFuture.completedFuture(null));
+        return folder.chain()
+                .thenCompose(chain -> fill(tenant, chain, through))
+                .thenCompose(
+                        _ -> random.nextInt(SAVES_PER_JOINING) == 0 ? folder.joinSmall(random) : completedFuture(null));
     }
 
-    private CompletableFuture<Long> savedIn(ArchivedBars folder) {
-        Long known = saved.get(folder.lineage());
-        return known != null ? CompletableFuture.completedFuture(known) : folder.completeThrough();
+    /** Reads all the tenant's objects, and gives what is wrong with them. The home replaces what is lost, if it can. */
+    CompletableFuture<List<String>> check(TenantEntry tenant, LogSurvey.Home home) {
+        ArchivedBars folder = folderOf(tenant);
+        long promised = home.barsChangedAt() <= saved.getOrDefault(folder.lineage(), 0L) ? home.barsChangedAt() : 0;
+        return folder.forEachLeft(0, _ -> completedFuture(null)).thenCompose(chain -> {
+            List<String> flaws = chain.furthest() < promised
+                    ? List.of("the archive lacks its removals up to position " + promised)
+                    : chain.flawsAfter(0);
+            long through = Math.max(home.barsChangedAt(), Math.min(chain.furthest(), home.position()));
+            List<Name> replaced = chain.unreadable().keySet().stream()
+                    .filter(name -> name.position() <= through)
+                    .toList();
+            return flaws.isEmpty() && replaced.isEmpty()
+                    ? completedFuture(flaws)
+                    : fill(tenant, chain, through)
+                            .thenCompose(_ -> folder.delete(replaced))
+                            .thenApply(_ -> flaws)
+                            .exceptionally(Futures.fallingBackTo(() -> flaws));
+        });
     }
 
-    private record Copy(BackupContext context, TenantEntry tenant, ArchivedBars folder, long after, long through) {
+    /** Starts where the folder's own record breaks off, so a gap is closed by the next save. */
+    private CompletableFuture<Void> fill(TenantEntry tenant, BarsChain chain, long through) {
+        long lineage = tenant.lineage().id();
+        var copy = new Copy(tenant, chain, through);
+        if (chain.completeThrough() < chain.furthest()) {
+            saved.put(lineage, chain.completeThrough());
+        }
+        return (copy.after >= through ? completedFuture(null) : copy.from(0, new ByteWriter()))
+                .thenRun(() -> saved.merge(lineage, through, Math::max));
+    }
+
+    private ArchivedBars folderOf(TenantEntry tenant) {
+        return new ArchivedBars(
+                destination.archive(), destination.cluster(), tenant.lineage().id());
+    }
+
+    private final class Copy {
+        private final boolean isChained = context.directory().level() >= Levels.SECOND;
+        private final long nonce = context.loop().random().nextLong();
+        private final TenantEntry tenant;
+        private final long after;
+        private final long through;
+        private final boolean closesGap;
+        private int objects;
+
+        Copy(TenantEntry tenant, BarsChain chain, long through) {
+            this.tenant = tenant;
+            this.through = through;
+            after = isChained ? chain.provenThrough() : chain.completeThrough();
+            closesGap = after < chain.furthest();
+        }
+
         CompletableFuture<Void> from(long key, ByteWriter pages) {
             return BarsPage.ask(
                             context.groups(), new Address(tenant.home(), tenant.id()), after, key, context.deadline())
-                    .thenComposeAsync(
-                            page -> {
-                                if (key == 0 && page.isEmpty()) {
-                                    return CompletableFuture.completedFuture(null);
-                                }
-                                if (key == 0 || !page.bars().floors().isEmpty()) {
-                                    ArchivedBars.writePage(page.bars(), pages);
-                                }
-                                if (page.nextKey() == Keys.END) {
-                                    return folder.add(
-                                            through,
-                                            ArchivedBars.kindOf(pages),
-                                            pages,
-                                            context.loop().random());
-                                }
-                                return pages.size() < ArchivedBars.FULL_BYTES
-                                        ? from(page.nextKey(), pages)
-                                        : folder.add(
-                                                        through,
-                                                        ArchivedBars.Kind.PART,
-                                                        pages,
-                                                        context.loop().random())
-                                                .thenCompose(_ -> from(page.nextKey(), new ByteWriter()));
-                            },
-                            context.loop());
+                    .thenComposeAsync(page -> take(page, key == 0, pages), context.loop());
+        }
+
+        private CompletableFuture<Void> take(BarsPage page, boolean isFirst, ByteWriter pages) {
+            if (isFirst && page.isEmpty() && !closesGap) {
+                return completedFuture(null);
+            }
+            if (isFirst || !page.bars().floors().isEmpty()) {
+                ArchivedBars.writePage(page.bars(), pages);
+            }
+            if (page.nextKey() == Keys.END) {
+                return add(ArchivedBars.kindOf(pages), pages);
+            }
+            return pages.size() < ArchivedBars.FULL_BYTES
+                    ? from(page.nextKey(), pages)
+                    : add(ArchivedBars.Kind.PART, pages).thenCompose(_ -> from(page.nextKey(), new ByteWriter()));
+        }
+
+        private CompletableFuture<Void> add(ArchivedBars.Kind kind, ByteWriter pages) {
+            int index = objects++;
+            Name name = isChained
+                    ? Name.unchained(through, kind, nonce).chained(after, index)
+                    : Name.unchained(through, kind, nonce + index);
+            return folderOf(tenant).add(name, pages);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.backup;
 
 import io.idgraph.cluster.api.BackupStatus;
+import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Archives.Destination;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.snapshot.Patience;
@@ -109,6 +110,14 @@ final class Duty {
                             .sorted(Comparator.comparing(BackupStatus.Tenant::name))
                             .toList());
         });
+    }
+
+    /** Gives what is wrong with a tenant's removals, and mends it. */
+    CompletableFuture<List<String>> checkBars(ArchivedBars folder) {
+        TenantBackup backup = schedule.find(folder.lineage());
+        LogSurvey.Home home =
+                backup == null ? null : survey.homeOf(backup.tenant().id());
+        return backup == null || home == null ? folder.flawsAfter(0) : bars.check(backup.tenant(), home);
     }
 
     /** Takes the outcome of a check of the whole archive. */

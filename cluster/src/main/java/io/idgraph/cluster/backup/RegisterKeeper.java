@@ -135,6 +135,7 @@ final class RegisterKeeper {
         checkAt = context.loop().millis() + CHECK_MILLIS;
         CompletableFuture<Void> checking = Sweep.over(copies, archive::get)
                 .thenCompose(_ -> noteRivals())
+                .thenCompose(_ -> denySuccession())
                 .thenCompose(_ -> deleteBefore(writtenVersion));
         Futures.whenDone(checking, (_, failure) -> {
             isBusy = false;
@@ -148,6 +149,14 @@ final class RegisterKeeper {
     private CompletableFuture<Void> deleteBefore(long version) {
         return Register.deleteBefore(archive, cluster, version)
                 .thenAccept(_ -> {})
+                .exceptionally(Futures.fallingBackTo(() -> null));
+    }
+
+    /** Whoever took itself for this running cluster's heir was a drill. Never fails. */
+    private CompletableFuture<Void> denySuccession() {
+        String mark = ArchivePaths.succeeded(cluster);
+        return archive.has(mark)
+                .thenCompose(isThere -> isThere ? archive.delete(mark) : CompletableFuture.<Void>completedFuture(null))
                 .exceptionally(Futures.fallingBackTo(() -> null));
     }
 

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 
 /** Carries out {@code backup verify}: reads all that restores could need, and follows each log as a restore would. */
@@ -43,6 +44,7 @@ final class VerifyJob {
     private final Map<String, Long> promised = new HashMap<>();
 
     private LongPredicate isUnborn = _ -> false;
+    private Function<ArchivedBars, CompletableFuture<List<String>>> checkBars = folder -> folder.flawsAfter(0);
 
     VerifyJob(BackupContext context, Archive archive, Job job) {
         this.context = context;
@@ -53,6 +55,7 @@ final class VerifyJob {
     /** A restore reads the registers of the archive's other clusters too. */
     CompletableFuture<Void> ofOwn(Duty duty) {
         isUnborn = duty::isUnborn;
+        checkBars = duty::checkBars;
         return duty.awaitRegister(context.loop().millis() + REGISTER_MILLIS)
                 .thenCompose(_ -> duty.status())
                 .thenAccept(status -> status.tenants().forEach(this::notePromise))
@@ -77,7 +80,7 @@ final class VerifyJob {
     }
 
     private CompletableFuture<Void> noting(CompletableFuture<?> reading) {
-        return SnapshotFiles.flawIn(reading).thenAccept(flaw -> flaw.ifPresent(this::found));
+        return Archive.flawIn(reading).thenAccept(flaw -> flaw.ifPresent(this::found));
     }
 
     private void found(String flaw) {
@@ -112,14 +115,16 @@ final class VerifyJob {
                             tenant -> isUnborn.test(tenant.lineage().id())))
                     .thenRun(() -> job.expect(tenants.size()))
                     .thenCompose(_ -> Sweep.over(tenants, this::checkSnapshots))
-                    .thenCompose(_ -> Sweep.over(
-                            tenants,
-                            tenant -> noting(new ArchivedBars(
-                                            archive, cluster, tenant.lineage().id())
-                                    .forEach(0, _ -> completedFuture(null)))))
+                    .thenCompose(_ -> Sweep.over(tenants, this::checkRemovals))
                     .thenCompose(_ -> followLogs())
                     .thenCompose(_ -> LogObjectName.shards(archive, cluster))
                     .thenCompose(shards -> Sweep.over(shards, 1, this::checkObjects));
+        }
+
+        private CompletableFuture<Void> checkRemovals(Register.Tenant tenant) {
+            return checkBars
+                    .apply(new ArchivedBars(archive, cluster, tenant.lineage().id()))
+                    .thenAccept(lost -> lost.forEach(flaw -> found(tenant.name() + ": " + flaw)));
         }
 
         private CompletableFuture<Void> checkSnapshots(Register.Tenant tenant) {

@@ -1,19 +1,21 @@
 package io.idgraph.cluster.restore;
 
+import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Registers;
-import io.idgraph.cluster.archive.SavedSnapshot;
-import io.idgraph.cluster.archive.SnapshotListing;
+import io.idgraph.cluster.archive.TenantFolder;
+import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.snapshot.SnapshotManifest;
+import io.idgraph.cluster.snapshot.SnapshotSearch;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.rpc.Failure;
-import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Where in an archive a tenant is restored from.
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
  * @param hasLog false for a lone snapshot
  * @param eraOnRecord the highest that its snapshots show
  * @param furthest the position of its newest snapshot
+ * @param doubts why it may not be the tenant as it last was
  * @param bars the folders of the removals that count for it
  */
 record Origin(
@@ -30,57 +33,64 @@ record Origin(
         boolean hasLog,
         long eraOnRecord,
         long furthest,
+        List<String> doubts,
         List<ArchivedBars> bars) {
-    private record Candidate(Registers.Source source, SavedSnapshot snapshot) {}
-
     /**
-     * Finds the newest snapshot at or before a position. A tenant that was itself restored may have it only under its
+     * Finds the newest snapshot that serves the request. A tenant that was itself restored may have it only under its
      * forebear.
      *
      * @param sources of one name, the latest first
      */
     static CompletableFuture<Origin> find(
-            Archive archive, Registers registers, List<Registers.Source> sources, long to) {
+            Archive archive,
+            Patience patience,
+            Registers registers,
+            List<Registers.Source> sources,
+            RestoreRequest request) {
         Registers.Source latest = sources.getFirst();
         List<Registers.Source> line = sources.stream()
                 .filter(source -> latest.lineage().descendsFrom(source.lineage().id()))
                 .toList();
-        List<CompletableFuture<SnapshotListing>> listings = line.stream()
-                .map(source ->
-                        archive.snapshots(source.cluster(), source.lineage().id()))
-                .toList();
-        return Futures.all(listings).thenCompose(_ -> {
-            List<Candidate> newestFirst = new ArrayList<>();
-            for (int i = 0; i < line.size(); i++) {
-                for (SavedSnapshot saved : listings.get(i).join().saved().reversed()) {
-                    newestFirst.add(new Candidate(line.get(i), saved));
-                }
-            }
-            LongSummaryStatistics positions = newestFirst.stream()
-                    .mapToLong(candidate -> candidate.snapshot().position())
-                    .summaryStatistics();
-            Candidate best = newestFirst.stream()
-                    .filter(candidate -> candidate.snapshot().position() <= to)
-                    .findFirst()
-                    .orElseThrow(() -> noSnapshot(positions));
-            List<ArchivedBars> bars = registers.barsFor(archive, latest.cluster(), latest.name(), latest.lineage());
-            return SnapshotManifest.fetch(archive, best.snapshot())
-                    .thenApply(manifest -> new Origin(
-                            manifest,
+        List<TenantFolder> folders = line.stream().map(Registers.Source::folder).toList();
+        long atMost = Math.min(request.from(), request.to());
+        return (request.acceptsLoss()
+                        ? SnapshotSearch.among(archive, patience, folders, atMost)
+                        : SnapshotSearch.newestAmong(archive, patience, folders, atMost))
+                .thenApply(found -> {
+                    SnapshotManifest snapshot =
+                            Optional.ofNullable(found.snapshot()).orElseThrow(() -> noSnapshot(found));
+                    return new Origin(
+                            snapshot,
                             latest,
-                            !best.source().isLone(),
-                            Math.max(manifest.head().era(), Leap.eraOf(positions.getMax())),
-                            positions.getMax(),
-                            bars));
-        });
+                            !line.get(found.passedOver().size()).isLone(),
+                            Math.max(snapshot.head().era(), Leap.eraOf(found.furthest())),
+                            found.furthest(),
+                            doubtsAbout(found, registers, latest),
+                            registers.barsFor(archive, latest.cluster(), latest.name(), latest.lineage()));
+                });
     }
 
-    private static ServiceException noSnapshot(LongSummaryStatistics positions) {
+    private static List<String> doubtsAbout(SnapshotSearch.Found found, Registers registers, Registers.Source latest) {
+        return Stream.concat(
+                        found.passedOver().stream()
+                                .limit(1)
+                                .map(folder -> "it went on in the later folder " + ArchivePaths.number(folder.cluster())
+                                        + ", which has no snapshot to start from"),
+                        registers.unregisteredAfter(latest.cluster()).stream()
+                                .map(cluster -> "it may have gone on in the later folder "
+                                        + ArchivePaths.number(cluster) + ", which has no register"))
+                .toList();
+    }
+
+    private static ServiceException noSnapshot(SnapshotSearch.Found found) {
+        if (!found.damage().isEmpty()) {
+            return new ServiceException(Failure.CONFLICT, found.damage().getFirst());
+        }
         return new ServiceException(
                 Failure.NOT_FOUND,
-                positions.getCount() == 0
+                found.furthest() == 0
                         ? "the archive has no finished snapshot of it"
                         : "the archive does not reach back that far; its oldest snapshot is at position "
-                                + positions.getMin());
+                                + found.oldest());
     }
 }

@@ -13,11 +13,13 @@ import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.logarchive.ArchivedLog;
 import io.idgraph.cluster.snapshot.NewEras;
 import io.idgraph.cluster.snapshot.Patience;
+import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Deletions;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.TenantLineage;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
@@ -33,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,9 +64,10 @@ final class RestoreJob {
     private final List<ArchivedLog> logs = new ArrayList<>();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
-    /** Those for every tenant. They come with the first tenant that opens. */
-    private List<KeyEntry> clusterKeys = List.of();
+    /** The clusters from whose folders earlier runs have restored tenants. */
+    private final List<Long> restoredFrom = new ArrayList<>();
 
+    private Map<String, List<Deletion>> deletedHere = Map.of();
     private @Nullable String error;
     private boolean isCalledOff;
 
@@ -79,10 +84,10 @@ final class RestoreJob {
                 .thenCompose(_ -> new Patience(context.loop(), FIRST_PATIENCE_MILLIS).with(archive::clusters))
                 .thenCompose(_ -> patience.with(() -> Registers.read(archive)))
                 .thenCompose(registers -> findOrigins(registers)
-                        .thenRun(() -> chooseKeys(registers))
+                        .thenRun(() -> requireConsent(registers))
                         .thenCompose(_ -> readLogs())
-                        .thenCompose(
-                                _ -> tenants.isEmpty() ? CompletableFuture.completedFuture(null) : build(registers)));
+                        .thenCompose(_ -> takeRegister(registers))
+                        .thenCompose(_ -> tenants.isEmpty() ? CompletableFuture.completedFuture(null) : build()));
         Futures.whenDone(run, (_, failure) -> {
             error = failure == null ? null : failure.getMessage();
             logs.forEach(ArchivedLog::close);
@@ -142,6 +147,7 @@ final class RestoreJob {
         }
         Map<String, TenantEntry> present = context.directory().backups().tenants().stream()
                 .collect(Collectors.toMap(TenantEntry::name, Function.identity()));
+        deletedHere = context.directory().deletions().all().stream().collect(Collectors.groupingBy(Deletion::name));
         return Sweep.over(names, READS_AT_ONCE, source -> {
             String name = Objects.requireNonNullElse(request.as(), source);
             return noting(name, () -> findOrigin(registers, source, name, present));
@@ -152,13 +158,9 @@ final class RestoreJob {
             Registers registers, String source, String name, Map<String, TenantEntry> present) {
         TenantEntry namesake = present.get(name);
         List<Registers.Source> sources = registers.find(source, request.cluster());
-        // This cluster may know of a deletion that has yet to reach the archive.
         if (sources.isEmpty()
                 ? registers.hasDeleted(source)
-                : context.directory()
-                                .deletions()
-                                .coversLineage(sources.getFirst().lineage().id())
-                        && !sources.getFirst().isLone()) {
+                : isDeletedHere(sources.getFirst(), registers, present.get(source))) {
             throw new ServiceException(Failure.GONE, "the tenant " + source + " has been deleted");
         }
         if (sources.isEmpty()) {
@@ -166,45 +168,83 @@ final class RestoreJob {
         }
         if (namesake != null) {
             List<Long> forebears = namesake.lineage().ancestors();
-            if (request.tenant() != null
-                    || sources.stream()
-                            .noneMatch(one -> forebears.contains(one.lineage().id()))) {
+            Optional<Registers.Source> parent = sources.stream()
+                    .filter(one -> forebears.contains(one.lineage().id()))
+                    .findFirst();
+            if (request.tenant() != null || parent.isEmpty()) {
                 throw new ServiceException(
                         Failure.CONFLICT,
                         "a tenant named " + name + " exists, and is never replaced; restore under another name");
             }
+            parent.filter(one -> !one.isLone()).ifPresent(one -> restoredFrom.add(one.cluster()));
             results.add(new RestoreProgress.Result(name, RestoreProgress.Status.RESTORED_BEFORE, 0, 0, false, null));
             return CompletableFuture.completedFuture(null);
         }
-        return patience.with(() -> Origin.find(archive, registers, sources, Math.min(request.from(), request.to())))
+        return Origin.find(archive, patience, registers, sources, request)
                 .thenAccept(origin ->
                         tenants.put(name, new TenantRestore(context, request, name, origin, present.get(source))));
     }
 
-    private void chooseKeys(Registers registers) {
-        OptionalLong cluster = latestCluster();
-        if (request.tenant() == null && cluster.isPresent()) {
-            clusterKeys = registers.clusterKeys(cluster.getAsLong());
-            requireRevocations(registers, cluster.getAsLong(), clusterKeys);
+    /**
+     * This cluster may know of a deletion that has not reached this archive. It spares what was restored from the deleted
+     * tenant, as when that has moved to another cluster. A namesake's counts only if none lives on here.
+     */
+    private boolean isDeletedHere(Registers.Source source, Registers registers, @Nullable TenantEntry namesake) {
+        TenantLineage lineage = source.lineage();
+        return !source.isLone()
+                && (context.directory().deletions().coversLineage(lineage.id())
+                        || ((namesake == null || namesake.lineage().root() != lineage.root())
+                                && deletedHere.getOrDefault(source.name(), List.of()).stream()
+                                        .anyMatch(one -> one.isOfNamesake(source.name(), lineage)
+                                                && !lineage.descendsFrom(
+                                                        one.lineage().id())
+                                                && !registers.hasJudged(one, source.cluster()))));
+    }
+
+    /** An archive that its cluster has left knows nothing of what came after. */
+    private void requireConsent(Registers registers) {
+        latestCluster()
+                .ifPresent(cluster -> requireRevocations(registers, cluster, newClusterKeys(registers, cluster)));
+        for (TenantRestore tenant : tenants.values()) {
+            requireRevocations(registers, tenant.origin().latest().cluster(), tenant.keys());
         }
-        tenants.values()
-                .forEach(tenant ->
-                        requireRevocations(registers, tenant.origin().latest().cluster(), tenant.keys()));
+        boolean wantsPresent = request.to() == RestoreRequest.END && !request.keepsKeys() && !request.acceptsLoss();
+        for (TenantRestore tenant : tenants.values()) {
+            long cluster = tenant.origin().latest().cluster();
+            if (wantsPresent && !tenant.isCopy() && registers.isClosed(cluster)) {
+                throw new ServiceException(
+                        Failure.CONFLICT,
+                        "cluster " + ArchivePaths.number(cluster)
+                                + " went on without this archive, which lacks its later"
+                                + " events and erasures. Add --yes, and send those again");
+            }
+        }
     }
 
     private void requireRevocations(Registers registers, long cluster, List<KeyEntry> keys) {
-        if (!keys.isEmpty() && registers.isClosed(cluster) && !request.keepsKeys()) {
+        if (!keys.isEmpty() && registers.mayLackRevocations(cluster) && !request.keepsKeys()) {
             throw new ServiceException(
                     Failure.CONFLICT,
-                    "cluster " + ArchivePaths.number(cluster) + " went on without this archive, so keys that it revoked"
+                    "cluster " + ArchivePaths.number(cluster)
+                            + ", or one restored from it, went on without this archive, so keys that it revoked"
                             + " later would work again. Add --keep-keys, and revoke those again");
         }
     }
 
+    /** Those for every tenant, which come only with a restore of all. */
+    private List<KeyEntry> newClusterKeys(Registers registers, long cluster) {
+        return request.tenant() != null
+                ? List.of()
+                : context.directory().backups().unknownAmong(registers.clusterKeys(cluster));
+    }
+
     private OptionalLong latestCluster() {
-        return tenants.values().stream()
-                .filter(tenant -> tenant.origin().hasLog())
-                .mapToLong(tenant -> tenant.origin().latest().cluster())
+        return Stream.concat(
+                        restoredFrom.stream(),
+                        tenants.values().stream()
+                                .filter(tenant -> tenant.origin().hasLog())
+                                .map(tenant -> tenant.origin().latest().cluster()))
+                .mapToLong(Long::longValue)
                 .max();
     }
 
@@ -214,7 +254,14 @@ final class RestoreJob {
                 .filter(tenant -> tenant.origin().hasLog())
                 .collect(Collectors.groupingBy(
                         tenant -> tenant.origin().snapshot().id().cluster(), TreeMap::new, Collectors.toList()));
-        return Sweep.over(byCluster.entrySet(), 1, cluster -> readLog(cluster.getKey(), cluster.getValue()));
+        return Sweep.over(
+                        tenants.values().stream()
+                                .filter(tenant -> !tenant.origin().hasLog())
+                                .toList(),
+                        READS_AT_ONCE,
+                        lone -> noting(lone.name(), () -> lone.follow(null)))
+                .thenCompose(_ ->
+                        Sweep.over(byCluster.entrySet(), 1, cluster -> readLog(cluster.getKey(), cluster.getValue())));
     }
 
     private CompletableFuture<Void> readLog(long cluster, List<TenantRestore> ofCluster) {
@@ -233,47 +280,50 @@ final class RestoreJob {
                                                     .snapshot()
                                                     .lineage()
                                                     .id())
-                                            .thenAccept(tenant::follow)));
+                                            .thenCompose(tenant::follow)));
                 });
     }
 
-    private CompletableFuture<Void> build(Registers registers) {
+    /** Revocations and deletions first, so that nothing works for a moment which should not. */
+    private CompletableFuture<Void> takeRegister(Registers registers) {
+        if (latestCluster().isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long cluster = latestCluster().getAsLong();
+        BackupCatalog catalog = context.directory().backups();
+        boolean isCopy = request.tenant() != null && tenants.values().stream().allMatch(TenantRestore::isCopy);
+        Set<KeyHash> revoked = isCopy ? Set.of() : registers.revokedFor(cluster);
+        List<KeyEntry> keys = newClusterKeys(registers, cluster);
+        requireRevocations(registers, cluster, keys);
+        return patience.with(
+                        () -> new ArchivedKeys(context.loop(), tools.archives(), catalog).apply(archive.url(), revoked))
+                .thenCompose(_ -> patience.with(() -> takeDeletions(registers, cluster)))
+                .thenCompose(_ -> patience.with(() -> catalog.add(keys, context.deadline())));
+    }
+
+    private CompletableFuture<Void> build() {
         long onRecord = tenants.values().stream()
                 .mapToLong(TenantRestore::eraOnRecord)
                 .max()
                 .orElseThrow();
-        OptionalLong cluster = latestCluster();
-        Set<KeyHash> revoked = cluster.isEmpty() || tenants.values().stream().allMatch(TenantRestore::isCopy)
-                ? Set.of()
-                : registers.revokedFor(cluster.getAsLong());
-        var keys = new ArchivedKeys(
-                context.loop(), tools.archives(), context.directory().backups());
-        return patience.with(() -> cluster.isPresent()
-                        ? keys.apply(archive.url(), revoked)
-                        : CompletableFuture.completedFuture(null))
-                .thenCompose(_ -> patience.with(() -> takeDeletions(registers, cluster)))
-                .thenCompose(_ -> new NewEras(context).claim(archive, onRecord))
+        return new NewEras(context)
+                .claim(archive, onRecord)
                 .thenCompose(era -> Sweep.over(
                         tenants.values(),
                         TENANTS_AT_ONCE,
-                        tenant -> noting(
-                                tenant.name(),
-                                () -> tenant.run(era, () -> clusterKeys).thenAccept(result -> {
-                                    results.add(result);
-                                    clusterKeys = List.of();
-                                }))));
+                        tenant -> noting(tenant.name(), () -> tenant.run(era).thenAccept(results::add))));
     }
 
     /** So that a new tenant of a deleted name leaps here too. A restore ends no tenant that this cluster has. */
-    private CompletableFuture<Void> takeDeletions(Registers registers, OptionalLong cluster) {
-        if (request.tenant() != null || cluster.isEmpty()) {
+    private CompletableFuture<Void> takeDeletions(Registers registers, long cluster) {
+        if (request.tenant() != null) {
             return CompletableFuture.completedFuture(null);
         }
         Set<Long> present = context.directory().backups().tenants().stream()
                 .map(tenant -> tenant.lineage().id())
                 .collect(Collectors.toSet());
         Deletions deletions = context.directory().deletions();
-        List<Deletion> missing = registers.deletedFor(cluster.getAsLong()).stream()
+        List<Deletion> missing = registers.deletedFor(cluster).stream()
                 .filter(deletion -> !deletions.coversLineage(deletion.lineage().id())
                         && !present.contains(deletion.lineage().id()))
                 .toList();

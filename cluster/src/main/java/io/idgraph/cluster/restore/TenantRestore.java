@@ -2,6 +2,8 @@ package io.idgraph.cluster.restore;
 
 import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.cluster.archive.ArchivedBars;
+import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.LogSource;
 import io.idgraph.cluster.logarchive.ArchivedRun;
@@ -21,11 +23,12 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one tenant as a stand-in, and gives it the name only when it is whole. After a failure the stand-in is given up. */
@@ -47,6 +50,10 @@ final class TenantRestore {
     private final SnapshotManifest snapshot;
     private final TenantLineage lineage;
     private final List<LaterBars.Source> removals = new ArrayList<>();
+
+    /** The folders whose lost removals the operator has accepted. */
+    private final Set<ArchivedBars> incomplete = new HashSet<>();
+
     private @Nullable ArchivedRun log;
     private @Nullable TenantEntry standIn;
     private boolean isBuilding;
@@ -67,12 +74,11 @@ final class TenantRestore {
         lineage = snapshot.lineage().child(context.loop().random().nextLong());
         reached = snapshot.position();
         origin.bars()
-                .forEach(folder -> removals.add((after, taker) -> patience.with(() -> folder.forEach(after, taker))));
+                .forEach(folder -> removals.add((after, taker) -> patience.with(() -> incomplete.contains(folder)
+                        ? folder.forEachLeft(after, taker).thenAccept(_ -> {})
+                        : folder.forEach(after, taker))));
         if (namesake != null && namesake.lineage().root() == lineage.root()) {
             removals.add(new LiveSource(context, patience, namesake, origin.bars(), request.acceptsLoss()));
-        }
-        if (!origin.hasLog()) {
-            requireReachable(reached, null);
         }
     }
 
@@ -101,24 +107,56 @@ final class TenantRestore {
         return isBuilding;
     }
 
-    /** Throws unless the log leads to where the restore is to end. */
-    void follow(ArchivedRun run) {
+    /**
+     * Fails unless the archive has all that the restore needs, and then names every loss that the operator could accept.
+     *
+     * @param run null for a lone snapshot
+     */
+    CompletableFuture<Void> follow(@Nullable ArchivedRun run) {
         log = run;
-        requireReachable(run.end(), run.flaw());
+        long end = run == null ? snapshot.position() : run.end();
+        List<String> losses = new ArrayList<>(
+                lossPast(end, run == null ? null : run.flaw()).stream().toList());
+        return Sweep.over(
+                        origin.bars(),
+                        1,
+                        folder -> patience.with(() -> folder.flawsAfter(Math.min(end, request.to())))
+                                .thenAccept(flaws -> {
+                                    if (!flaws.isEmpty()) {
+                                        incomplete.add(folder);
+                                        losses.add(
+                                                flaws.getFirst()
+                                                        + "; with --yes, those whom it erased come back, and must be erased again");
+                                    }
+                                }))
+                .thenRun(() -> {
+                    if (!losses.isEmpty() && !request.acceptsLoss()) {
+                        throw new ServiceException(Failure.CONFLICT, String.join(". Also, ", losses));
+                    }
+                });
     }
 
-    private void requireReachable(long end, @Nullable String flawOfLog) {
-        boolean wantsAll = request.to() == RestoreRequest.END;
-        String flaw = flawOfLog == null && wantsAll && end < origin.furthest()
-                ? "no log leads to its snapshot at position " + origin.furthest()
-                : flawOfLog;
-        if (wantsAll ? flaw != null && !request.acceptsLoss() : request.to() > end) {
-            throw new ServiceException(
-                    Failure.CONFLICT,
-                    (flaw == null ? "the archive has nothing" : flaw + ", so nothing can be restored")
-                            + " past position " + end + "; " + (wantsAll ? "--yes or " : "") + "--to " + end
-                            + " gives what comes before");
+    /** Throws if the position that was asked for is out of reach. */
+    private Optional<String> lossPast(long end, @Nullable String flawOfLog) {
+        String remedy = "--to " + end + " gives what comes before";
+        if (request.to() != RestoreRequest.END) {
+            if (request.to() > end) {
+                throw new ServiceException(
+                        Failure.CONFLICT,
+                        (flawOfLog == null ? "the archive has nothing" : flawOfLog + ", so nothing can be restored")
+                                + " past position " + end + "; " + remedy);
+            }
+            return Optional.empty();
         }
+        List<String> flaws = new ArrayList<>(origin.doubts());
+        if (flawOfLog != null || end < origin.furthest()) {
+            flaws.add(Objects.requireNonNullElse(
+                    flawOfLog, "no log leads to its snapshot at position " + origin.furthest()));
+        }
+        return flaws.isEmpty()
+                ? Optional.empty()
+                : Optional.of(String.join("; ", flaws) + ", so nothing can be restored past position " + end
+                        + "; --yes or " + remedy);
     }
 
     long eraOnRecord() {
@@ -134,16 +172,13 @@ final class TenantRestore {
                 / weight();
     }
 
-    /** @param clusterKeys come with it, beside its own */
-    CompletableFuture<RestoreProgress.Result> run(long era, Supplier<List<KeyEntry>> clusterKeys) {
+    CompletableFuture<RestoreProgress.Result> run(long era) {
         isBuilding = true;
         List<KeyEntry> keys = keys();
         return patience.with(() -> standIns.make(wish(), context.loop().millis() + MAKING_MILLIS))
                 .thenCompose(made -> build(made, era).thenCompose(last -> {
-                    List<KeyEntry> all = Stream.concat(keys.stream(), clusterKeys.get().stream())
-                            .toList();
                     int partitions = last.policy().partitions();
-                    return patience.with(() -> standIns.open(made, partitions, all, context.deadline()));
+                    return patience.with(() -> standIns.open(made, partitions, keys, context.deadline()));
                 }))
                 .whenComplete((_, thrown) -> {
                     isBuilding = false;

@@ -28,6 +28,12 @@ public interface BackupCatalog {
     /** Revokes those that are not yet, even unknown ones, and completes once every reachable node knows. */
     CompletableFuture<Void> revoke(Collection<KeyHash> hashes, long deadline);
 
+    /** Those that are neither in use nor revoked. */
+    List<KeyEntry> unknownAmong(List<KeyEntry> keys);
+
+    /** Adds those that are unknown, and completes once every reachable node knows. */
+    CompletableFuture<Void> add(List<KeyEntry> keysForEveryTenant, long deadline);
+
     /** The nodes that have not been retired. */
     List<String> nodes();
 }

@@ -22,4 +22,9 @@ public record Deletion(int tenant, String name, TenantLineage lineage, int era) 
     public boolean ends(String otherName, TenantLineage other) {
         return lineage.id() == other.id() || (name.equals(otherName) && lineage.descendsFrom(other.id()));
     }
+
+    /** Whether the two stem from one tenant and have one name. It then ends the other too, unless that came later. */
+    public boolean isOfNamesake(String otherName, TenantLineage other) {
+        return name.equals(otherName) && lineage.root() == other.root();
+    }
 }

@@ -5,6 +5,7 @@ import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.ApiKeys;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.DeletionChanges;
 import io.idgraph.control.catalog.TenantRecord;
@@ -83,6 +84,24 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link) impleme
             committed = committed.thenCompose(_ -> link.commit(deadline, some));
         }
         return committed.thenCompose(_ -> spread(deadline));
+    }
+
+    @Override
+    public List<KeyEntry> unknownAmong(List<KeyEntry> keys) {
+        ApiKeys known = copy.catalog().keys();
+        return keys.stream()
+                .filter(key -> known.find(key.hash()) == null && known.findRevoked(key.id()) == null)
+                .toList();
+    }
+
+    @Override
+    public CompletableFuture<Void> add(List<KeyEntry> keysForEveryTenant, long deadline) {
+        Change[] changes = unknownAmong(keysForEveryTenant).stream()
+                .map(Change.KeyCreated::new)
+                .toArray(Change[]::new);
+        return changes.length == 0
+                ? CompletableFuture.completedFuture(null)
+                : link.commit(deadline, changes).thenCompose(_ -> spread(deadline));
     }
 
     @Override

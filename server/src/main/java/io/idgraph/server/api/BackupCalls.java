@@ -44,12 +44,15 @@ record BackupCalls(BackupService backups) {
                 !isGiven || (keep.isIntegralNumber() && keep.asDouble() >= 1 && keep.asDouble() <= KEEP_SECONDS_MAX),
                 "keep_seconds must be a whole number from 1 to " + KEEP_SECONDS_MAX);
         OptionalLong keepMillis = isGiven ? OptionalLong.of(keep.asLong() * 1000) : OptionalLong.empty();
-        return call.inTime(limit -> backups.set(url, keepMillis, limit))
+        boolean abandons = call.flag("abandon");
+        return call.inTime(limit -> backups.set(url, keepMillis, abandons, limit))
                 .thenApply(setting -> Response.json(json -> write(json, setting)));
     }
 
     private CompletableFuture<Response> turnOff(Call call) {
-        return call.inTime(backups::turnOff).thenApply(_ -> Response.json(json -> write(json, BackupSetting.NONE)));
+        boolean abandons = call.flag("abandon");
+        return call.inTime(limit -> backups.turnOff(abandons, limit))
+                .thenApply(_ -> Response.json(json -> write(json, BackupSetting.NONE)));
     }
 
     private CompletableFuture<Response> status(Call call) {

@@ -1,0 +1,95 @@
+package io.idgraph.cluster.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.idgraph.cluster.archive.ArchivePaths;
+import io.idgraph.cluster.archive.Registers;
+import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.Levels;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteWriter;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Tells an archive that the cluster goes on without it, so that no restore trusts it to know of all revocations. */
+record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
+    private static final long WAIT_MILLIS = 3_000;
+    private static final long RETRY_MILLIS = 5_000;
+
+    /**
+     * Comes before the change, and fails if the cluster's own folder stays unmarked. A new folder at the same URL speaks for
+     * the old one.
+     *
+     * @param abandons whether the operator accepts an unmarked folder
+     * @param change gives whether it was made
+     */
+    CompletableFuture<Boolean> with(boolean abandons, Supplier<CompletableFuture<Boolean>> change) {
+        CompletableFuture<String> obstacle = mark().handle((_, thrown) ->
+                thrown == null ? "" : String.valueOf(ServiceException.of(thrown).getMessage()));
+        return Waits.until(context.loop(), context.loop().millis() + WAIT_MILLIS, obstacle)
+                .thenApply(found -> found.orElse("the archive " + old.url() + " did not answer in time"))
+                .thenCompose(why -> {
+                    if (!why.isEmpty()
+                            && old.writes()
+                            && !abandons
+                            && !old.url().equals(next.url())) {
+                        throw refusal(why);
+                    }
+                    return change.get().whenComplete((_, _) -> {
+                        if (!why.isEmpty()) {
+                            markLater();
+                        }
+                    });
+                });
+    }
+
+    private ServiceException refusal(String why) {
+        return new ServiceException(
+                Failure.CONFLICT,
+                why
+                        + ". So it cannot be marked as left, and a restore from it would bring back keys that you revoke later."
+                        + " Repair it, or add --abandon if it is lost. Should it then return, put an empty file at "
+                        + ArchivePaths.closed(old.cluster()) + " there");
+    }
+
+    private void markLater() {
+        context.loop().schedule(RETRY_MILLIS, () -> {
+            BackupSetting now = context.catalog().setting();
+            if (!now.url().equals(old.url()) || now.cluster() != old.cluster()) {
+                Futures.whenDone(
+                        mark(), (_, failure) -> Optional.ofNullable(failure).ifPresent(_ -> markLater()));
+            }
+        });
+    }
+
+    private CompletableFuture<Void> mark() {
+        if (old.writes()) {
+            return old.cluster() == next.cluster() ? completedFuture(null) : put(ArchivePaths.closed(old.cluster()));
+        }
+        return old.hasArchive()
+                        && !old.url().equals(next.url())
+                        && context.directory().level() >= Levels.SECOND
+                ? markForebears()
+                : completedFuture(null);
+    }
+
+    /** A restored cluster has no folder there, but may revoke the keys of those that it came from. */
+    private CompletableFuture<Void> markForebears() {
+        Set<KeyHash> known = new HashSet<>(context.catalog().revoked());
+        context.catalog().keys().forEach(key -> known.add(key.hash()));
+        return Registers.read(context.archives().open(old.url()))
+                .thenCompose(registers -> Sweep.over(
+                        registers.clustersWithAnyOf(known), cluster -> put(ArchivePaths.succeeded(cluster))));
+    }
+
+    private CompletableFuture<Void> put(String mark) {
+        return context.archives().open(old.url()).create(mark, new ByteWriter()).thenAccept(_ -> {});
+    }
+}

@@ -1,0 +1,138 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.ArchiveScenes.ALL;
+import static io.idgraph.cluster.ArchiveScenes.add;
+import static io.idgraph.cluster.ArchiveScenes.backups;
+import static io.idgraph.cluster.ArchiveScenes.createKey;
+import static io.idgraph.cluster.ArchiveScenes.delete;
+import static io.idgraph.cluster.ArchiveScenes.objects;
+import static io.idgraph.cluster.ArchiveScenes.revoke;
+import static io.idgraph.cluster.ArchiveScenes.served;
+import static io.idgraph.cluster.ArchiveScenes.shopAt;
+import static io.idgraph.cluster.ArchiveScenes.withYes;
+import static io.idgraph.cluster.ArchiveScenes.works;
+import static io.idgraph.cluster.RestoreFixture.one;
+import static io.idgraph.cluster.api.RestoreRequest.END;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.rpc.TimeLimit;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One archive outlives several clusters, or several turns of one, and each has a folder there. */
+class SuccessiveFoldersTest {
+    private final RestoreFixture first = new RestoreFixture();
+    private long early;
+
+    @BeforeEach
+    void archive() {
+        first.tenant("shop", 1);
+        early = add(first, "shop", "ada");
+        first.archive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/tenants/", "/(tenants|registers)/"})
+    void anEarlierFolderStandsInForALaterOneOnlyOnRequest(String lacking) {
+        RestoreFixture second = heirOf(first, ALL);
+        add(second, "shop", "bob");
+        RestoreFixture third = second.elsewhere();
+        third.store().names().stream()
+                .filter(name -> name.matches("00000002.{8}" + lacking + ".*"))
+                .forEach(third.store()::lose);
+
+        assertThat(third.failureOf(ALL)).contains("later folder", "--yes");
+        third.restore(withYes(ALL));
+        assertThat(served(third, "shop", "ada", "bob")).containsExactly("ada");
+    }
+
+    @Test
+    void aFolderThatItsClusterLeftIsNotTakenForThePresentEvenWithoutKeys() {
+        backups(first, service -> service.turnOff(TimeLimit.NONE));
+        add(first, "shop", "bob");
+
+        RestoreFixture second = first.elsewhere();
+        assertThat(second.failureOf(ALL)).contains("went on without", "--yes");
+        second.restore(withYes(ALL));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theKeysForEveryTenantComeThoughAllTenantsAreThere(boolean backsUpBetween) {
+        createKey(first, "platform");
+        RestoreFixture second = first.elsewhere();
+        second.restore(shopAt(END));
+        if (backsUpBetween) {
+            second.archive();
+        }
+        assertThat(works(second, "platform")).isFalse();
+
+        second.restore(ALL);
+        assertThat(works(second, "platform")).isTrue();
+
+        revoke(second, "platform");
+        second.restore(ALL);
+        assertThat(works(second, "platform")).isFalse();
+    }
+
+    @Test
+    void aDeletionEndsTheTenantInASiblingsFolderToo() {
+        RestoreFixture third = heirOf(heirOf(first, ALL), shopAt(early));
+        delete(third, "shop");
+
+        assertThat(third.elsewhere().failureOf(shopAt(END))).contains("has been deleted");
+    }
+
+    @Test
+    void aRestoreThatIsRunAgainBringsNoDeletedTenantBack() {
+        RestoreFixture second = first.elsewhere();
+        second.restore(ALL);
+        delete(second, "shop");
+
+        assertThat(second.failureOf(ALL)).contains("has been deleted");
+        assertThat(second.exists("shop")).isFalse();
+    }
+
+    @Test
+    void aCopyThatTookTheNameOfItsDeletedSourceLivesOn() {
+        first.restore(one("shop", "before", 0));
+        first.snapshotAll();
+        delete(first, "shop");
+        first.restore(one("before", "shop", 0));
+        first.snapshotAll();
+        delete(first, "before");
+        add(first, "shop", "bob");
+        first.restore(one("shop", "check", 0));
+        delete(first, "check");
+
+        RestoreFixture last = heirOf(heirOf(heirOf(first, shopAt(END)), ALL), ALL);
+        assertThat(served(last, "shop", "ada", "bob")).containsExactly("ada", "bob");
+    }
+
+    @Test
+    void anIdleTenantComesFromASoundSnapshotAtTheSamePosition() {
+        List<String> sound = first.store().names();
+        first.snapshotAll();
+        for (String object : objects(first, "/tenants/")) {
+            if (!sound.contains(object)) {
+                RestoreFixture second = first.elsewhere();
+                second.store().damage(object);
+                second.restore(ALL);
+                assertThat(served(second, "shop", "ada")).containsExactly("ada");
+            }
+        }
+    }
+
+    private static RestoreFixture heirOf(RestoreFixture lost, RestoreRequest request) {
+        RestoreFixture heir = lost.elsewhere();
+        // Otherwise heirs would draw the same random numbers.
+        lost.store().names().forEach(_ -> heir.cluster.world.runFor(100));
+        heir.restore(request);
+        heir.archive();
+        return heir;
+    }
+}
