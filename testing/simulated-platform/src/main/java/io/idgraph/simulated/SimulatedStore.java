@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** An object store that all machines of a world share, and that outlasts them. Calls overtake each other. */
 public final class SimulatedStore {
@@ -20,6 +21,8 @@ public final class SimulatedStore {
     private final NavigableMap<String, byte[]> share = new TreeMap<>();
     private NavigableMap<String, byte[]> objects = share;
     private boolean full;
+    private boolean refusesDeletes;
+    private Predicate<String> refusedNames = _ -> false;
     private boolean unreachable;
     private double failureRate;
     private int delayMillisMax = 20;
@@ -32,6 +35,15 @@ public final class SimulatedStore {
     /** A full store takes no new object, and does all else. */
     public void setFull(boolean full) {
         this.full = full;
+    }
+
+    public void setRefusesDeletes(boolean refuses) {
+        refusesDeletes = refuses;
+    }
+
+    /** It is full for these names alone. */
+    public void refuse(Predicate<String> names) {
+        refusedNames = names;
     }
 
     public void setUnreachable(boolean unreachable) {
@@ -107,7 +119,7 @@ public final class SimulatedStore {
 
             @Override
             public CompletableFuture<Void> delete(String name) {
-                return call(loop, () -> objects.remove(name) != null).thenAccept(_ -> {});
+                return call(loop, () -> remove(name)).thenAccept(_ -> {});
             }
         };
     }
@@ -117,11 +129,18 @@ public final class SimulatedStore {
     }
 
     private boolean add(String name, byte[] bytes) throws StoreException {
-        if (full) {
+        if (full || refusedNames.test(name)) {
             throw new StoreException(Kind.FULL, "no space is left");
         }
         world.trace(Arrays.hashCode(bytes));
         return objects.putIfAbsent(name, bytes) == null;
+    }
+
+    private boolean remove(String name) throws StoreException {
+        if (refusesDeletes) {
+            throw new StoreException(Kind.UNREACHABLE, "access is denied");
+        }
+        return objects.remove(name) != null;
     }
 
     private byte[] find(String name) throws StoreException {
