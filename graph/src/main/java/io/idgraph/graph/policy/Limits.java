@@ -71,6 +71,10 @@ public final class Limits {
         return isEmail ? Kind.EMAIL : Kind.of(type);
     }
 
+    public Edition edition() {
+        return edition;
+    }
+
     public boolean confirmsEmails() {
         return confirmsEmails;
     }

@@ -16,7 +16,7 @@ public final class History {
 
     /** It was joined with its match by an introduction, and the two have not been linked directly since. */
     public static final long INTRODUCED = 1 << 7;
-    /** A weak identifier that got a second login, email or phone by a pair not in doubt. It is never cleared. */
+    /** A weak identifier that got a second login, email or phone, or any after its erasure. It is never cleared. */
     public static final long CONTESTED = 1 << 8;
     /** It has enough partners of some type to be a hub, so each confirmation of its pairs must be looked at. */
     public static final long CROWDED = 1 << 9;

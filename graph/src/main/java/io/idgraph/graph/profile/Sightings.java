@@ -11,7 +11,12 @@ public final class Sightings {
 
     /** For a profile with seen times. */
     public static long last(Profile profile, int member) {
-        long last = profile.seen(member);
+        return Math.max(profile.seen(member), lastLink(profile, member));
+    }
+
+    /** The highest mark of its linked pairs. */
+    public static long lastLink(Profile profile, int member) {
+        long last = Long.MIN_VALUE;
         Neighbours neighbours = profile.edges().neighbours();
         for (int i = 0; i < neighbours.degree(member); i++) {
             last = Math.max(last, profile.edges().mark(neighbours.edge(member, i)));

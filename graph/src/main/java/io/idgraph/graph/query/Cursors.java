@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The text by which a page says where the next one starts. */
 final class Cursors {
-    private static final Pattern TEXT = Pattern.compile("[0-9a-f]{1,12}");
+    private static final Pattern TEXT = Pattern.compile("[0-9a-f]{1,13}");
 
     private Cursors() {}
 

@@ -126,9 +126,8 @@ public final class ReadPlanner {
      * @throws IllegalArgumentException if the cursor is not one that a page gave
      */
     public ScatterGather<BlockedPage> blocked(@Nullable String cursor, int limit) {
-        ByteWriter arguments = new ByteWriter()
-                .varint(Cursors.parse(cursor, Integer.MAX_VALUE))
-                .varint(pageSize(limit));
+        ByteWriter arguments =
+                new ByteWriter().varint(BlockedListing.placeOf(cursor)).varint(pageSize(limit));
         return askHome(ReadOp.BLOCKED_PAGE, arguments.toBytes(), BlockedPage::read);
     }
 

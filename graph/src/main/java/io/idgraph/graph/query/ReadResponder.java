@@ -1,6 +1,5 @@
 package io.idgraph.graph.query;
 
-import io.idgraph.graph.answer.BlockedPage;
 import io.idgraph.graph.answer.Hotspots;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.lookup.LookupEntry;
@@ -10,15 +9,12 @@ import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.PartnerPage;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
-import io.idgraph.graph.state.Blocklist;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairTask;
 import io.idgraph.graph.table.OpHash;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Answers the questions of {@link ReadPlanner}. Nothing here changes a tenant's state. */
 public final class ReadResponder {
@@ -61,8 +57,12 @@ public final class ReadResponder {
             switch (in.constant(QUESTIONS)) {
                 case PROFILE -> giants.answer(in, out);
                 case BLOCKED_PAGE ->
-                    blockedPage(home, in.smallVarint(), in.smallVarint()).writeTo(out);
-                case IS_BLOCKED -> out.bool(home.blocklist().isBlocked(Identifier.read(in)));
+                    BlockedListing.page(home, in.varint(), in.smallVarint()).writeTo(out);
+                case IS_BLOCKED -> {
+                    Identifier asked = Identifier.read(in);
+                    out.bool(
+                            home.blocklist().isBlocked(asked) || home.erasures().isBlocked(asked));
+                }
                 case LAST_BLOCK -> out.zigzag(home.blocklist().lastBlockOf(Identifier.read(in)));
                 case LARGEST_PROFILES -> LargestProfiles.answer(home.giants(), in, out);
                 case REMOVALS -> out.varint(home.counters().lastRemoval).varint(home.lastId());
@@ -106,16 +106,6 @@ public final class ReadResponder {
                     .add(record -> slice.copyTo(record, table, key))
                     .reader());
         }
-    }
-
-    private static BlockedPage blockedPage(Home home, int from, int limit) {
-        Blocklist blocklist = home.blocklist();
-        List<Identifier> page = new ArrayList<>();
-        int next = blocklist.nextBlocked(from);
-        for (; next >= 0 && page.size() < limit; next = blocklist.nextBlocked(next + 1)) {
-            page.add(blocklist.get(next));
-        }
-        return new BlockedPage(home.position(), page, next < 0 ? null : Cursors.text(next));
     }
 
     private static Hotspots hotspots(Home home) {

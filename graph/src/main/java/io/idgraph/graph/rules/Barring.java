@@ -2,7 +2,9 @@ package io.idgraph.graph.rules;
 
 import io.idgraph.graph.draft.IgnoredTimes;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Erasures;
@@ -10,6 +12,7 @@ import io.idgraph.graph.state.Floor;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Fingerprint;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What horizons, floors and suppressions do to an event. A set of its identifiers has a bit for the place of each. */
@@ -30,6 +33,9 @@ final class Barring {
                 }
             }
             return leftOut;
+        }
+        if (event.op() == Op.RELEASE && home.edition().isAtLeast(Edition.FIFTH) && namesErased(erasures, event)) {
+            return all(event); // An operator's decision is no sign that the person has returned.
         }
         return suppress(erasures, event, leftOut | withCompany(event, ignoredBefore(home, event)));
     }
@@ -63,6 +69,11 @@ final class Barring {
             }
         }
         return found;
+    }
+
+    private static boolean namesErased(Erasures erasures, EventCursor event) {
+        return IntStream.range(0, event.identifierCount())
+                .anyMatch(i -> erasures.isErased(event.array(), event.identifierOffset(i)));
     }
 
     private static int suppress(Erasures erasures, EventCursor event, int leftOut) {

@@ -9,6 +9,8 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.lookup.LookupEntry;
 import io.idgraph.graph.lookup.LookupHasher;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Sightings;
 import io.idgraph.graph.result.Erasure;
@@ -76,7 +78,7 @@ final class Eraser {
     private void prepare(End target) {
         boolean suppressed = suppresses && (target.kind.isPerson() || isNamed(target));
         Identifier identifier = target.identifier();
-        long floor = Math.max(ts, Sightings.last(target.profile(), target.member));
+        long floor = Math.max(ts, lastSeen(target));
         home.erasures().erase(identifier, floor, suppressed);
         if (home.lookupCoverage().hasBegun()) {
             LookupEntry.remove(decision.slice(), lookupKeys.keyOf(identifier));
@@ -93,6 +95,17 @@ final class Eraser {
                 heldPartners.add(partner.profile().members().get(partner.member));
             }
         });
+    }
+
+    /** The time that a member of the first edition is taken to have lies a day ahead, and would keep her from returning. */
+    private long lastSeen(End target) {
+        Policy policy = home.policy();
+        boolean isAssumed = home.edition().isAtLeast(Edition.FIFTH)
+                && policy.upgradedAt() != 0
+                && target.profile().seen(target.member) == policy.seenBeforeUpgrade();
+        return isAssumed
+                ? Math.max(policy.upgradedAt(), Sightings.lastLink(target.profile(), target.member))
+                : Sightings.last(target.profile(), target.member);
     }
 
     private boolean isTarget(End end) {

@@ -7,10 +7,12 @@ import io.idgraph.graph.draft.Merger;
 import io.idgraph.graph.draft.Steps;
 import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.draft.Workspace;
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.result.Changes;
@@ -153,10 +155,21 @@ final class Linker {
         if (!isNews || (before.isHeld() && ignoredTimes.include(link.ts(), a, b))) {
             return before;
         }
+        if (link.ts() <= before.mark() && before.reason() != HoldReason.UNCONFIRMED && mayHaveComeUnrecorded(link)) {
+            return before.isHeld() ? claims.hold(a, b, before, claim) : claims.update(a, b, before, claim);
+        }
         if (claim.is(LinkFlags.CONFIRMED) && !before.is(LinkFlags.CONFIRMED)) {
             watch.noteConfirmation(a, b);
         }
         return before.isHeld() ? attempt(a, b, before, claim, false) : claims.update(a, b, before, claim);
+    }
+
+    /** Before the fourth edition a linked pair kept no confirmation, so one that seems late may be a redelivery. */
+    private boolean mayHaveComeUnrecorded(EventCursor link) {
+        long until = home.policy().thirdEditionUntil();
+        return home.edition().isAtLeast(Edition.FIFTH)
+                && until != 0
+                && link.ts() <= until + Event.UNSURE_AHEAD_MILLIS_MAX;
     }
 
     private @Nullable Claim release(EventCursor release, End a, End b, @Nullable Claim before) {
@@ -194,6 +207,9 @@ final class Linker {
 
     /** Links the pair, or holds it. */
     private Claim attempt(End a, End b, @Nullable Claim before, Claim claim, boolean released) {
+        if (before != null) {
+            watch.noteNewTry(a, b);
+        }
         Trial trial = new Trial(home.limits(), claim, a, b, !a.sharesProfileWith(b));
         if (home.limits().matchesHashes()
                 && trial.apart()

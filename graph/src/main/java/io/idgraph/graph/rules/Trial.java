@@ -1,6 +1,7 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Level;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Party;
@@ -41,7 +42,7 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
             return null;
         }
         boolean needsConfirming = !claim.is(LinkFlags.CONFIRMED | Claim.CUT);
-        if (needsConfirming && (claim.is(LinkFlags.DOUBTED) || bringsASecond(first) || bringsASecond(second))) {
+        if (needsConfirming && (claim.is(LinkFlags.DOUBTED) || bringsASecond())) {
             return HoldReason.UNCONFIRMED;
         }
         return claim.is(Claim.CUT | Claim.DEFERRED) ? reasonAfterBlock(needsConfirming) : null;
@@ -91,7 +92,8 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
             return false;
         }
         Member through = second.member();
-        return Kind.PERSONAL.stream().allMatch(kind -> through.everPaired(kind) <= 1)
+        return !through.is(History.CONTESTED)
+                && Kind.PERSONAL.stream().allMatch(kind -> through.everPaired(kind) <= 1)
                 && isFreeFor(first.person(), second.person())
                 && isFreeFor(second.person(), first.person());
     }
@@ -113,14 +115,22 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
                 .isAbove(level);
     }
 
-    private boolean bringsASecond(Party end) {
+    private boolean bringsASecond() {
+        return limits.edition().isAtLeast(Edition.FIFTH) ? bothHaveAContact() : isASecond(first) || isASecond(second);
+    }
+
+    private boolean bothHaveAContact() {
+        return limits.bothBring(first.profile(), second.profile(), Kind.EMAIL)
+                || limits.bothBring(first.profile(), second.profile(), Kind.PHONE);
+    }
+
+    private boolean isASecond(Party end) {
         return end.kind().isContact() && limits.bothBring(first.profile(), second.profile(), end.kind());
     }
 
     /** While a block kept the two profiles apart, one could gain an email or a phone that would have been a second. */
     private @Nullable HoldReason reasonAfterBlock(boolean needsConfirming) {
-        boolean hasASecond = limits.bothBring(first.profile(), second.profile(), Kind.EMAIL)
-                || limits.bothBring(first.profile(), second.profile(), Kind.PHONE);
+        boolean hasASecond = bothHaveAContact();
         if (second.kind().isContact()) {
             return hasASecond && needsConfirming ? HoldReason.UNCONFIRMED : null;
         }

@@ -7,6 +7,7 @@ import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Level;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.LinkFlags;
@@ -53,6 +54,14 @@ final class Watch {
         }
     }
 
+    /** Call before a held pair is tried again. The fourth edition may have let it pass without a contest. */
+    void noteNewTry(End a, End b) {
+        if (isFifth()) {
+            contestIfOverlooked(a, b.kind);
+            contestIfOverlooked(b, a.kind);
+        }
+    }
+
     void noteConfirmation(End a, End b) {
         note(a);
         note(b);
@@ -76,11 +85,7 @@ final class Watch {
         long history = end.history();
         if (partner.isPersonal()) {
             history = History.withPartners(history, partner, isFirst ? 1 : 0);
-            if (History.everPaired(history, partner) > 1
-                    && !doubted
-                    && home.limits().isWeak(end.array, end.offset)) {
-                history |= History.CONTESTED;
-            }
+            history |= isContested(end, history, partner, doubted) ? History.CONTESTED : 0;
         }
         int most = Math.max(
                 History.everPaired(history, Kind.LOGIN),
@@ -89,6 +94,25 @@ final class Watch {
         profiles.willChange(end.draft());
         end.profile().setHistory(end.member, history);
         note(end);
+    }
+
+    /** An erasure takes an identifier's history, so one that comes back may have been anybody's. */
+    private boolean isContested(End end, long history, Kind partner, boolean doubted) {
+        boolean metTwo = History.everPaired(history, partner) > 1;
+        return (isFifth() ? metTwo || home.erasures().floorOf(end.array, end.offset) != null : metTwo && !doubted)
+                && home.limits().isWeak(end.array, end.offset);
+    }
+
+    private void contestIfOverlooked(End end, Kind partner) {
+        if (partner.isPersonal()
+                && !History.is(end.history(), History.CONTESTED)
+                && isContested(end, end.history(), partner, false)) {
+            count(end, partner, false, false);
+        }
+    }
+
+    private boolean isFifth() {
+        return home.edition().isAtLeast(Edition.FIFTH);
     }
 
     private void note(End end) {
@@ -127,9 +151,17 @@ final class Watch {
 
     /** A person confirms her own and no other. A till's customers confirm none, or many. */
     private boolean isSpared(End end, Kind crowd) {
-        if ((crowd == Kind.LOGIN && home.limits().isWeak(end.array, end.offset))
-                || end.partners().get(Partners.Count.confirmed(crowd)) > 0) {
+        if (crowd == Kind.LOGIN && home.limits().isWeak(end.array, end.offset)) {
             return false;
+        }
+        Confirmed ofCrowd = confirmedPartners(end, crowd);
+        boolean mayItselfBeHers = isFifth() && end.kind == crowd && ofCrowd == Confirmed.NONE;
+        return (mayItselfBeHers ? confirmedPartners(end, Kind.LOGIN) : ofCrowd) == Confirmed.ONLY_HERS;
+    }
+
+    private Confirmed confirmedPartners(End end, Kind crowd) {
+        if (end.partners().get(Partners.Count.confirmed(crowd)) > 0) {
+            return Confirmed.OTHERS;
         }
         Profile profile = end.profile();
         Neighbours neighbours = profile.edges().neighbours();
@@ -149,6 +181,15 @@ final class Watch {
             }
         }
         work.addEdgesSeen(i);
-        return confirmed == 1 && !doubted;
+        if (confirmed == 0) {
+            return Confirmed.NONE;
+        }
+        return confirmed == 1 && !doubted ? Confirmed.ONLY_HERS : Confirmed.OTHERS;
+    }
+
+    private enum Confirmed {
+        NONE,
+        ONLY_HERS,
+        OTHERS
     }
 }

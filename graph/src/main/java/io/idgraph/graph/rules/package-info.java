@@ -11,8 +11,9 @@
  *       a later day links the pair but leaves the doubt.
  *   <li>The pair that introduces a login to an email is <i>provisional</i>, as is each weak pair that is then linked
  *       inside their profile. A released pair never is.
- *   <li>A weak identifier becomes <i>contested</i>, for good, when a new pair that is not in doubt gives it a second
- *       login, email or phone. Held and retracted pairs count. Repair then holds its provisional pairs, and retries
+ *   <li>A weak identifier becomes <i>contested</i>, for good, when a new pair gives it a second login, email or
+ *       phone, or any after its erasure. Held, doubted and retracted pairs count.
+ *       Repair then holds its provisional pairs, and retries
  *       nothing.
  *   <li>A pair inside one profile is held only as blocked, for the limit on edges, or because a contested identifier
  *       would tie an introduced profile together.

@@ -235,6 +235,11 @@ public final class Blocklist {
         return entry.toBytes();
     }
 
+    /** For what {@link #take} gave, or null. */
+    static boolean isBlock(byte @Nullable [] entry) {
+        return entry != null && new ByteReader(entry).bool();
+    }
+
     /** For an identifier that is not listed. */
     void put(Identifier identifier, ByteReader entry) {
         int number = add(identifier);

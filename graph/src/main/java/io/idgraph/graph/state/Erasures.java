@@ -199,6 +199,24 @@ public final class Erasures {
         }
     }
 
+    /** Whether the identifier is erased, and under a block. */
+    public boolean isBlocked(Identifier identifier) {
+        if (isEmpty()) {
+            return false;
+        }
+        Fingerprint fingerprint = Fingerprint.of(table.keys(), identifier);
+        return Blocklist.isBlock(table.pair(fingerprint.key(), nameOfBlock(fingerprint)));
+    }
+
+    /** Visits those, as {@link Slice#walk} visits keys. */
+    public long walkBlocked(long fromKey, int aboutCount, Consumer<Fingerprint> visitor) {
+        return table.walkPairs(fromKey, aboutCount, (key, name, value) -> {
+            if (name.length == Long.BYTES + 1 && Blocklist.isBlock(value)) {
+                visitor.accept(new Fingerprint(key, new ByteReader(name).i64()));
+            }
+        });
+    }
+
     /** A bit for each identifier of a link or release that a floor leaves out. A login or an email takes the others along. */
     int leftOutOf(EventCursor event) {
         int leftOut = 0;

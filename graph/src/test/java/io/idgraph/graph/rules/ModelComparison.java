@@ -26,6 +26,7 @@ import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.testkit.model.Event;
@@ -45,6 +46,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Gives the same log to the rules and to the naive model, and fails at the first difference. A replica that gets each
@@ -172,7 +174,12 @@ final class ModelComparison {
         assertThat(tenant.read(reads -> reads.blocked(null, 1000)).blocked().stream()
                         .map(Identifier::toString)
                         .collect(toSet()))
-                .isEqualTo(model.blocked());
+                .isEqualTo(Stream.concat(
+                                model.blocked().stream(),
+                                model.blockedAndErased().stream()
+                                        .map(text -> Fingerprint.of(tenant.keys, identifier(text))
+                                                .toString()))
+                        .collect(toSet()));
         seenTimes.forEach(
                 (identifier, ts) -> assertThat(tenant.seen(identifier)).isEqualTo(ts));
         idsByModelId.forEach((number, id) -> {
@@ -228,7 +235,9 @@ final class ModelComparison {
         assertThat(describe(subject.profile())).isEqualTo(describe(profile));
         assertThat(describe(subject.held().stream().map(Hold::pair).toList())).isEqualTo(describe(held));
         assertThat(!subject.blocked().isEmpty())
-                .isEqualTo(model.blocked().stream().map(model::shown).anyMatch(model.shown(text)::equals));
+                .isEqualTo(Stream.concat(model.blocked().stream(), model.blockedAndErased().stream())
+                        .map(model::shown)
+                        .anyMatch(model.shown(text)::equals));
     }
 
     /** Conceals the retracted pairs, after which no checkpoint may have any of these that is erased. */

@@ -6,6 +6,7 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.testkit.people.Habits;
 import io.idgraph.testkit.people.Score;
@@ -20,6 +21,8 @@ class RightPeopleTest {
     private static final int PEOPLE = 5000;
     private static final int SEEDS_IN_TABLE = 10;
     private static final PolicyChange FIRST_RULES = PolicyChange.NONE.underFirstEdition();
+
+    private static final PolicyChange FOURTH_RULES = PolicyChange.NONE.under(Edition.FOURTH);
 
     /** What 0.4.0 scored with the same seed. */
     private static final Score THIRD_EDITION = new Score(0.021, 6.638, 0.042);
@@ -36,6 +39,8 @@ class RightPeopleTest {
         assertThat(now.merged()).isLessThanOrEqualTo(THIRD_EDITION.merged());
         assertThat(now.split()).isLessThanOrEqualTo(THIRD_EDITION.split() + 0.5);
         assertThat(now.wrongPhone()).isLessThanOrEqualTo(THIRD_EDITION.wrongPhone());
+        assertThat(now.merged())
+                .isLessThanOrEqualTo(score(1, Habits.TYPICAL, FOURTH_RULES).merged());
         assertThat(before.merged()).isGreaterThan(3);
         assertThat(before.split()).isGreaterThan(1.5 * now.split());
     }
@@ -43,6 +48,7 @@ class RightPeopleTest {
     private static void printTable(long firstSeed) {
         for (Habits habits : List.of(Habits.TYPICAL, Habits.HARSH)) {
             printRow("first rules", firstSeed, habits, FIRST_RULES);
+            printRow("fourth edition", firstSeed, habits, FOURTH_RULES);
             printRow("neither", firstSeed, habits, PolicyChange.NONE.withEmails(false, false));
             printRow("confirm_emails", firstSeed, habits, PolicyChange.NONE.withEmails(true, false));
             printRow("hashed_emails", firstSeed, habits, PolicyChange.NONE.withEmails(false, true));

@@ -21,6 +21,11 @@ public record Recipient(String name, Spelling spelling, Upgrades upgrades) {
         return isBefore(upgrades.thirdEditionUntil(), Event.UNSURE_AHEAD_MILLIS_MAX, ts);
     }
 
+    /** The same for a release up to 0.5.0. */
+    boolean mayDateFromFourthEdition(long ts) {
+        return isBefore(upgrades.fourthEditionUntil(), Event.UNSURE_AHEAD_MILLIS_MAX, ts);
+    }
+
     /** Consumes an event's {@code tenant}. Null and an empty string name none. */
     boolean isOtherThan(JsonScanner json) {
         int first = json.peek();

@@ -124,6 +124,8 @@ final class SegmentFormat implements EventFormat {
         private final JsonScanner json;
         private final SubmissionBuilder events;
         private int ownEmails;
+        private int ownPhones;
+        private boolean inheritsContact;
         private boolean namesSendersEmail;
 
         /** A redelivery that named more than the first delivery did could get round a retraction. */
@@ -162,7 +164,8 @@ final class SegmentFormat implements EventFormat {
             if (envelope != null) {
                 inherit(envelope.fields());
             }
-            events.setConfirmed(call == SegmentCall.IDENTIFY && ownEmails == 1);
+            events.setConfirmed(
+                    call == SegmentCall.IDENTIFY && (ownEmails == 1 || givesOnlyAPhone(isUntimed ? 0 : ts)));
             for (SubmissionBuilder.Value value : UnreadFields.of(own, call == SegmentCall.GROUP, json, events)) {
                 events.ignoreUnlessAdded(value);
             }
@@ -182,6 +185,14 @@ final class SegmentFormat implements EventFormat {
             } else {
                 events.accept(Op.LINK, ts);
             }
+        }
+
+        /** A redelivery must not confirm what the first delivery did not. */
+        private boolean givesOnlyAPhone(long ts) {
+            return ownEmails == 0
+                    && ownPhones == 1
+                    && !inheritsContact
+                    && !events.recipient().mayDateFromFourthEdition(ts);
         }
 
         /** Looks at the batch's own fields once, and gives the first event those that are not read. */
@@ -252,6 +263,7 @@ final class SegmentFormat implements EventFormat {
                     events.ignoreUnlessAdded(value.value);
                 } else {
                     events.add(value.value);
+                    inheritsContact |= value.kind.isContact();
                 }
                 if (value.use == Use.REPORT) {
                     ownKinds.add(value.kind);
@@ -362,6 +374,8 @@ final class SegmentFormat implements EventFormat {
             }
             if (type.kind == Kind.EMAIL) {
                 ownEmails += events.valueCount() - valuesBefore;
+            } else if (type.kind == Kind.PHONE && isRead) {
+                ownPhones += events.valueCount() - valuesBefore;
             }
         }
 

@@ -45,7 +45,8 @@ class UpgradedTenantTest {
         return new EventParser(
                         body,
                         body.length,
-                        new Recipient("t", new Spelling(null, false), new Upgrades(UPGRADED_AT, UPGRADED_AT)),
+                        new Recipient(
+                                "t", new Spelling(null, false), new Upgrades(UPGRADED_AT, UPGRADED_AT, UPGRADED_AT)),
                         86_410_000)
                 .segmentBatch(new SegmentEnvelope(body, body.length));
     }

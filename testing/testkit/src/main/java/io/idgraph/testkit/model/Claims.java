@@ -172,15 +172,23 @@ final class Claims {
             } else {
                 end.countPartner(partner);
             }
-            end.contested |= !claim.doubted
-                    && (partner.isLoginOrEmail() || partner.is("phone"))
-                    && end.everPairedWith(partner.kind) > 1
-                    && end.level(holds.policy()) != Level.STRONG;
         }
         repair.suspect(claim);
     }
 
+    private void contest(Member end, Member partner) {
+        if (!end.contested
+                && (partner.isLoginOrEmail() || partner.is("phone"))
+                && (end.everPairedWith(partner.kind) > 1 || floors.has(end.key))
+                && end.level(holds.policy()) != Level.STRONG) {
+            end.contested = true;
+            repair.suspect(end);
+        }
+    }
+
     private void attempt(Claim claim, boolean released) {
+        contest(claim.first, claim.second);
+        contest(claim.second, claim.first);
         HoldReason reason = blocks.hasAnEndOf(claim) ? HoldReason.BLOCKED : holds.barrier(claim);
         if (reason == null && !released) {
             reason = holds.objection(claim);

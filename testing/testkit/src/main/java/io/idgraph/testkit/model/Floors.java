@@ -23,6 +23,10 @@ final class Floors {
         suppressed.remove(key);
     }
 
+    boolean has(String key) {
+        return byKey.containsKey(key);
+    }
+
     boolean cover(String key, long ts) {
         return byKey.containsKey(key) && ts <= byKey.getOrDefault(key, ts);
     }

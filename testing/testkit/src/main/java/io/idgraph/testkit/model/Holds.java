@@ -47,10 +47,9 @@ record Holds(Policy policy) {
 
     private @Nullable HoldReason objectionToASecond(Claim claim) {
         boolean isVouchedFor = claim.confirmed || claim.cut;
-        boolean bringsASecond =
-                claim.ends().stream().anyMatch(end -> end.isEmailOrPhone() && together(claim, end.kind) > 0);
-        boolean carriesASecond = claim.deferred && together(claim, "email") + together(claim, "phone") > 0;
-        if (!isVouchedFor && (claim.doubted || bringsASecond || (carriesASecond && claim.second.isEmailOrPhone()))) {
+        boolean bringsASecond = together(claim, "email") + together(claim, "phone") > 0;
+        boolean carriesASecond = claim.deferred && bringsASecond;
+        if (!isVouchedFor && (claim.doubted || bringsASecond)) {
             return HoldReason.UNCONFIRMED;
         }
         boolean replacesACutEmail = claim.deferred
@@ -137,6 +136,7 @@ record Holds(Policy policy) {
         return one != null
                 && other != null
                 && !one.is(other.kind)
+                && !claim.second.contested
                 && Stream.of("login", "email", "phone").allMatch(kind -> claim.second.everPairedWith(kind) < 2)
                 && isFreeFor(one, other)
                 && isFreeFor(other, one);

@@ -141,6 +141,10 @@ public final class Model {
         return blocks.names(key -> !isErased(key));
     }
 
+    public Set<String> blockedAndErased() {
+        return blocks.names(this::isErased);
+    }
+
     /** Whether it has been erased, and has not come back. */
     public boolean isErased(String identifier) {
         return !erased.isEmpty() && erased.contains(spellings.key(identifier));
@@ -235,7 +239,9 @@ public final class Model {
     }
 
     private Outcome claimWhatCounts(Event event) {
-        List<String> admitted = floors.admit(keysOf(event), event.ts(), horizons);
+        boolean releasesErased =
+                event.op() == Op.RELEASE && event.identifiers().stream().anyMatch(this::isErased);
+        List<String> admitted = releasesErased ? List.of() : floors.admit(keysOf(event), event.ts(), horizons);
         List<String> counted = event.identifiers().stream()
                 .filter(each -> admitted.contains(spellings.key(each)))
                 .toList();

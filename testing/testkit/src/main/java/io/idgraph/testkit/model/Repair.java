@@ -35,6 +35,10 @@ final class Repair {
         suspects.addAll(claim.ends());
     }
 
+    void suspect(Member member) {
+        suspects.add(member);
+    }
+
     void noteUnblock(Member member, long position) {
         unblocked.add(member);
         lastUnblock.put(member, position);
@@ -108,13 +112,21 @@ final class Repair {
         if (crowd.equals("login") && member.level(policy) != Level.STRONG) {
             return false;
         }
+        List<Claim> confirmed = confirmedWith(member, crowd);
+        if (confirmed.isEmpty() && member.is(crowd)) { // It may itself be her own.
+            confirmed = confirmedWith(member, "login");
+        }
+        return confirmed.size() == 1 && confirmed.getFirst().linked && !confirmed.getFirst().doubted;
+    }
+
+    private static List<Claim> confirmedWith(Member member, String crowd) {
         var confirmed = new ArrayList<Claim>();
         member.claims.forEach((partner, claim) -> {
             if (partner.is(crowd) && claim.confirmed) {
                 confirmed.add(claim);
             }
         });
-        return confirmed.size() == 1 && confirmed.getFirst().linked && !confirmed.getFirst().doubted;
+        return confirmed;
     }
 
     private List<Event> retries(Policy policy, long position) {
