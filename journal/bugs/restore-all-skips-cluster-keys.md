@@ -7,6 +7,6 @@
 **Fix.** A step of its own takes all three, also when every tenant was restored earlier. Only keys that the cluster does
 not know yet can call for `--keep-keys`, so a repeated run needs no new flag.
 
-**Cost.** The keys work a little before the first tenant opens.
+**Cost.** One more entry in the control log.
 
 **Test.** `SuccessiveFoldersTest.theKeysForEveryTenantComeThoughAllTenantsAreThere`.

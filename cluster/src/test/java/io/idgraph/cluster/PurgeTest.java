@@ -200,6 +200,22 @@ class PurgeTest extends PurgeFixture {
         }
     }
 
+    @Test
+    @ExpectedToFail(value = "nothing fences an upload that is still on its way", withExceptions = AssertionError.class)
+    void anUploadThatLandsAfterThePurgeBringsNoValueBack() {
+        archiveFor(Duration.ofMinutes(1));
+        TenantEntry shop = tenantWithAda(1);
+        long erasure = erase(shop, 0);
+        cluster.world.runFor(7_000);
+        var delayed = cluster.world.store("/delayed");
+        fixture.store().copyTo(delayed);
+        delayed.names().stream().filter(name -> !name.contains("/log/")).forEach(delayed::lose);
+        within(Duration.ofMinutes(10), () -> fixture.describe(shop).archivePurgedTo() == erasure);
+
+        delayed.copyTo(fixture.store());
+        assertThat(ada.inArchive()).isEmpty();
+    }
+
     /** The objects that have the values are then dated after the purge. */
     @ParameterizedTest
     @ValueSource(strings = {"/log/", "/tenants/"})

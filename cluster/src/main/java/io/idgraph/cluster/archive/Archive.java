@@ -97,8 +97,9 @@ public final class Archive {
     }
 
     public CompletableFuture<Void> delete(String name) {
-        return explained(
-                store.canBeUnmounted() ? mount.checked(name, () -> store.delete(name), _ -> true) : store.delete(name));
+        CompletableFuture<Void> deleting =
+                store.canBeUnmounted() ? mount.checked(name, () -> store.delete(name), _ -> true) : store.delete(name);
+        return explained(deleting.whenComplete((_, thrown) -> faults.deleted(thrown == null ? null : causeOf(thrown))));
     }
 
     /** The IDs of the clusters that have written here, in the order in which they began. The cluster's own archive has some. */

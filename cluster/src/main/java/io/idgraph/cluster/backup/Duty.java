@@ -28,6 +28,7 @@ final class Duty {
     private final Findings findings;
     private final RegisterKeeper register;
     private final BarKeeper bars;
+    private final EraKeeper eras;
     private final LogSurvey survey;
     private final SnapshotSchedule schedule;
     private final LogPruner pruner;
@@ -40,6 +41,7 @@ final class Duty {
         findings = new Findings(destination);
         register = new RegisterKeeper(context, destination);
         bars = new BarKeeper(context, destination);
+        eras = new EraKeeper(destination.archive());
         survey = new LogSurvey(context, destination.cluster());
         schedule = new SnapshotSchedule(context, destination, findings);
         pruner = new LogPruner(context, destination, schedule);
@@ -54,7 +56,10 @@ final class Duty {
         long now = context.loop().millis();
         if (now >= surveyAt) {
             surveyAt = now + SURVEY_MILLIS;
-            Futures.detach(survey.refresh().thenRun(() -> bars.update(survey)));
+            Futures.detach(survey.refresh().thenRun(() -> {
+                bars.update(survey);
+                eras.update(survey.highestPosition());
+            }));
         }
         if (now >= roundAt) {
             schedule.update(survey);

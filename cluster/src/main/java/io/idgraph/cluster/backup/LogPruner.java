@@ -96,10 +96,21 @@ final class LogPruner {
                     .takeWhile(name -> name.millis() < beforeMillis)
                     .toList();
             inOrder.stream().skip(old.size()).mapToLong(LogObjectName::millis).forEach(datesLeft);
-            boolean takesLast = !old.isEmpty() && old.size() == names.size();
-            return (takesLast ? old.getLast().keepNumber(archive, nowMillis) : CompletableFuture.completedFuture(null))
+            return keepLastNumber(inOrder, old.size(), nowMillis)
                     .thenCompose(_ -> Sweep.over(old, 1, name -> archive.delete(name.text())));
         });
+    }
+
+    /** It stays as long as the next object, whose loss would otherwise pass for pruning. A full archive must do without. */
+    private CompletableFuture<Void> keepLastNumber(List<LogObjectName> inOrder, int pruned, long nowMillis) {
+        if (pruned == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        LogObjectName last = inOrder.get(pruned - 1);
+        return pruned == inOrder.size()
+                ? last.keepNumber(archive, nowMillis)
+                : last.keepNumber(archive, inOrder.get(pruned).millis())
+                        .exceptionally(Futures.fallingBackTo(() -> null));
     }
 
     private CompletableFuture<Void> pruneGone(Retention retention) {

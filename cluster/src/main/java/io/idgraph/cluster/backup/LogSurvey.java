@@ -80,6 +80,10 @@ final class LogSurvey {
         return homes.get(tenant);
     }
 
+    long highestPosition() {
+        return homes.values().stream().mapToLong(Home::position).max().orElse(0);
+    }
+
     /** Those that have ever had a horizon or a floor. */
     List<Integer> tenantsWithBars() {
         return List.copyOf(withBars);

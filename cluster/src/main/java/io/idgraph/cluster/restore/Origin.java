@@ -7,7 +7,6 @@ import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.TenantFolder;
 import io.idgraph.cluster.snapshot.Patience;
-import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.cluster.snapshot.SnapshotSearch;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.rpc.Failure;
@@ -28,7 +27,8 @@ import java.util.stream.Stream;
  * @param bars the folders of the removals that count for it
  */
 record Origin(
-        SnapshotManifest snapshot,
+        Search search,
+        Base base,
         Registers.Source latest,
         boolean hasLog,
         long eraOnRecord,
@@ -36,43 +36,54 @@ record Origin(
         List<String> doubts,
         List<ArchivedBars> bars) {
     /**
-     * Finds the newest snapshot that serves the request. A tenant that was itself restored may have it only under its
-     * forebear.
+     * Looks for one tenant. If that was itself restored, it may have a snapshot only under its forebear.
      *
      * @param sources of one name, the latest first
      */
-    static CompletableFuture<Origin> find(
-            Archive archive,
-            Patience patience,
-            Registers registers,
-            List<Registers.Source> sources,
-            RestoreRequest request) {
-        Registers.Source latest = sources.getFirst();
-        List<Registers.Source> line = sources.stream()
-                .filter(source -> latest.lineage().descendsFrom(source.lineage().id()))
-                .toList();
-        List<TenantFolder> folders = line.stream().map(Registers.Source::folder).toList();
-        long atMost = Math.min(request.from(), request.to());
-        return (request.acceptsLoss()
-                        ? SnapshotSearch.among(archive, patience, folders, atMost)
-                        : SnapshotSearch.newestAmong(archive, patience, folders, atMost))
-                .thenApply(found -> {
-                    SnapshotManifest snapshot =
-                            Optional.ofNullable(found.snapshot()).orElseThrow(() -> noSnapshot(found));
-                    return new Origin(
-                            snapshot,
-                            latest,
-                            !line.get(found.passedOver().size()).isLone(),
-                            Math.max(snapshot.head().era(), Leap.eraOf(found.furthest())),
-                            found.furthest(),
-                            doubtsAbout(found, registers, latest),
-                            registers.barsFor(archive, latest.cluster(), latest.name(), latest.lineage()));
-                });
+    record Search(Archive archive, Patience patience, Registers registers, List<Registers.Source> sources) {
+        /** The newest that is sound. */
+        CompletableFuture<Origin> newest() {
+            return atMost(RestoreRequest.END, true);
+        }
+
+        CompletableFuture<Origin> atMost(long position, boolean passesDamage) {
+            Registers.Source latest = sources.getFirst();
+            List<Registers.Source> line = sources.stream()
+                    .filter(source ->
+                            latest.lineage().descendsFrom(source.lineage().id()))
+                    .toList();
+            List<TenantFolder> folders =
+                    line.stream().map(Registers.Source::folder).toList();
+            return (passesDamage
+                            ? SnapshotSearch.among(archive, patience, folders, position)
+                            : SnapshotSearch.newestAmong(archive, patience, folders, position))
+                    .thenApply(found -> {
+                        Base base = Optional.ofNullable(found.snapshot())
+                                .map(Base::of)
+                                .or(() -> Base.atBirthOf(latest).filter(_ -> found.furthest() == 0))
+                                .orElseThrow(() -> noSnapshot(found));
+                        int passedOver = folders.indexOf(base.folder());
+                        return new Origin(
+                                this,
+                                base,
+                                latest,
+                                !line.get(passedOver).isLone(),
+                                Math.max(base.era(), Leap.eraOf(found.furthest())),
+                                found.furthest(),
+                                doubtsAbout(folders.subList(0, passedOver), registers, latest),
+                                registers.barsFor(archive, latest.cluster(), latest.name(), latest.lineage()));
+                    });
+        }
     }
 
-    private static List<String> doubtsAbout(SnapshotSearch.Found found, Registers registers, Registers.Source latest) {
+    static ServiceException noSnapshot() {
+        return new ServiceException(Failure.NOT_FOUND, "the archive has no finished snapshot of it");
+    }
+
+    private static List<String> doubtsAbout(
+            List<TenantFolder> passedOver, Registers registers, Registers.Source latest) {
         return Stream.concat(
-                        found.passedOver().stream()
+                        passedOver.stream()
                                 .limit(1)
                                 .map(folder -> "it went on in the later folder " + ArchivePaths.number(folder.cluster())
                                         + ", which has no snapshot to start from"),
@@ -86,11 +97,11 @@ record Origin(
         if (!found.damage().isEmpty()) {
             return new ServiceException(Failure.CONFLICT, found.damage().getFirst());
         }
-        return new ServiceException(
-                Failure.NOT_FOUND,
-                found.furthest() == 0
-                        ? "the archive has no finished snapshot of it"
-                        : "the archive does not reach back that far; its oldest snapshot is at position "
+        return found.furthest() == 0
+                ? noSnapshot()
+                : new ServiceException(
+                        Failure.NOT_FOUND,
+                        "the archive does not reach back that far; its oldest snapshot is at position "
                                 + found.oldest());
     }
 }

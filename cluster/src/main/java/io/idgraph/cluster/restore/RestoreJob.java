@@ -86,8 +86,9 @@ final class RestoreJob {
                 .thenCompose(registers -> findOrigins(registers)
                         .thenRun(() -> requireConsent(registers))
                         .thenCompose(_ -> readLogs())
-                        .thenCompose(_ -> takeRegister(registers))
-                        .thenCompose(_ -> tenants.isEmpty() ? CompletableFuture.completedFuture(null) : build()));
+                        .thenCompose(_ -> latestCluster().isEmpty()
+                                ? build()
+                                : buildWithKeys(registers, latestCluster().getAsLong())));
         Futures.whenDone(run, (_, failure) -> {
             error = failure == null ? null : failure.getMessage();
             logs.forEach(ArchivedLog::close);
@@ -104,7 +105,8 @@ final class RestoreJob {
     List<Long> building() {
         return tenants.values().stream()
                 .filter(TenantRestore::isBuilding)
-                .map(tenant -> tenant.lineage().id())
+                .flatMap(TenantRestore::lineages)
+                .map(TenantLineage::id)
                 .toList();
     }
 
@@ -180,9 +182,10 @@ final class RestoreJob {
             results.add(new RestoreProgress.Result(name, RestoreProgress.Status.RESTORED_BEFORE, 0, 0, false, null));
             return CompletableFuture.completedFuture(null);
         }
-        return Origin.find(archive, patience, registers, sources, request)
+        return new Origin.Search(archive, patience, registers, sources)
+                .atMost(Math.min(request.from(), request.to()), request.acceptsLoss())
                 .thenAccept(origin ->
-                        tenants.put(name, new TenantRestore(context, request, name, origin, present.get(source))));
+                        tenants.put(name, new TenantRestore(tools, request, name, origin, present.get(source))));
     }
 
     /**
@@ -253,7 +256,7 @@ final class RestoreJob {
         Map<Long, List<TenantRestore>> byCluster = tenants.values().stream()
                 .filter(tenant -> tenant.origin().hasLog())
                 .collect(Collectors.groupingBy(
-                        tenant -> tenant.origin().snapshot().id().cluster(), TreeMap::new, Collectors.toList()));
+                        tenant -> tenant.origin().base().cluster(), TreeMap::new, Collectors.toList()));
         return Sweep.over(
                         tenants.values().stream()
                                 .filter(tenant -> !tenant.origin().hasLog())
@@ -265,9 +268,8 @@ final class RestoreJob {
     }
 
     private CompletableFuture<Void> readLog(long cluster, List<TenantRestore> ofCluster) {
-        List<ArchivedLog.Start> starts = ofCluster.stream()
-                .map(tenant -> ArchivedLog.Start.of(tenant.origin().snapshot()))
-                .toList();
+        List<ArchivedLog.Start> starts =
+                ofCluster.stream().map(tenant -> tenant.origin().base().start()).toList();
         return ArchivedLog.load(context.loop(), tools.scratch(), archive, cluster, starts)
                 .thenCompose(log -> {
                     logs.add(log);
@@ -277,19 +279,15 @@ final class RestoreJob {
                             tenant -> noting(
                                     tenant.name(),
                                     () -> log.runOf(tenant.origin()
-                                                    .snapshot()
+                                                    .base()
                                                     .lineage()
                                                     .id())
                                             .thenCompose(tenant::follow)));
                 });
     }
 
-    /** Revocations and deletions first, so that nothing works for a moment which should not. */
-    private CompletableFuture<Void> takeRegister(Registers registers) {
-        if (latestCluster().isEmpty()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        long cluster = latestCluster().getAsLong();
+    /** The keys for every tenant come last, or their senders would be refused for tenants that wait for their turn. */
+    private CompletableFuture<Void> buildWithKeys(Registers registers, long cluster) {
         BackupCatalog catalog = context.directory().backups();
         boolean isCopy = request.tenant() != null && tenants.values().stream().allMatch(TenantRestore::isCopy);
         Set<KeyHash> revoked = isCopy ? Set.of() : registers.revokedFor(cluster);
@@ -298,10 +296,15 @@ final class RestoreJob {
         return patience.with(
                         () -> new ArchivedKeys(context.loop(), tools.archives(), catalog).apply(archive.url(), revoked))
                 .thenCompose(_ -> patience.with(() -> takeDeletions(registers, cluster)))
-                .thenCompose(_ -> patience.with(() -> catalog.add(keys, context.deadline())));
+                .thenCompose(_ -> build())
+                .thenCompose(_ -> patience.with(
+                        () -> catalog.add(latestCluster().isEmpty() ? List.of() : keys, context.deadline())));
     }
 
     private CompletableFuture<Void> build() {
+        if (tenants.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
         long onRecord = tenants.values().stream()
                 .mapToLong(TenantRestore::eraOnRecord)
                 .max()

@@ -10,17 +10,13 @@ import io.idgraph.cluster.logarchive.ArchivedRun;
 import io.idgraph.cluster.replay.LaterBars;
 import io.idgraph.cluster.replay.Replay;
 import io.idgraph.cluster.snapshot.Patience;
-import io.idgraph.cluster.snapshot.SnapshotLoader;
-import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.KeyEntry;
-import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
-import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,55 +25,57 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one tenant as a stand-in, and gives it the name only when it is whole. After a failure the stand-in is given up. */
 final class TenantRestore {
     private static final long PATIENCE_MILLIS = 30_000;
 
-    /** The cluster may have to make shards first. */
-    private static final long MAKING_MILLIS = 60_000;
-
     /** About how many records of a snapshot are loaded in the time that one event is replayed. */
     private static final int WEIGHT_OF_EVENT = 5;
 
     private final LeaderContext context;
-    private final StandIns standIns;
+    private final RestoreJob.Tools tools;
     private final Patience patience;
     private final RestoreRequest request;
     private final String name;
     private final Origin origin;
-    private final SnapshotManifest snapshot;
-    private final TenantLineage lineage;
+    private final Base base;
+    private final boolean hasLiveSource;
+    private final List<StandInBuild> builds = new ArrayList<>();
+    private final StandInBuild build;
     private final List<LaterBars.Source> removals = new ArrayList<>();
 
     /** The folders whose lost removals the operator has accepted. */
     private final Set<ArchivedBars> incomplete = new HashSet<>();
 
     private @Nullable ArchivedRun log;
-    private @Nullable TenantEntry standIn;
     private boolean isBuilding;
     private boolean isGivenUp;
-    private double loaded;
-    private long reached;
 
     /** @param namesake this cluster's tenant with the source's name */
     TenantRestore(
-            LeaderContext context, RestoreRequest request, String name, Origin origin, @Nullable TenantEntry namesake) {
-        this.context = context;
+            RestoreJob.Tools tools,
+            RestoreRequest request,
+            String name,
+            Origin origin,
+            @Nullable TenantEntry namesake) {
+        this.tools = tools;
         this.request = request;
         this.name = name;
         this.origin = origin;
-        standIns = context.directory().standIns();
+        context = tools.context();
         patience = new Patience(context.loop(), PATIENCE_MILLIS);
-        snapshot = origin.snapshot();
-        lineage = snapshot.lineage().child(context.loop().random().nextLong());
-        reached = snapshot.position();
+        base = origin.base();
+        build = newBuild(origin);
+        hasLiveSource =
+                namesake != null && namesake.lineage().root() == base.lineage().root();
         origin.bars()
                 .forEach(folder -> removals.add((after, taker) -> patience.with(() -> incomplete.contains(folder)
                         ? folder.forEachLeft(after, taker).thenAccept(_ -> {})
                         : folder.forEach(after, taker))));
-        if (namesake != null && namesake.lineage().root() == lineage.root()) {
+        if (namesake != null && hasLiveSource) {
             removals.add(new LiveSource(context, patience, namesake, origin.bars(), request.acceptsLoss()));
         }
     }
@@ -90,8 +88,9 @@ final class TenantRestore {
         return origin;
     }
 
-    TenantLineage lineage() {
-        return lineage;
+    /** Those of its stand-ins. */
+    Stream<TenantLineage> lineages() {
+        return builds.stream().map(StandInBuild::lineage);
     }
 
     /** One under another name has nothing to do with its source's keys. */
@@ -114,7 +113,10 @@ final class TenantRestore {
      */
     CompletableFuture<Void> follow(@Nullable ArchivedRun run) {
         log = run;
-        long end = run == null ? snapshot.position() : run.end();
+        long end = run == null ? base.position() : run.end();
+        if (end == 0) {
+            throw Origin.noSnapshot();
+        }
         List<String> losses = new ArrayList<>(
                 lossPast(end, run == null ? null : run.flaw()).stream().toList());
         return Sweep.over(
@@ -164,22 +166,18 @@ final class TenantRestore {
     }
 
     double weight() {
-        return 1 + snapshot.head().identifiers() + WEIGHT_OF_EVENT * (double) eventsUpTo(Long.MAX_VALUE);
+        return 1 + base.identifiers() + WEIGHT_OF_EVENT * (double) eventsUpTo(Long.MAX_VALUE);
     }
 
     double share() {
-        return (loaded * (1 + snapshot.head().identifiers()) + WEIGHT_OF_EVENT * (double) eventsUpTo(reached))
+        return (build.loaded() * (1 + base.identifiers()) + WEIGHT_OF_EVENT * (double) eventsUpTo(build.reached()))
                 / weight();
     }
 
     CompletableFuture<RestoreProgress.Result> run(long era) {
         isBuilding = true;
-        List<KeyEntry> keys = keys();
-        return patience.with(() -> standIns.make(wish(), context.loop().millis() + MAKING_MILLIS))
-                .thenCompose(made -> build(made, era).thenCompose(last -> {
-                    int partitions = last.policy().partitions();
-                    return patience.with(() -> standIns.open(made, partitions, keys, context.deadline()));
-                }))
+        return addLatestRemovals()
+                .thenCompose(_ -> build.run(log, request.to(), made -> finish(made, era)))
                 .whenComplete((_, thrown) -> {
                     isBuilding = false;
                     if (thrown != null) {
@@ -187,58 +185,54 @@ final class TenantRestore {
                     }
                 })
                 .thenApply(_ -> new RestoreProgress.Result(
-                        name, RestoreProgress.Status.RESTORED, reached, keys.size(), !origin.hasLog(), null));
+                        name, RestoreProgress.Status.RESTORED, build.reached(), keys().size(), !origin.hasLog(), null));
     }
 
-    /** If the call is lost, {@link AbandonedRestores} does it. */
     void giveUp() {
         isGivenUp = true;
-        if (standIn != null) {
-            Futures.detach(standIns.giveUp(standIn, context.deadline()));
-        }
+        builds.forEach(StandInBuild::giveUp);
     }
 
-    private StandIns.Wish wish() {
-        boolean isChosen = request.partitions() > 0;
-        int shards = isChosen ? request.partitions() : snapshot.head().partitions();
-        return new StandIns.Wish(
-                name,
-                snapshot.seed(),
-                lineage,
-                StandIns.NO_TENANT,
-                shards,
-                isChosen ? 0 : snapshot.memoryBytes(),
-                origin.latest().quota());
-    }
-
-    private CompletableFuture<Replay.Finished> build(TenantEntry made, long era) {
-        standIn = made;
+    private StandInBuild newBuild(Origin from) {
         if (isGivenUp) {
             throw RestoreJob.calledOff();
         }
-        var replay = new Replay(context.loop(), context.groups());
-        return new SnapshotLoader(context)
-                .load(request.url(), snapshot, made, share -> loaded = share)
-                .thenCompose(_ -> log == null
-                        ? CompletableFuture.completedFuture(snapshot.position())
-                        : replay.run(made, log, request.to(), position -> reached = position))
-                .thenCompose(position -> {
-                    reached = position;
-                    requireEnd(position);
-                    return replay.finish(
-                            made,
-                            era,
-                            new LaterBars(
-                                    position,
-                                    removals,
-                                    Objects.requireNonNullElse(log, LogSource.NONE),
-                                    context.directory().roughMillis()),
-                            policy -> withPartitions(Objects.requireNonNull(policy)));
-                })
-                .exceptionallyCompose(thrown -> context.directory().cachedTenant(made.id()) == null
-                        ? ServiceException.failed(
-                                Failure.CONFLICT, "the restore was called off, or a later one has taken over")
-                        : CompletableFuture.failedFuture(thrown));
+        builds.add(new StandInBuild(context, patience, request, name, from));
+        return builds.getLast();
+    }
+
+    /** A source that lives on here is asked instead. */
+    private CompletableFuture<Void> addLatestRemovals() {
+        if (log == null || hasLiveSource) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return new LatestRemovals(tools, patience, origin, this::newBuild)
+                .past(Math.min(request.to(), log.end()), log)
+                .thenAccept(pages -> removals.add((_, taker) -> Sweep.over(pages, 1, taker)))
+                .exceptionally(thrown -> {
+                    if (request.acceptsLoss()) {
+                        return null;
+                    }
+                    throw new ServiceException(
+                            Failure.CONFLICT,
+                            "its last erasures could not be worked out from its log: "
+                                    + ServiceException.of(thrown).getMessage()
+                                    + ". Try again, or add --yes and send them again");
+                });
+    }
+
+    private CompletableFuture<Void> finish(TenantEntry made, long era) {
+        requireEnd(build.reached());
+        var later = new LaterBars(
+                build.reached(),
+                removals,
+                Objects.requireNonNullElse(log, LogSource.NONE),
+                context.directory().roughMillis());
+        return new Replay(context.loop(), context.groups())
+                .finish(made, era, later, policy -> withPartitions(Objects.requireNonNull(policy)))
+                .thenCompose(last -> patience.with(() -> context.directory()
+                        .standIns()
+                        .open(made, last.policy().partitions(), keys(), context.deadline())));
     }
 
     private void requireEnd(long position) {
@@ -259,6 +253,6 @@ final class TenantRestore {
     /** Only a guide, since a leap counts as a great many. */
     private long eventsUpTo(long position) {
         long end = Math.min(Math.min(position, request.to()), log == null ? 0 : log.end());
-        return Math.clamp(end - snapshot.position(), 0, Integer.MAX_VALUE);
+        return Math.clamp(end - base.position(), 0, Integer.MAX_VALUE);
     }
 }

@@ -1,0 +1,84 @@
+package io.idgraph.cluster.restore;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.cluster.archive.ArchivedBars;
+import io.idgraph.cluster.archive.TenantFolder;
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.logarchive.ArchivedLog;
+import io.idgraph.cluster.logarchive.ArchivedRun;
+import io.idgraph.cluster.replay.LaterLog;
+import io.idgraph.cluster.replay.Replay;
+import io.idgraph.cluster.snapshot.Patience;
+import io.idgraph.cluster.state.BarsPage;
+import io.idgraph.graph.state.Bars;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The removals that only the archived log or a snapshot has, for a restore that stops short of them. Only the rules know
+ * whom an erasure took, so the tenant is built as it last was, read, and given up.
+ */
+record LatestRemovals(RestoreJob.Tools tools, Patience patience, Origin origin, Function<Origin, StandInBuild> builds) {
+    /** @param run follows the origin's base */
+    CompletableFuture<List<Bars>> past(long position, ArchivedRun run) {
+        TenantFolder latest = origin.latest().folder();
+        boolean isUnbroken = origin.base().folder().equals(latest) && run.end() >= origin.furthest();
+        if (origin.latest().isLone() || (isUnbroken && position >= run.end())) {
+            return completedFuture(List.of());
+        }
+        var archived = new ArchivedBars(origin.search().archive(), latest.cluster(), latest.lineage());
+        return patience.with(archived::completeThrough).thenCompose(complete -> {
+            long after = Math.max(position, complete);
+            return isUnbroken ? along(run, after) : alongOwnLog(after);
+        });
+    }
+
+    private CompletableFuture<List<Bars>> along(ArchivedRun run, long after) {
+        boolean[] removes = {false};
+        return new LaterLog(tools.context().loop(), run, after)
+                .forEach(entries -> {
+                    removes[0] |= entries.stream().anyMatch(LogEntry.OfEvent.class::isInstance);
+                    return completedFuture(null);
+                })
+                .thenCompose(_ -> removes[0]
+                        ? origin.search().newest().thenCompose(newest -> read(newest, run, after))
+                        : completedFuture(List.of()));
+    }
+
+    /** Past a gap, or in a later folder, nothing shows whether a snapshot has such removals. */
+    private CompletableFuture<List<Bars>> alongOwnLog(long after) {
+        return origin.search().newest().thenCompose(newest -> {
+            Base base = newest.base();
+            return ArchivedLog.load(
+                            tools.context().loop(),
+                            tools.scratch(),
+                            origin.search().archive(),
+                            base.cluster(),
+                            List.of(base.start()))
+                    .thenCompose(log -> log.runOf(base.lineage().id())
+                            .thenCompose(run ->
+                                    run.end() > after ? read(newest, run, after) : completedFuture(List.<Bars>of()))
+                            .whenComplete((_, _) -> log.close()));
+        });
+    }
+
+    private CompletableFuture<List<Bars>> read(Origin newest, ArchivedRun run, long after) {
+        var replay = new Replay(tools.context().loop(), tools.context().groups());
+        List<Bars> pages = new ArrayList<>();
+        StandInBuild build = builds.apply(newest);
+        return build.run(
+                        run,
+                        RestoreRequest.END,
+                        made -> BarsPage.forEach(
+                                replay.loop(),
+                                key -> replay.barsOf(made, after, key),
+                                0,
+                                page -> completedFuture(pages.add(page))))
+                .whenComplete((_, _) -> build.giveUp())
+                .thenApply(_ -> pages);
+    }
+}
