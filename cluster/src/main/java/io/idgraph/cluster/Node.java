@@ -37,6 +37,7 @@ import io.idgraph.cluster.read.Publisher;
 import io.idgraph.cluster.recovery.Freeing;
 import io.idgraph.cluster.recovery.Recoveries;
 import io.idgraph.cluster.recovery.SetAsideTenants;
+import io.idgraph.cluster.recovery.TenantFence;
 import io.idgraph.cluster.replay.Replayer;
 import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.restore.Restores;
@@ -198,6 +199,7 @@ public final class Node {
         new ShardPurges(shards, calls, homes).serve();
         new FileRewriter(platform, replicas, shards, scratch, cold).start(calls);
         new Freeing(homes, shards, purger::rewriteAllNodes).start();
+        control.fenceTenantsBy(new TenantFence(homes));
         var comparisons = new Comparisons(loop, calls, shards);
         comparisons.start();
         control.reportProblems(comparisons::problems);

@@ -16,6 +16,7 @@ import io.idgraph.control.identity.IdentityScreen;
 import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.control.leader.ControlMachine;
 import io.idgraph.control.leader.Coordinator;
+import io.idgraph.control.leader.FreedNames;
 import io.idgraph.control.leader.LeaderRequests;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.node.Absences;
@@ -95,6 +96,8 @@ public final class Control {
     private final Administration administration;
     private @Nullable Replicas replicas;
     private @Nullable Coordinator coordinator;
+    private @Nullable LeaderRequests leaderRequests;
+    private FreedNames.Fence fence = (_, _) -> CompletableFuture.completedFuture(null);
 
     /**
      * Reads the saved directory, and tells the network every address known so far.
@@ -170,8 +173,17 @@ public final class Control {
 
     /** An empty state machine for the control group. */
     public StateMachine newMachine() {
-        return new ControlMachine(
-                loop, settings, identity, copy::catalog, identity::plan, elected -> coordinator = elected);
+        return new ControlMachine(loop, settings, identity, copy::catalog, identity::plan, this::lead);
+    }
+
+    private void lead(Coordinator elected) {
+        coordinator = elected;
+        leaderRequests = new LeaderRequests(loop, elected, new FreedNames(loop, elected, fence));
+    }
+
+    /** To be called before the start. Without one, the shards are taken to hold nothing. */
+    public void fenceTenantsBy(FreedNames.Fence ofShards) {
+        fence = ofShards;
     }
 
     public void start(Replicas replicas, GroupCalls groupCalls, ShardLoad.Source loads) {
@@ -291,15 +303,15 @@ public final class Control {
                 StallSurvey.answer(ask, in, Objects.requireNonNull(replicas), copy.catalog(), loop.millis(), out);
                 yield CompletableFuture.completedFuture(out);
             }
-            default -> new LeaderRequests(loop, requireLeading()).answer(ask, knownVersion, in);
+            default -> requireLeading().answer(ask, knownVersion, in);
         };
     }
 
-    private Coordinator requireLeading() {
+    private LeaderRequests requireLeading() {
         GroupCalls.requireLeader(replicas == null ? null : replicas.group(ShardEntry.CONTROL_GROUP));
         if (coordinator == null || !coordinator.isLeading()) {
             throw ServiceException.tryOtherNode();
         }
-        return coordinator;
+        return Objects.requireNonNull(leaderRequests);
     }
 }

@@ -7,7 +7,6 @@ import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.Request;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -56,21 +55,7 @@ public final class KeysCommand {
                     ? client.call(request().under(Request.get("v1")))
                     : client.tenant(owner).call(request());
             terminal.show(answer);
-            if (!answer.path("archived").asBoolean(true)) {
-                terminal.remark(
-                        "The revocation is not archived yet, so a restore could undo it. See: idgraph backup status");
-            }
-            List<String> unconfirmed = answer.path("unconfirmed_nodes")
-                    .valueStream()
-                    .map(JsonNode::asText)
-                    .toList();
-            if (unconfirmed.isEmpty()) {
-                return Exit.OK;
-            }
-            terminal.remark(
-                    "The key is revoked, but " + String.join(", ", unconfirmed)
-                            + " did not confirm it, and may accept the key until reached by a node that knows. For one that is gone for good, run idgraph decommission NODE --dead.");
-            return Exit.FAILED;
+            return Removal.OF_KEY.report(answer, terminal);
         }
     }
 

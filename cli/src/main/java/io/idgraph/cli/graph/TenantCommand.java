@@ -51,6 +51,10 @@ public final class TenantCommand {
             answer.path("notices")
                     .forEach(notice ->
                             terminal.remark("Warning: " + notice.path("message").asText()));
+            return exitCodeOf(answer);
+        }
+
+        int exitCodeOf(JsonNode answer) {
             return Exit.OK;
         }
     }
@@ -169,6 +173,11 @@ public final class TenantCommand {
                 throw new IllegalArgumentException("--confirm must repeat the tenant's name");
             }
             return Request.of("DELETE").with("confirm", confirmed);
+        }
+
+        @Override
+        int exitCodeOf(JsonNode answer) {
+            return Removal.OF_TENANT.report(answer, terminal);
         }
     }
 

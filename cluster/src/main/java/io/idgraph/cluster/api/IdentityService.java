@@ -29,7 +29,11 @@ public interface IdentityService {
     /** The same service for the steps of one request, which send nothing once its time is over. Any thread. */
     IdentityService within(TimeLimit limit);
 
+    /** As this node knows it, so it may have been deleted. */
     CompletableFuture<TenantEntry> tenant(String name);
+
+    /** Completes once this node knows of every tenant that was made or deleted before the call. */
+    CompletableFuture<Void> refreshTenants();
 
     /** Creates the tenant if it is new. */
     CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change);
@@ -38,7 +42,12 @@ public interface IdentityService {
     CompletableFuture<TenantInfo> changePolicy(TenantEntry tenant, PolicyChange change);
 
     /** Ends the tenant for good, and revokes its keys. Gives the nodes that have not confirmed that. */
-    CompletableFuture<List<String>> deleteTenant(String name);
+    CompletableFuture<List<String>> deleteTenant(TenantEntry tenant);
+
+    /** The same for the one that this node knows by the name. */
+    default CompletableFuture<List<String>> deleteTenant(String name) {
+        return tenant(name).thenCompose(this::deleteTenant);
+    }
 
     CompletableFuture<TenantInfo> describe(TenantEntry tenant);
 

@@ -80,15 +80,14 @@ final class EventSender {
                     }
                     return Outcomes.read(reply);
                 })
-                .exceptionallyCompose(
-                        thrown -> CompletableFuture.failedFuture(failureOf(tenant, ServiceException.of(thrown))));
+                .exceptionallyCompose(thrown -> failure(tenant, ServiceException.of(thrown), deadline));
     }
 
-    private ServiceException failureOf(TenantEntry tenant, ServiceException error) {
+    private CompletableFuture<Outcomes> failure(TenantEntry tenant, ServiceException error, long deadline) {
         if (error.failure() == Failure.CONFLICT) {
             descriptions.doubtSpelling(tenant);
         }
-        return forClient(error);
+        return router.tellingEnded(tenant, CompletableFuture.failedFuture(forClient(error)), deadline);
     }
 
     /** After a conflict only a new request can help: it is normalised with a new spelling, and gets its own outcomes. */
@@ -104,7 +103,7 @@ final class EventSender {
         private final RequestId id;
         private final long deadline;
         private final Doubt doubt = new Doubt();
-        private final BitSet sentAlone = new BitSet(0);
+        private final BitSet endsAlone = new BitSet(0);
 
         ShardCall(ShardWrite write, RequestId id, long deadline) {
             this.write = write;
@@ -188,18 +187,18 @@ final class EventSender {
         private void sendAloneOrFail(int part, ServiceException error, boolean wasInDoubt) {
             var own = new Doubt(wasInDoubt);
             TenantEntry tenant = write.tenant(part);
+            endsAlone.set(part);
             if (own.mustTryAgainAfter(error.failure()) || error.failure() == Failure.HOME_MOVED) {
-                sentAlone.set(part);
                 write.endWith(part, sendAlone(tenant, write.spelling(part), write.events(part), id, own, deadline));
             } else {
-                write.failed(part, failureOf(tenant, error));
+                write.endWith(part, failure(tenant, error, deadline));
             }
         }
 
         private void failOpenParts(ServiceException cause, boolean queuedToo) {
             ServiceException error = forClient(cause);
             for (int part = 0; part < write.parts(); part++) {
-                if (!write.hasEnded(part) && !sentAlone.get(part) && (queuedToo || !write.isQueued(part))) {
+                if (!write.hasEnded(part) && !endsAlone.get(part) && (queuedToo || !write.isQueued(part))) {
                     write.failed(part, error);
                 }
             }

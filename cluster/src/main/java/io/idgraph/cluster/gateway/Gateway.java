@@ -166,6 +166,11 @@ public final class Gateway {
         }
 
         @Override
+        public CompletableFuture<Void> refreshTenants() {
+            return directory.refresh(readDeadline());
+        }
+
+        @Override
         public CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change) {
             return policies.put(name, change, deadline());
         }
@@ -176,8 +181,8 @@ public final class Gateway {
         }
 
         @Override
-        public CompletableFuture<List<String>> deleteTenant(String name) {
-            return policies.delete(name, deadline());
+        public CompletableFuture<List<String>> deleteTenant(TenantEntry tenant) {
+            return policies.delete(tenant, deadline());
         }
 
         @Override
@@ -227,7 +232,10 @@ public final class Gateway {
             directory.countLookups(tenant.id(), 1);
             long deadline = readDeadline();
             return descriptions.requireSameSpelling(
-                    tenant, readers.of(tenant).read(query, atLeast, deadline), Query::positionSpeltFor, deadline);
+                    tenant,
+                    router.tellingEnded(tenant, readers.of(tenant).read(query, atLeast, deadline), deadline),
+                    Query::positionSpeltFor,
+                    deadline);
         }
 
         @Override
@@ -239,7 +247,10 @@ public final class Gateway {
             directory.countLookups(tenant.id(), 1);
             long deadline = readDeadline();
             var found = descriptions.requireSameSpelling(
-                    tenant, readers.of(tenant).lookUp(identifiers, atLeast, deadline), Resolution::asOf, deadline);
+                    tenant,
+                    router.tellingEnded(tenant, readers.of(tenant).lookUp(identifiers, atLeast, deadline), deadline),
+                    Resolution::asOf,
+                    deadline);
             lookupsWaited += atLeast != LATEST && !found.isDone() ? 1 : 0;
             return found;
         }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class HomeRouter {
     private static final long PAUSE_MILLIS = 10;
     private static final long OVERLOAD_PAUSE_MILLIS = 100;
+    private static final long REFRESH_MILLIS = 2_000;
 
     private final Loop loop;
     private final GroupCalls groups;
@@ -88,6 +90,25 @@ final class HomeRouter {
         return new Call(method, request, new Doubt(), target, deadline).attempt(lastKnown(tenant), 0);
     }
 
+    /** For a read that may meet the tenant's end at a slice. */
+    <T> CompletableFuture<T> tellingEnded(TenantEntry tenant, CompletableFuture<T> read, long deadline) {
+        return read.state() == Future.State.SUCCESS
+                ? read
+                : read.exceptionallyCompose(
+                        thrown -> ServiceException.of(thrown).failure() == Failure.SET_ASIDE
+                                ? setAsideUnlessEnded(tenant.id(), ServiceException.of(thrown), deadline)
+                                : read);
+    }
+
+    /** To a shard the two are alike, but a tenant that has ended needs no operator, and its name may have a sound one. */
+    private <T> CompletableFuture<T> setAsideUnlessEnded(int tenant, ServiceException setAside, long deadline) {
+        return directory
+                .refresh(Math.min(deadline, loop.millis() + REFRESH_MILLIS))
+                .thenCompose(_ -> directory.cachedTenant(tenant) != null
+                        ? CompletableFuture.failedFuture(setAside)
+                        : ServiceException.failed(Failure.UNAVAILABLE, "the tenant has just been deleted or replaced"));
+    }
+
     private enum Target {
         LEADER,
         LEADER_FIRST,
@@ -150,6 +171,9 @@ final class HomeRouter {
         }
 
         private CompletableFuture<ByteReader> follow(Address from, int hops, ServiceException error) {
+            if (error.failure() == Failure.SET_ASIDE) {
+                return setAsideUnlessEnded(from.tenant(), error, deadline);
+            }
             boolean moved = error.failure() == Failure.HOME_MOVED;
             boolean stillOnItsWay = hops > 0 && error.failure() == Failure.UNKNOWN_TENANT;
             // An earlier hop may have saved the events without saying so, and "overloaded" would deny that.

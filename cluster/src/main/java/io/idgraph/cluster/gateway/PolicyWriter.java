@@ -64,10 +64,16 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
     }
 
     /** A tenant that is set aside or stalled cannot tell its position, and is deleted all the same. */
-    CompletableFuture<List<String>> delete(String name, long deadline) {
+    CompletableFuture<List<String>> delete(TenantEntry meant, long deadline) {
+        String name = meant.name();
         return directory
                 .refresh(deadline)
                 .thenCompose(_ -> directory.tenant(name, deadline))
+                .thenCompose(tenant -> tenant.lineage().equals(meant.lineage())
+                        ? CompletableFuture.completedFuture(tenant)
+                        : ServiceException.<TenantEntry>failed(
+                                Failure.UNAVAILABLE,
+                                "the tenant " + name + " was deleted, and another has its name now"))
                 .thenCompose(tenant -> position(tenant, Math.min(deadline, loop.millis() + POSITION_WAIT_MILLIS))
                         .thenApply(Leap::eraOf)
                         .exceptionally(Futures.fallingBackTo(

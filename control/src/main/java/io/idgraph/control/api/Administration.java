@@ -17,6 +17,9 @@ public interface Administration {
     @Nullable
     KeyEntry cachedKey(KeyHash hash);
 
+    /** Whether this node's copy has ceased to list a key that it once had. Any thread. */
+    boolean isRevoked(KeyHash hash);
+
     /** Null means only that {@link Directory#tenant} must be asked. */
     @Nullable
     TenantEntry cachedTenant(String name);
@@ -32,7 +35,8 @@ public interface Administration {
 
     /**
      * Fails with {@code UNKNOWN_TENANT}, or with {@code CONFLICT} if the tenant has too many keys. Here and below, the
-     * tenant may be {@link KeyEntry#EVERY_TENANT}.
+     * tenant may be {@link KeyEntry#EVERY_TENANT}. The key is only ever for the tenant that this node knows by the name
+     * at the moment of the call.
      */
     CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope, String name);
 

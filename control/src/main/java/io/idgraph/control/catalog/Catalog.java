@@ -397,6 +397,7 @@ public final class Catalog {
             }
             case Change.BackupSet(var before, var setting) -> backup = backup.equals(before) ? setting : backup;
             case Change.KeyCreated(var key) -> keys.add(key);
+            case Change.TenantKeyCreated(int id, var key) -> new TenantChanges(this).addKey(id, key);
             case Change.OldKeyCreated(var key) -> keys.add(key, ApiKeys.OLD_TOTAL_MAX);
             case Change.KeyRevoked(var hash) -> keys.revoke(hash);
         }

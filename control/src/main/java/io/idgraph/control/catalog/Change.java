@@ -95,6 +95,9 @@ public sealed interface Change {
 
     record KeyCreated(KeyEntry key) implements Change {}
 
+    /** From the second level. It does nothing unless the tenant with this number has the key's name. */
+    record TenantKeyCreated(int tenant, KeyEntry key) implements Change {}
+
     record KeyRevoked(KeyHash hash) implements Change {}
 
     /** Made only by release 0.4.0, like the next two: see {@link OldSuccessions}. */
@@ -147,6 +150,7 @@ public sealed interface Change {
     /** False for the changes that come by the thousand, and call for no look at the other tenants. */
     default boolean mayAffectLayout() {
         return !(this instanceof KeyCreated
+                || this instanceof TenantKeyCreated
                 || this instanceof KeyRevoked
                 || this instanceof QuotaSet
                 || (this instanceof TenantAsked asked && asked.partitions() == 1));
@@ -203,6 +207,7 @@ public sealed interface Change {
             case 54 -> new KeysResumed();
             case 55 -> new NodeRetired(in.string());
             case 56 -> new NodeLeft(in.string());
+            case 80 -> new TenantKeyCreated(in.smallVarint(), KeyEntry.read(in));
             default -> throw new MalformedException("unknown catalog change " + tag);
         };
     }
@@ -253,6 +258,7 @@ public sealed interface Change {
             case CellAssigned(int cell, var nodes, var shards) ->
                 Lists.writeShards(shards, out.u8(12).varint(cell).strings(nodes));
             case KeyCreated(var key) -> key.writeTo(out.u8(14));
+            case TenantKeyCreated(int tenant, var key) -> key.writeTo(out.u8(80).varint(tenant));
             case OldKeyCreated(var key) -> key.writeTo(out.u8(11));
             case StandInAsked(int tenant, int inPlaceOf) ->
                 out.u8(20).varint(tenant).varint(inPlaceOf);

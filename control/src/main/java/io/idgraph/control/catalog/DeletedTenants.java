@@ -4,11 +4,13 @@ import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -17,6 +19,7 @@ import java.util.stream.Stream;
 public final class DeletedTenants {
     private final Map<Long, Deletion> byLineage = new LinkedHashMap<>();
     private final Map<String, Integer> erasByName = new HashMap<>();
+    private final Map<String, List<Integer>> numbersByName = new HashMap<>();
     private final Map<Integer, Set<Long>> rootsByTenant = new HashMap<>();
 
     public Collection<Deletion> all() {
@@ -44,9 +47,17 @@ public final class DeletedTenants {
         return erasByName.getOrDefault(name, 0);
     }
 
+    /** Oldest first. */
+    List<Integer> numbersOf(String name) {
+        return numbersByName.getOrDefault(name, List.of());
+    }
+
     void add(Deletion deletion) {
         if (byLineage.putIfAbsent(deletion.lineage().id(), deletion) == null) {
             erasByName.merge(deletion.name(), deletion.era(), Math::max);
+            numbersByName
+                    .computeIfAbsent(deletion.name(), _ -> new ArrayList<>())
+                    .add(deletion.tenant());
             rootsByTenant
                     .computeIfAbsent(deletion.tenant(), _ -> new HashSet<>())
                     .add(deletion.lineage().root());

@@ -7,9 +7,27 @@ import io.idgraph.control.api.Verdict;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a deletion takes out of the catalog. */
 public record DeletionChanges(Catalog catalog) {
+    /** A deleted tenant that this cluster has listed. */
+    public record FormerHolder(String name, int tenant, long seed) {}
+
+    /** The last to have had a name that no tenant has now. */
+    public @Nullable FormerHolder formerHolderOf(String name) {
+        if (catalog.tenant(name) != null) {
+            return null;
+        }
+        for (int tenant : catalog.deleted().numbersOf(name).reversed()) {
+            Long seed = catalog.replaced().seedOf(tenant);
+            if (seed != null && catalog.isDeleted(tenant, seed)) {
+                return new FormerHolder(name, tenant, seed);
+            }
+        }
+        return null;
+    }
+
     public List<TenantEntry> keptCopiesOf(TenantLineage lineage) {
         return catalog.losses().listedAsLost().stream()
                 .flatMap(id -> Stream.ofNullable(catalog.tenant(id)))

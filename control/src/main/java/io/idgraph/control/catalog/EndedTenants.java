@@ -5,6 +5,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** IDs that the catalog no longer lists. Their seeds tell whose they were, since a recovery keeps the seed. */
 public final class EndedTenants {
@@ -16,6 +17,11 @@ public final class EndedTenants {
 
     boolean contains(int id) {
         return seeds.containsKey(id);
+    }
+
+    @Nullable
+    Long seedOf(int id) {
+        return seeds.get(id);
     }
 
     Stream<Integer> ids() {

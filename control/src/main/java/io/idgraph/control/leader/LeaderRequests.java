@@ -2,6 +2,7 @@ package io.idgraph.control.leader;
 
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ApiKeys;
@@ -22,6 +23,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Answers the calls that only the control leader can. */
 public final class LeaderRequests {
@@ -31,11 +33,17 @@ public final class LeaderRequests {
     private final Loop loop;
     private final Coordinator coordinator;
     private final Catalog catalog;
+    private final FreedNames freed;
 
-    public LeaderRequests(Loop loop, Coordinator coordinator) {
+    public LeaderRequests(Loop loop, Coordinator coordinator, FreedNames freed) {
+        this.freed = freed;
         this.loop = loop;
         this.coordinator = coordinator;
         catalog = coordinator.catalog();
+    }
+
+    public Catalog catalog() {
+        return catalog;
     }
 
     public CompletableFuture<ByteWriter> answer(Ask ask, long knownVersion, ByteReader in) {
@@ -59,7 +67,7 @@ public final class LeaderRequests {
                                     if (knownVersion > catalog.version()) {
                                         throw ServiceException.tryOtherNode();
                                     }
-                                    return perform(ask, in);
+                                    return perform(ask, knownVersion, in);
                                 })
                                 .thenApply(_ -> Update.write(catalog, knownVersion))
                                 .thenApply(out -> ask == Ask.VIEW ? ClusterViews.write(coordinator.view(), out) : out));
@@ -79,13 +87,13 @@ public final class LeaderRequests {
                 });
     }
 
-    private CompletableFuture<Void> perform(Ask ask, ByteReader in) {
+    private CompletableFuture<Void> perform(Ask ask, long knownVersion, ByteReader in) {
         return switch (ask) {
             case ENSURE_TENANTS -> ensureTenants(in.list(ByteReader::string));
             case WIDEN_TENANT -> widenTenant(in.smallVarint(), in.smallVarint());
             case MAKE_STAND_INS -> makeStandIns(in);
-            case CREATE_KEY -> createKey(KeyEntry.read(in));
-            case RECOVER_TENANT -> coordinator.commit(in.list(Change::read));
+            case CREATE_KEY -> createKey(KeyEntry.read(in), knownVersion);
+            case RECOVER_TENANT -> commitUnlessNameWaits(in.list(Change::read));
             case REVOKE_KEY -> commit(new Change.KeyRevoked(KeyHash.read(in)));
             case DECOMMISSION -> commit(new Change.NodeDraining(in.string()));
             default -> CompletableFuture.completedFuture(null);
@@ -94,7 +102,9 @@ public final class LeaderRequests {
 
     private CompletableFuture<Void> ensureTenants(List<String> names) {
         require(!catalog.openShards().isEmpty(), Failure.UNAVAILABLE, "the cluster has no shard yet");
-        return awaitHomes(names, loop.millis() + SHARDS_WAIT_MILLIS).thenCompose(_ -> commitTenants(names));
+        return awaitHomes(names, loop.millis() + SHARDS_WAIT_MILLIS)
+                .thenCompose(_ -> freed.tryToFree(names))
+                .thenCompose(_ -> commitTenants(names));
     }
 
     /** A new leader does not know at once which shards are alive. */
@@ -106,10 +116,10 @@ public final class LeaderRequests {
         return Futures.sleep(loop, POLL_MILLIS).thenCompose(_ -> awaitHomes(names, deadline));
     }
 
-    /** Leaves out the names that wait for a restore. Failing would hold up the others. */
+    /** Leaves out the names that wait for a restore or for a deleted tenant. Failing would hold up the others. */
     private CompletableFuture<Void> commitTenants(List<String> wanted) {
         List<String> names = wanted.stream()
-                .filter(name -> catalog.tenant(name) != null || catalog.standIn(name) == null)
+                .filter(name -> freed.isFree(name) && catalog.standIn(name) == null)
                 .toList();
         if (names.isEmpty()) {
             return CompletableFuture.completedFuture(null);
@@ -123,9 +133,23 @@ public final class LeaderRequests {
     }
 
     private Change asked(String name) {
-        TenantRecord known = catalog.tenant(name);
-        int home = known == null ? coordinator.chooseHome() : known.entry().home();
+        int home = coordinator.chooseHome();
         return new Change.TenantAsked(name, loop.random().nextLong(), home, 1);
+    }
+
+    private CompletableFuture<Void> commitUnlessNameWaits(List<Change> changes) {
+        return freed.tryToFree(changes.stream().flatMap(this::nameTakenBy).toList())
+                .thenCompose(_ -> coordinator.commit(changes.stream()
+                        .filter(change -> nameTakenBy(change).allMatch(freed::isFree))
+                        .toList()));
+    }
+
+    /** A recovery stops the tenant that it replaces by itself. */
+    private Stream<String> nameTakenBy(Change change) {
+        return change instanceof Change.StandInOpened opened && opened.replaces() == StandIns.NO_TENANT
+                ? Stream.ofNullable(catalog.tenant(opened.standIn()))
+                        .map(standIn -> standIn.entry().clientName())
+                : Stream.empty();
     }
 
     private CompletableFuture<Void> widenTenant(int tenant, int partitions) {
@@ -162,17 +186,50 @@ public final class LeaderRequests {
         return new Change.StandInMade(new TenantRecord(entry, shards, 0), wish.replaces());
     }
 
-    private CompletableFuture<Void> createKey(KeyEntry key) {
+    private CompletableFuture<Void> createKey(KeyEntry key, long knownVersion) {
+        if (key.tenant().equals(KeyEntry.EVERY_TENANT)) {
+            return commit(new Change.KeyCreated(key)).thenRun(() -> requireMade(key));
+        }
+        int tenant = holderOf(key.tenant());
         require(
-                key.tenant().equals(KeyEntry.EVERY_TENANT) || catalog.tenant(key.tenant()) != null,
-                Failure.UNKNOWN_TENANT,
-                "there is no tenant named " + key.tenant());
-        return commit(new Change.KeyCreated(key))
-                .thenRun(() -> require(
-                        catalog.keys().find(key.hash()) != null,
-                        Failure.CONFLICT,
-                        "a tenant may have at most " + ApiKeys.PER_TENANT_MAX + " keys, and a cluster "
-                                + ApiKeys.TOTAL_MAX));
+                !mayHaveChangedHands(key.tenant(), knownVersion),
+                Failure.UNAVAILABLE,
+                "the tenant " + key.tenant() + " may have been deleted and made again since this call began");
+        return commit(
+                        catalog.level() >= Levels.SECOND
+                                ? new Change.TenantKeyCreated(tenant, key)
+                                : new Change.KeyCreated(key))
+                .thenRun(() -> {
+                    require(holderOf(key.tenant()) == tenant, Failure.UNAVAILABLE, "the tenant has just been replaced");
+                    requireMade(key);
+                });
+    }
+
+    private int holderOf(String name) {
+        TenantRecord holder = catalog.tenant(name);
+        if (holder == null) {
+            throw new ServiceException(Failure.UNKNOWN_TENANT, "there is no tenant named " + name);
+        }
+        return holder.entry().id();
+    }
+
+    /** A request means the tenant that had the name in its sender's copy of the catalog. */
+    private boolean mayHaveChangedHands(String name, long sinceVersion) {
+        if (catalog.deleted().eraOf(name) == 0) {
+            return false;
+        }
+        List<Change> missed = catalog.changesAfter(sinceVersion);
+        return missed == null
+                || missed.stream()
+                        .anyMatch(change -> change instanceof Change.TenantDeleted(var deletion)
+                                && deletion.name().equals(name));
+    }
+
+    private void requireMade(KeyEntry key) {
+        require(
+                catalog.keys().find(key.hash()) != null,
+                Failure.CONFLICT,
+                "a tenant may have at most " + ApiKeys.PER_TENANT_MAX + " keys, and a cluster " + ApiKeys.TOTAL_MAX);
     }
 
     private CompletableFuture<Void> commit(Change change) {

@@ -105,6 +105,11 @@ public final class LocalAdministration implements Administration {
     }
 
     @Override
+    public boolean isRevoked(KeyHash hash) {
+        return copy.catalog().keys().find(hash) == null;
+    }
+
+    @Override
     public @Nullable TenantEntry cachedTenant(String name) {
         return directory.cachedTenant(name);
     }

@@ -8,6 +8,8 @@ import io.idgraph.control.catalog.DeletionChanges;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Ask;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,13 @@ import java.util.stream.Stream;
 record LocalDeletions(Loop loop, CatalogCopy copy, ControlLink link) implements Deletions {
     /** Kept back from a request's time, so that it is answered with what is known by then. */
     private static final long ANSWER_MILLIS = 200;
+
+    static ServiceException nameHeldBack(String name) {
+        return new ServiceException(
+                Failure.UNAVAILABLE,
+                "a shard that does not answer may still serve the deleted tenant " + name
+                        + ", so its name is not free yet; see idgraph status");
+    }
 
     @Override
     public Collection<Deletion> all() {

@@ -9,6 +9,7 @@ import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.DeletionChanges;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Ask;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** The directory, answered from this node's copy of the catalog wherever that will do. */
 public final class LocalDirectory implements Directory {
     private static final long HELD_POLL_MILLIS = 50;
+
+    /** Kept back from a call, so that it fails with the reason and not with a timeout. */
+    private static final long LAST_CREATION_MILLIS = 500;
 
     /** A node that misses the news has it with its next heartbeat. */
     private static final long QUOTA_SPREAD_MILLIS = 250;
@@ -212,16 +216,32 @@ public final class LocalDirectory implements Directory {
         if (wait != null) {
             return wait.thenCompose(_ -> ensureTenant(name, deadline));
         }
-        TenantRecord cached = copy.catalog().tenant(name);
-        if (cached != null) {
-            return CompletableFuture.completedFuture(cached.entry());
+        if (cachedTenant(name) == null) {
+            return create(name, deadline);
         }
-        return creations.create(name, deadline).handle((_, thrown) -> {
-            if (thrown != null && cachedTenant(name) == null) {
-                throw ServiceException.of(thrown);
-            }
-            return requireCreated(name);
-        });
+        // The caller may mean to make a successor to a tenant whose deletion this node has missed.
+        return link.refresh(deadline)
+                .thenCompose(_ -> cachedTenant(name) == null ? ensureTenant(name, deadline) : tenant(name, deadline));
+    }
+
+    private CompletableFuture<TenantEntry> create(String name, long deadline) {
+        return creations
+                .create(name, deadline)
+                .handle((_, thrown) -> {
+                    if (thrown != null && cachedTenant(name) == null) {
+                        throw ServiceException.of(thrown);
+                    }
+                    return copy.catalog().standIn(name) == null
+                            && new DeletionChanges(copy.catalog()).formerHolderOf(name) != null;
+                })
+                .thenCompose(isHeldBack -> {
+                    if (!isHeldBack) {
+                        return CompletableFuture.completedFuture(requireCreated(name));
+                    }
+                    return loop.millis() + LAST_CREATION_MILLIS < deadline
+                            ? Futures.sleep(loop, HELD_POLL_MILLIS).thenCompose(_ -> create(name, deadline))
+                            : CompletableFuture.failedFuture(LocalDeletions.nameHeldBack(name));
+                });
     }
 
     @Override

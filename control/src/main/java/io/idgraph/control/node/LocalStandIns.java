@@ -99,6 +99,11 @@ final class LocalStandIns implements StandIns {
     private CompletableFuture<Void> open(TenantEntry standIn, Change.StandInOpened opened, long deadline) {
         return endings.add(opened, deadline).thenRun(() -> {
             TenantRecord named = copy.catalog().tenant(standIn.clientName());
+            if (named == null
+                    && opened.replaces() == NO_TENANT
+                    && copy.catalog().tenant(standIn.id()) != null) {
+                throw LocalDeletions.nameHeldBack(standIn.clientName());
+            }
             if (named == null || named.entry().id() != standIn.id()) {
                 throw overtaken(standIn.clientName());
             }

@@ -31,6 +31,7 @@ public final class Api implements Application {
     private final Router router;
     private final QueryCheck queryCheck;
     private final Authenticator authenticator;
+    private final MeantTenant meant;
     private final Metrics metrics;
     private final NodeHealth health;
     private final ReadShares readShares = new ReadShares();
@@ -56,12 +57,13 @@ public final class Api implements Application {
         authenticator = new Authenticator(backend.adminKeys(), backend.administration());
         Tenants tenants = new Tenants(
                 backend.service(), backend.administration(), new ReadFloors.Room(), new QuotaGate(backend.metering()));
+        meant = tenants.meant();
         var intake = new EventIntake(
                 backend.service(),
                 metrics,
                 health,
                 new WriteShedder(authenticator, metrics),
-                backend.administration()::level);
+                () -> backend.administration().level());
         routes = Stream.of(
                         new IntakeCalls(tenants, authenticator, metrics, intake).routes(),
                         new MixedEventCalls(tenants, intake).routes(),
@@ -72,10 +74,10 @@ public final class Api implements Application {
                         new RouteCalls(backend.service(), backend.administration()).routes(),
                         new TenantCalls(tenants, health).routes(),
                         new QuotaCalls(tenants, backend.metering()).routes(),
-                        new DeletionCalls(tenants.service(), backend.backups()).routes(),
+                        new DeletionCalls(tenants, backend.backups()).routes(),
                         new RestoreCalls(backend.service()).routes(),
                         new BackupCalls(backend.backups()).routes(),
-                        new KeyCalls(backend.administration(), backend.backups(), authenticator, health).routes(),
+                        new KeyCalls(tenants, backend.backups(), authenticator, health).routes(),
                         new OperatorCalls(backend, metrics, authenticator).routes(),
                         StaticFiles.routes())
                 .flatMap(List::stream)
@@ -125,7 +127,7 @@ public final class Api implements Application {
             request.setLabel(route.path());
             Call call = allow(match, request, caller);
             check(route, call);
-            return new LocalLookup(call, route, workbenches.get());
+            return MeantTenant.isStatedBy(call) ? null : new LocalLookup(call, route, workbenches.get());
         } catch (HttpError refused) {
             return null;
         }
@@ -218,7 +220,7 @@ public final class Api implements Application {
                 call.rank(),
                 hasKey ? route.kind().work : Work.OTHER,
                 maxBodyBytes,
-                () -> authenticator.ifKeyStands(call, () -> serve(route, call)));
+                () -> authenticator.ifKeyStands(call, () -> meant.ifItStands(call, () -> serve(route, call))));
     }
 
     /** What a read has found after a wait may date from after its key's revocation. */

@@ -149,7 +149,7 @@ final class Authenticator {
         return caller;
     }
 
-    private static HttpError unknownKey() {
+    static HttpError unknownKey() {
         return new HttpError(401, "unauthorized", "the key is unknown, or has been revoked");
     }
 }

@@ -1,14 +1,14 @@
 package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.BackupService;
-import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Deletes a tenant. */
-record DeletionCalls(IdentityService service, BackupService backups) {
+record DeletionCalls(Tenants tenants, BackupService backups) {
     List<Route> routes() {
         return List.of(Route.of(HttpMethod.DELETE, Route.TENANT, Access.CLUSTER_ADMIN, this::delete));
     }
@@ -17,13 +17,15 @@ record DeletionCalls(IdentityService service, BackupService backups) {
         String name = call.tenant();
         JsonBody.require(
                 name.equals(call.text("confirm")), "deleting a tenant cannot be undone, so add ?confirm=" + name);
-        return call.inTime(limit -> service.within(limit)
-                .deleteTenant(name)
-                .thenCompose(unconfirmed -> backups.areKeysArchived(limit)
-                        .thenApply(archived -> Response.json(json -> {
-                            json.writeStringField("deleted", name);
-                            JsonParts.texts(json, "unconfirmed_nodes", unconfirmed);
-                            json.writeObjectField("archived", archived.orElse(null));
-                        }))));
+        TimeLimit limit = call.limit();
+        return tenants.onLoop(
+                call,
+                (service, tenant) -> service.deleteTenant(tenant)
+                        .thenCompose(unconfirmed -> backups.areKeysArchived(limit)
+                                .thenApply(archived -> Response.json(json -> {
+                                    json.writeStringField("deleted", name);
+                                    JsonParts.texts(json, "unconfirmed_nodes", unconfirmed);
+                                    json.writeObjectField("archived", archived.orElse(null));
+                                }))));
     }
 }

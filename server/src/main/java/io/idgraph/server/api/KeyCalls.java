@@ -9,6 +9,7 @@ import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.NodeHealth;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;
@@ -18,9 +19,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Makes, lists and revokes keys: a tenant's own under its path, and those for every tenant under {@code /v1}. */
-record KeyCalls(Administration administration, BackupService backups, Authenticator authenticator, NodeHealth health) {
+record KeyCalls(Tenants tenants, BackupService backups, Authenticator authenticator, NodeHealth health) {
     private static final int NAME_CHARACTERS_MAX = 100;
 
     List<Route> routes() {
@@ -53,7 +55,7 @@ record KeyCalls(Administration administration, BackupService backups, Authentica
                 (!body.hasNonNull("name") || body.get("name").isTextual()) && name.length() <= NAME_CHARACTERS_MAX,
                 "name must be text of at most " + NAME_CHARACTERS_MAX + " characters");
         String key = authenticator.newKey();
-        return call.inTime(limit -> administration.within(limit).createKey(ownerIn(call), KeyHash.of(key), scope, name))
+        return onLoop(call, administration -> administration.createKey(ownerIn(call), KeyHash.of(key), scope, name))
                 .thenApply(entry -> Response.json(json -> {
                             json.writeStringField("key", key);
                             write(json, entry);
@@ -62,26 +64,28 @@ record KeyCalls(Administration administration, BackupService backups, Authentica
     }
 
     private CompletableFuture<Response> list(Call call) {
-        return call.inTime(limit -> administration.within(limit).keys(ownerIn(call)))
+        return onLoop(call, administration -> administration.keys(ownerIn(call)))
                 .thenApply(keys ->
                         Response.json(json -> JsonParts.objects(json, "keys", keys, key -> write(json, key))));
     }
 
     private CompletableFuture<Response> revoke(Call call) {
         String id = call.parameters().getLast();
-        return call.inTime(limit -> administration
-                .within(limit)
-                .revokeKey(ownerIn(call), id)
-                .thenCompose(unconfirmed -> backups.areKeysArchived(limit)
-                        .thenApply(archived -> Response.json(json -> {
-                            json.writeStringField("revoked", id);
-                            JsonParts.texts(json, "unconfirmed_nodes", unconfirmed);
-                            json.writeObjectField("archived", archived.orElse(null));
-                        }))));
+        TimeLimit limit = call.limit();
+        return onLoop(
+                call,
+                administration -> administration
+                        .revokeKey(ownerIn(call), id)
+                        .thenCompose(unconfirmed -> backups.areKeysArchived(limit)
+                                .thenApply(archived -> Response.json(json -> {
+                                    json.writeStringField("revoked", id);
+                                    JsonParts.texts(json, "unconfirmed_nodes", unconfirmed);
+                                    json.writeObjectField("archived", archived.orElse(null));
+                                }))));
     }
 
     private CompletableFuture<Response> resume(Call call) {
-        return call.inTime(limit -> administration.within(limit).resumeKeys())
+        return call.inTime(limit -> tenants.administration().within(limit).resumeKeys())
                 .thenApply(_ -> Response.json(json -> json.writeBooleanField("keys_suspended", false)));
     }
 
@@ -104,6 +108,14 @@ record KeyCalls(Administration administration, BackupService backups, Authentica
             return;
         }
         json.writeNumberField("now", now);
+    }
+
+    /** The work begins in the task that finds the name to be the meant tenant's, since it goes by that name. */
+    private <T> CompletableFuture<T> onLoop(Call call, Function<Administration, CompletableFuture<T>> work) {
+        Administration administration = tenants.administration().within(call.limit());
+        return call.knownTenant() == null
+                ? call.inTime(_ -> work.apply(administration))
+                : tenants.onLoop(call, (_, _) -> work.apply(administration));
     }
 
     private static String ownerIn(Call call) {

@@ -56,6 +56,7 @@ final class MixedRequest {
     }
 
     CompletableFuture<Response> save(MixedSubmission mixed, WriteTicket ticket, long timeoutMillis) {
+        tenants.meant().requireKey(call);
         return tenants.quotas()
                 .screen(call, mixed.parts())
                 .thenCompose(screened -> save(mixed, screened, ticket, timeoutMillis));

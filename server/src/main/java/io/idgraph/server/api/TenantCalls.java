@@ -13,7 +13,6 @@ import io.idgraph.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -50,7 +49,7 @@ record TenantCalls(Tenants tenants, NodeHealth health) {
     private CompletableFuture<Response> put(Call call) {
         PolicyChange change =
                 PolicyJson.read(JsonBody.read(call, PolicyJson.FIELDS)).from(EventIntake.originOf(call, nowMillis()));
-        boolean mayCreate = Objects.requireNonNull(call.caller()).isClusterAdmin();
+        boolean mayCreate = Objects.requireNonNull(call.caller()).isClusterAdmin() && !MeantTenant.isStatedBy(call);
         WriteOrder.Turn turn = WriteOrder.turnOf(call);
         boolean allowsUndated = ExpiryGuard.allowsUndated(call);
         BiFunction<
@@ -64,8 +63,12 @@ record TenantCalls(Tenants tenants, NodeHealth health) {
                                 ? CompletableFuture.<Supplier<Response>>completedFuture(guard::refusal)
                                 : save.apply(service)
                                         .thenCompose(info -> startsIfAtHand(service, call)
-                                                .thenApply(starts ->
-                                                        () -> tenant(call, info, guard.absentTypes(), starts)))));
+                                                .thenApply(starts -> () -> tenant(
+                                                        call,
+                                                        tenants.administration().cachedTenant(call.tenant()),
+                                                        info,
+                                                        guard.absentTypes(),
+                                                        starts)))));
         return (mayCreate
                         ? call.inTime(limit ->
                                 put.apply(tenants.service().within(limit), it -> it.putTenant(call.tenant(), change)))
@@ -93,9 +96,10 @@ record TenantCalls(Tenants tenants, NodeHealth health) {
         return tenants.onLoop(
                         call,
                         (service, tenant) -> floors.noting(tenant, service.describe(tenant), TenantInfo::position)
-                                .thenCompose(info ->
-                                        service.historyStarts(tenant).thenApply(starts -> Map.entry(info, starts))))
-                .thenApply(found -> tenant(call, found.getKey(), List.of(), found.getValue()));
+                                .thenCompose(info -> service.historyStarts(tenant)
+                                        .<Supplier<Response>>thenApply(
+                                                starts -> () -> tenant(call, tenant, info, List.of(), starts))))
+                .thenApply(Supplier::get);
     }
 
     private CompletableFuture<Response> refusals(Call call) {
@@ -111,14 +115,22 @@ record TenantCalls(Tenants tenants, NodeHealth health) {
                 })));
     }
 
-    private Response tenant(Call call, TenantInfo info, List<String> absentTypes, @Nullable HistoryStarts starts) {
+    private Response tenant(
+            Call call,
+            @Nullable TenantEntry entry,
+            TenantInfo info,
+            List<String> absentTypes,
+            @Nullable HistoryStarts starts) {
 
-        TenantEntry entry = tenants.administration().cachedTenant(call.tenant());
+        String id = entry == null ? null : tenants.meant().idOf(entry);
         List<Notice> notices = new ArrayList<>();
         info.typesKeptApart().forEach(type -> notices.add(Notice.mostlyShared(type)));
         absentTypes.forEach(type -> notices.add(Notice.absentType(type)));
         return Response.json(json -> {
             json.writeStringField("tenant", call.tenant());
+            if (id != null) {
+                json.writeStringField(MeantTenant.PARAMETER, id);
+            }
             PolicyJson.write(json, info.policy());
             QuotaCalls.write(json, entry == null ? Quota.NONE : entry.quota());
             json.writeNumberField("position", info.position());

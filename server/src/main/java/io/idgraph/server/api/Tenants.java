@@ -41,6 +41,10 @@ record Tenants(IdentityService service, Administration administration, ReadFloor
         }
     }
 
+    MeantTenant meant() {
+        return new MeantTenant(service, administration);
+    }
+
     /** The service, within the call's time. */
     IdentityService serviceFor(Call call) {
         return service.within(call.limit());
@@ -56,7 +60,8 @@ record Tenants(IdentityService service, Administration administration, ReadFloor
             Call call, long waitMillis, BiFunction<IdentityService, TenantEntry, CompletableFuture<T>> work) {
         return call.inTime(waitMillis, limit -> {
             IdentityService limited = service.within(limit);
-            return limited.tenant(call.tenant()).thenCompose(tenant -> work.apply(limited, tenant));
+            return limited.tenant(call.tenant())
+                    .thenCompose(tenant -> work.apply(limited, meant().require(call, tenant)));
         });
     }
 
@@ -64,13 +69,13 @@ record Tenants(IdentityService service, Administration administration, ReadFloor
     CompletableFuture<TenantEntry> entry(Call call) {
         TenantEntry cached = administration.cachedTenant(call.tenant());
         return cached != null
-                ? CompletableFuture.completedFuture(cached)
+                ? CompletableFuture.completedFuture(meant().require(call, cached))
                 : onLoop(call, (_, found) -> CompletableFuture.completedFuture(found));
     }
 
     /** For calls that take identifiers. The work runs on the request's thread. */
     CompletableFuture<Response> withSpelling(Call call, Function<Tenant, CompletableFuture<Response>> work) {
-        Tenant known = known(call.tenant());
+        Tenant known = known(call, call.tenant());
         return call.request()
                 .within(
                         call.timeoutMillis(),
@@ -90,19 +95,20 @@ record Tenants(IdentityService service, Administration administration, ReadFloor
      * so it is asked for again afterwards. That is enough: had the read seen any identifier, the later spelling is final.
      */
     <T> CompletableFuture<T> readSpelt(Call call, String name, Function<Tenant, CompletableFuture<T>> read) {
-        Tenant known = known(name);
+        Tenant known = known(call, name);
         return known != null
-                ? readAgainIfRespelt(known, read)
+                ? readAgainIfRespelt(call, known, read)
                 : find(call, name).thenCompose(tenant -> readAndCheck(call, tenant, read));
     }
 
     /** A read fails if it finds that a loss has undone the final spelling, and the node then knows the new one. */
-    private <T> CompletableFuture<T> readAgainIfRespelt(Tenant tenant, Function<Tenant, CompletableFuture<T>> read) {
+    private <T> CompletableFuture<T> readAgainIfRespelt(
+            Call call, Tenant tenant, Function<Tenant, CompletableFuture<T>> read) {
         CompletableFuture<T> first = read.apply(tenant);
         return first.state() == Future.State.SUCCESS
                 ? first
                 : first.exceptionallyCompose(_ -> {
-                    Tenant later = known(tenant.entry.name());
+                    Tenant later = known(call, tenant.entry.name());
                     return later == null || later.spellingCode.equals(tenant.spellingCode) ? first : read.apply(later);
                 });
     }
@@ -116,6 +122,14 @@ record Tenants(IdentityService service, Administration administration, ReadFloor
                                 : readAndCheck(call, later, read)));
     }
 
+    private @Nullable Tenant known(Call call, String name) {
+        Tenant known = known(name);
+        if (known != null) {
+            meant().require(call, known.entry);
+        }
+        return known;
+    }
+
     /** Null unless this node knows the tenant, and that its spelling can no longer change. Any thread. */
     @Nullable
     Tenant known(String name) {
@@ -127,6 +141,7 @@ record Tenants(IdentityService service, Administration administration, ReadFloor
     /** Completes on the request's thread. */
     CompletableFuture<Tenant> find(Call call, String name) {
         return call.onLoop(() -> service.tenant(name)
+                .thenApply(entry -> meant().require(call, entry))
                 .thenCompose(entry -> service.spelling(entry).thenApply(spelling -> new Tenant(entry, spelling))));
     }
 }

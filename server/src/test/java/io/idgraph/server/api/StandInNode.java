@@ -10,6 +10,7 @@ import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.platform.system.SystemLoop;
@@ -48,6 +49,10 @@ final class StandInNode implements AutoCloseable {
             (IntConsumer) _ -> {},
             "limitsAnyWrites",
             false,
+            "isRevoked",
+            false,
+            "level",
+            Levels.OF_THIS_RELEASE.newest(),
             "upgradesOf",
             Upgrades.NONE));
 

@@ -1,0 +1,177 @@
+package io.idgraph.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.Levels;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.simulated.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A name goes to another tenant only once nothing can serve or open the deleted one. */
+class RemadeTenantTest {
+    private static final List<String> NODES = List.of("n0", "n1", "n2", "n3", "n4");
+    private static final List<String> FAR = List.of("n3", "n4");
+    private static final EventBatch LINK = EventBatch.of(List.of(TestCluster.link(1, "login:bob", "cookie:b")));
+
+    private TestCluster cluster;
+    private RestoreFixture fixture;
+
+    @ParameterizedTest
+    @ValueSource(ints = {Levels.FIRST, Levels.SECOND})
+    void theNameWaitsWhileTheOldHomeServesBehindACut(int level) {
+        start(1, level);
+        String name = tenantWithFarHome().name();
+        deleteBehindCut(name);
+
+        for (String node : List.of("n0", "n3")) {
+            assertThat(cluster.failureOf(node, service -> service.putTenant(name, PolicyChange.NONE)))
+                    .isEqualTo(Failure.UNAVAILABLE);
+        }
+        assertThat(fixture.exists(name)).isFalse();
+        fixture.tenant("other", 1);
+
+        cluster.world.network().heal();
+        assertThat(fixture.export(fixture.tenant(name, 1))).isEmpty();
+    }
+
+    @Test
+    void soDoesARestoreUnderThatName() {
+        start(1, Levels.SECOND);
+        String name = tenantWithFarHome().name();
+        fixture.tenant("source", 1);
+        fixture.archive();
+        deleteBehindCut(name);
+
+        RestoreRequest request = RestoreFixture.one("source", name, 0);
+        assertThat(fixture.failureOf(request)).contains("deleted tenant");
+        assertThat(fixture.exists(name)).isFalse();
+
+        cluster.world.network().heal();
+        fixture.restore(request);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Levels.FIRST, Levels.SECOND})
+    void noKeyThatRacesTheDeletionOpensTheSuccessor(int level) {
+        start(1, level);
+        for (int round = 0; round < 5; round++) {
+            String name = fixture.tenant("shop" + round, 1).name();
+            for (int millis = 0; millis < 60; millis++) {
+                KeyHash key = KeyHash.of(name + " " + millis);
+                cluster.world.schedule(millis, () -> Futures.detach(createKey("n0", name, key)));
+            }
+            cluster.call("n1", service -> service.deleteTenant(name));
+            cluster.world.runFor(1_000);
+            fixture.tenant(name, 1);
+
+            assertThat(keysOf(name)).isEmpty();
+        }
+    }
+
+    /** Calls for the old tenant are held up anywhere by a pause or a cut, and writes by name follow the remaking. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void lateCallsChangeNothingAndLaterWritesReachTheSuccessor(int seed) {
+        start(seed, seed % 2 == 0 ? Levels.FIRST : Levels.SECOND);
+        World world = cluster.world;
+        TenantEntry old = fixture.tenant("shop", 1);
+        world.runFor(2_000);
+        List<String> away = FAR.subList(0, 1 + world.random().nextInt(2));
+        Futures.detach(createKey("n3", "shop", KeyHash.of("late")));
+        Futures.detach(cluster.service("n3").changePolicy(old, PolicyChange.NONE.withPurgeAfter(5)));
+        Futures.detach(cluster.service("n3").deleteTenant("shop"));
+        world.runFor(world.random().nextInt(2));
+        boolean isPause = world.chance(0.5);
+        if (isPause) {
+            away.forEach(node -> world.machine(node).pause());
+        } else {
+            world.network().isolate(away);
+        }
+
+        // Neither waits for the nodes that are away, so that their calls are still in time afterwards.
+        Futures.detach(cluster.service("n0").deleteTenant("shop"));
+        assertThat(world.runUntil(() -> cluster.administration("n0").cachedTenant("shop") == null, 8_000))
+                .isTrue();
+        boolean isRemade = cluster.failureOf("n0", service -> service.putTenant("shop", PolicyChange.NONE)) == null;
+        away.forEach(node -> world.machine(node).resume());
+        boolean isSaved = isRemade
+                && cluster.failureOf(
+                                "n3", service -> service.tenant("shop").thenCompose(it -> service.write(it, "", LINK)))
+                        == null;
+        world.network().heal();
+        world.runFor(10_000);
+
+        TenantEntry next = isRemade ? fixture.find("shop") : fixture.tenant("shop", 1);
+        assertThat(fixture.export(next)).hasSize(isSaved ? 1 : 0);
+        assertThat(fixture.describe(next).policy().purgeAfterHours()).isEqualTo(168);
+        assertThat(keysOf("shop")).isEmpty();
+    }
+
+    @Test
+    void aNodeThatMissedTheDeletionDoesNotCallTheTenantSetAside() {
+        start(1, Levels.SECOND);
+        TenantEntry old = fixture.tenant("shop", 1);
+        cluster.call("n0", service -> service.deleteTenant("shop"));
+        fixture.tenant("shop", 1);
+        cluster.world.runFor(2_000);
+
+        assertThat(cluster.failureOf("n3", service -> service.write(old, "", LINK)))
+                .isEqualTo(Failure.UNAVAILABLE);
+        assertThat(cluster.failureOf("n3", service -> service.describe(old))).isEqualTo(Failure.UNAVAILABLE);
+    }
+
+    static IntStream seeds() {
+        return IntStream.rangeClosed(1, Integer.getInteger("seeds", 16));
+    }
+
+    private void start(long seed, int level) {
+        cluster = new TestCluster(
+                seed,
+                NodeSettings.defaults(),
+                _ -> 4L << 30,
+                NODES.size(),
+                _ -> 1,
+                _ -> new Levels(Levels.FIRST, level));
+        fixture = new RestoreFixture(cluster);
+        cluster.world.runFor(60_000); // Until the joiners have replicas.
+    }
+
+    private TenantEntry tenantWithFarHome() {
+        return IntStream.range(0, 40)
+                .mapToObj(i -> fixture.tenant("shop" + i, 1))
+                .filter(tenant -> FAR.stream()
+                        .allMatch(node -> cluster.node(node).replicas().group(tenant.home()) != null))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void deleteBehindCut(String name) {
+        cluster.call("n3", service -> service.tenant(name));
+        cluster.world.network().isolate(FAR);
+        cluster.world.runFor(4_000);
+        List<String> unconfirmed = cluster.call("n0", service -> service.deleteTenant(name));
+        assertThat(unconfirmed).isEqualTo(FAR);
+    }
+
+    private CompletableFuture<KeyEntry> createKey(String node, String tenant, KeyHash key) {
+        return cluster.administration(node).createKey(tenant, key, KeyScope.ADMIN, "");
+    }
+
+    private List<KeyEntry> keysOf(String tenant) {
+        return cluster.call("n0", _ -> cluster.administration("n0").keys(tenant));
+    }
+}

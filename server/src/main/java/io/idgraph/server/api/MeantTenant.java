@@ -1,0 +1,71 @@
+package io.idgraph.server.api;
+
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.Levels;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a call from a later tenant with the same name. A call says which one it means by {@code tenant_id}, or by coming
+ * with one of that tenant's keys.
+ */
+record MeantTenant(IdentityService service, Administration administration) {
+    static final String PARAMETER = "tenant_id";
+
+    static boolean isStatedBy(Call call) {
+        return call.text(PARAMETER) != null;
+    }
+
+    /** Goes on unless the call states a tenant that does not have the name. This node may be the one that is behind. */
+    CompletableFuture<Response> ifItStands(Call call, Supplier<CompletableFuture<Response>> next) {
+        if (!isStatedBy(call) || fits(call, administration.cachedTenant(call.tenant()))) {
+            return next.get();
+        }
+        return call.inTime(limit -> service.within(limit)
+                        .refreshTenants()
+                        .thenCompose(_ -> service.within(limit).tenant(call.tenant())))
+                .exceptionallyCompose(thrown ->
+                        CompletableFuture.failedFuture(Api.errorOf(thrown).status() == 404 ? deleted(call) : thrown))
+                .thenApply(found -> require(call, found))
+                .thenCompose(_ -> next.get());
+    }
+
+    /** For a tenant that has just been found by its name. Any thread. */
+    TenantEntry require(Call call, TenantEntry found) {
+        if (isStatedBy(call) && !fits(call, found)) {
+            throw deleted(call);
+        }
+        requireKey(call);
+        return found;
+    }
+
+    /** A deletion revokes the keys before it frees the name, so a key that still stands is that of whatever was found. */
+    void requireKey(Call call) {
+        Caller caller = call.caller();
+        if (caller != null && caller.tenant() != null && administration.isRevoked(caller.key())) {
+            throw Authenticator.unknownKey();
+        }
+    }
+
+    /** Null while some nodes may run a release that would refuse the parameter. */
+    @Nullable
+    String idOf(TenantEntry tenant) {
+        return administration.level() >= Levels.SECOND ? tenant.lineage().text() : null;
+    }
+
+    private static boolean fits(Call call, @Nullable TenantEntry tenant) {
+        return tenant != null && tenant.lineage().text().equals(call.text(PARAMETER));
+    }
+
+    private static HttpError deleted(Call call) {
+        return new HttpError(
+                410,
+                "tenant_deleted",
+                "the tenant " + call.tenant() + " that you saw has been deleted, so nothing was done");
+    }
+}
