@@ -3,14 +3,9 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Route } from "playwright-core";
 import { EVENTS_URL, type Tab } from "./browser.js";
-import { ADA, cluster, NEW_YEAR, resolve, send, withLinks } from "./fixture.js";
+import { ADA, cluster, event, NEW_YEAR, resolve, send, withLinks } from "./fixture.js";
 
 const MANUAL = { auto_repair: false };
-let events = 0;
-
-function event(op: string, ...identifiers: string[]) {
-  return { op, id: `colleague-${++events}`, identifiers };
-}
 
 async function blocked(tenant: string): Promise<string[]> {
   return (await cluster.call<{ blocked: string[] }>(0, "GET", `${tenant}/blocked`)).blocked;

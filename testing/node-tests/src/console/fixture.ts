@@ -18,6 +18,7 @@ export const cluster = await Cluster.create();
 before(() => cluster.up());
 after(() => cluster.remove());
 let tenants = 0;
+let events = 0;
 
 /** Makes a tenant whose links are an hour apart, and opens the console with a key of it. */
 export async function withLinks(context: TestContext, scope: "read" | "admin", links: string[][], policy = {}) {
@@ -30,6 +31,10 @@ export async function withLinks(context: TestContext, scope: "read" | "admin", l
 
 export async function resolve(tenant: string, identifier: string): Promise<{ profile_id: string; size: number }> {
   return cluster.call(2, "GET", `${tenant}/resolve?${new URLSearchParams({ identifier })}`);
+}
+
+export function event(op: string, ...identifiers: string[]) {
+  return { op, id: `colleague-${++events}`, identifiers };
 }
 
 /** Sends events as a colleague would. */

@@ -1,6 +1,7 @@
 import { reload } from "./address.js";
 import { leavesDoubt } from "./api.js";
 import { html, setChildren } from "./dom.js";
+import { Erasure } from "./erasure.js";
 import { outcomeOf } from "./outcomes.js";
 import { leftByBlock, needsRejoin, rejoin } from "./rejoin.js";
 import { visible } from "./text.js";
@@ -8,12 +9,12 @@ import { identifierLabel } from "./view.js";
 import { announce, button, failedWriteNotice, hint, notice, row } from "./widgets.js";
 
 /**
- * @import { Hold, Op } from "./api.js"
+ * @import { Hold, Op, Profile } from "./api.js"
  * @import { Child } from "./dom.js"
  * @import { View } from "./view.js"
  * @typedef {{verb: string, question: string, effect: string}} Wording
- * @typedef {{afterwards?: () => void, ts?: number, suppress?: boolean, severalPeople?: boolean}} Options `afterwards`
- *   brings the page up to date
+ * @typedef {{afterwards?: () => void, ts?: number, suppress?: boolean, severalPeople?: boolean,
+ *   shown?: Profile}} Options `afterwards` brings the page up to date, and `shown` is what an erasure is to remove
  */
 
 const REREAD_MS = 1000;
@@ -116,14 +117,15 @@ function adminButton(view, { verb }, identifiers, onClick) {
  * @param {Options} options
  */
 export function confirmAction(view, op, identifiers, options = {}) {
-  const { afterwards = reload, ts, suppress, severalPeople } = options;
-  ask(view, wordingOf(op, options), identifiers, afterwards, async (id) => {
+  const { afterwards = reload, ts, suppress, severalPeople, shown } = options;
+  const erasure = shown && new Erasure(view.tenant, shown);
+  const dialog = ask(view, wordingOf(op, options), identifiers, afterwards, async (id) => {
     const event = { op, id, identifiers, ts, suppress, if_one_person: op === "erase" ? !severalPeople : undefined };
-    const [result] = await view.tenant.send([event]);
+    const result = erasure ? await erasure.send(event) : (await view.tenant.send([event]))[0];
     if (result.reason === "several_people") {
       return [
         notice("warning", "Nothing was erased", "This profile may be several people. Split it first, or confirm."),
-        actionButton(view, op, identifiers, { suppress, severalPeople: true, afterwards: () => {} }),
+        actionButton(view, op, identifiers, { suppress, shown, severalPeople: true, afterwards: () => dialog.close() }),
       ];
     }
     const read = () => outcomeOf(view, event, result);
@@ -135,16 +137,25 @@ export function confirmAction(view, op, identifiers, options = {}) {
       (await needsRejoin(view.tenant, await view.tenant.allHeld(first)));
     // Automatic repair may join a piece to another profile at any time after the split.
     if (op === "unlink" && result.status !== "refused") {
-      return [await keptCurrent(read), undoOfRetraction(view, identifiers)];
+      return [await keptCurrent(read), await undoOfRetraction(view, identifiers)];
     }
     return [await read(), mayRejoin && rejoinButton(view, first)];
   });
 }
 
 /** A retracted pair is listed nowhere. @param {View} view @param {string[]} pair */
-function undoOfRetraction(view, pair) {
+async function undoOfRetraction(view, pair) {
   const advice = hint("A release links the two, now or later from the Path page.");
-  return row(advice, actionButton(view, "release", pair, { afterwards: () => {} }));
+  const ts = await timeOfRelease(view).catch(() => undefined);
+  return row(advice, ts !== undefined && actionButton(view, "release", pair, { ts, afterwards: () => {} }));
+}
+
+/**
+ * Ask before offering a release. With the time of the click, it would bring back one who has been erased since.
+ * @param {View} view
+ */
+export async function timeOfRelease(view) {
+  return (await view.session.api.ownKey()).now;
 }
 
 /** A notice that is read again for as long as it is shown. @param {() => Promise<Element>} read */
@@ -169,6 +180,7 @@ async function keptCurrent(read) {
  * @param {string[]} identifiers
  * @param {() => void} afterwards
  * @param {(eventId: string) => Promise<Child[]>} act
+ * @returns {HTMLDialogElement}
  */
 function ask(view, { verb, question, effect }, identifiers, afterwards, act) {
   // One ID for all attempts, so that sending again after a lost answer cannot act twice.
@@ -227,4 +239,5 @@ function ask(view, { verb, question, effect }, identifiers, afterwards, act) {
   });
   document.body.append(dialog);
   dialog.showModal();
+  return dialog;
 }

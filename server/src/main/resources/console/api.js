@@ -9,10 +9,12 @@
  * @typedef {{received_at: number, source: string, id: string | null, reason: string, identifier?: string}} Refusal
  * @typedef {"unlink" | "release" | "retry" | "block" | "unblock" | "erase" | "unsuppress"} Op
  * @typedef {{op: Op, id: string, identifiers: string[], ts?: number, suppress?: boolean,
- *   if_one_person?: boolean}} Event
+ *   if_one_person?: boolean, if_profile?: string, if_version?: number}} Event
  * @typedef {{status: string, position?: number, held?: HeldPair[], reason?: string, message?: string, removed?: number,
  *   held_partners?: string[]}} Result
  * @typedef {{id: string, url: string, state: string, zone: string, bytes: number}} ClusterNode
+ * @typedef {{id?: string, cursor?: string}} Identity Until its upgrade is finalized, a cluster gives no ID. A cursor
+ *   then tells one tenant's history from another's
  * @typedef {{leader: string | null, replicas: string[]}} Group
  * @typedef {Group & {id: number, bytes: number}} Shard
  * @typedef {{node: string, kind: string, message: string}} Problem
@@ -23,7 +25,7 @@
  *   purge_after_hours: number, purged_to: number, archive_purged_to: number,
  *   quota: Record<"events_per_second" | "lookups_per_second" | "identifiers", number | null>,
  *   phone_region: string | null, expire_after_days: Record<string, number>,
- *   horizons: Record<string, number>}} Tenant
+ *   horizons: Record<string, number>, tenant_id?: string}} Tenant
  */
 
 /** A node answers within 8 seconds; the rest is for downloading a large profile. */
@@ -34,10 +36,11 @@ const LARGEST_PAGE = "1000";
 const LOOKUPS_PER_REQUEST = 1000;
 
 export class ApiError extends Error {
-  /** @param {string} code @param {string} message */
-  constructor(code, message) {
+  /** @param {string} code @param {string} message @param {number} status */
+  constructor(code, message, status = 0) {
     super(message);
     this.code = code;
+    this.status = status;
   }
 }
 
@@ -98,16 +101,18 @@ export class Api {
       throw new ApiError("no_answer", "check that it is running, or open the console on another node");
     }
     if (!response.ok) {
-      throw new ApiError(answer.error, answer.message ?? `HTTP status ${response.status}`);
+      throw new ApiError(answer.error, answer.message ?? `HTTP status ${response.status}`, response.status);
     }
     return answer;
   }
 }
 
-/** The calls on one tenant. */
+/** The calls on one tenant: the one that had the name at the first call, and never a later one. */
 export class TenantApi {
   #api;
   #path;
+  /** @type {Promise<Identity> | undefined} */
+  #identity;
 
   /** @param {Api} api @param {string} name */
   constructor(api, name) {
@@ -118,12 +123,12 @@ export class TenantApi {
 
   /** @param {string} confirm */
   delete(confirm) {
-    return this.#write("DELETE", this.#path, { confirm });
+    return this.#write("DELETE", "", { confirm });
   }
 
   /** @returns {Promise<Tenant>} */
   summary() {
-    return this.#api.call(this.#path);
+    return this.#get("");
   }
 
   /** @param {string} id @returns {Promise<Profile & {identifiers: [string, ...string[]], redirected_from?: string}>} */
@@ -147,7 +152,7 @@ export class TenantApi {
     return this.#get("links", { identifier });
   }
 
-  /** @param {string} identifier @returns {Promise<LinkedProfile>} */
+  /** @param {string} identifier @returns {Promise<LinkedProfile & {held: HeldPair[]}>} */
   subject(identifier) {
     return this.#get("subject", { identifier });
   }
@@ -208,18 +213,27 @@ export class TenantApi {
 
   /** The pairs whose ends are in one profile all the same. @param {Hold[]} holds */
   async withinProfiles(holds) {
-    const ends = [...new Set(holds.flatMap(({ pair }) => pair))];
-    /** @type {Map<string, string | undefined>} */
+    const ids = await this.profileIds(holds.flatMap(({ pair }) => pair));
+    return holds.filter(({ pair: [one, other] }) => ids.has(one) && ids.get(one) === ids.get(other));
+  }
+
+  /** Of those that are known. @param {string[]} wanted */
+  async profileIds(wanted) {
+    const ends = [...new Set(wanted)];
+    /** @type {Map<string, string>} */
     const ids = new Map();
     for (let from = 0; from < ends.length; from += LOOKUPS_PER_REQUEST) {
       const identifiers = ends.slice(from, from + LOOKUPS_PER_REQUEST);
       /** @type {{profiles: (Profile | null)[]}} */
-      const { profiles } = await this.#api.call(`${this.#path}/resolve`, { identifiers });
+      const { profiles } = await this.#api.call(await this.#url("resolve"), { identifiers });
       for (const [index, identifier] of identifiers.entries()) {
-        ids.set(identifier, profiles[index]?.profile_id);
+        const profile = profiles[index];
+        if (profile) {
+          ids.set(identifier, profile.profile_id);
+        }
       }
     }
-    return holds.filter(({ pair: [one, other] }) => ids.get(one) && ids.get(one) === ids.get(other));
+    return ids;
   }
 
   /** @param {{cursor?: string, limit?: string}} query @returns {Promise<{blocked: string[], cursor: string | null}>} */
@@ -240,7 +254,7 @@ export class TenantApi {
   /** @param {Event[]} events */
   async send(events) {
     /** @type {{results: [Result, ...Result[]]}} */
-    const { results } = await this.#write("POST", `${this.#path}/events`, {}, events);
+    const { results } = await this.#write("POST", "events", {}, events);
     return results;
   }
 
@@ -249,17 +263,18 @@ export class TenantApi {
    * another node. So it expires, and a failure that leaves it in doubt is shown only then.
    * @template Answer
    * @param {string} method
-   * @param {string} path
+   * @param {string} call
    * @param {Record<string, string>} query
    * @param {unknown} [body]
    * @returns {Promise<Answer>}
    */
-  async #write(method, path, query, body) {
+  async #write(method, call, query, body) {
     const { now } = await this.#api.ownKey();
-    const dated = new URLSearchParams({ ...query, ...(now !== undefined && { sent_at: String(now) }) });
     const expiry = performance.now() + EXPIRY_MS;
+    await this.#requireSameHistory();
+    const url = await this.#url(call, { ...query, sent_at: now?.toString() });
     try {
-      return await this.#api.call(`${path}?${dated}`, body, method);
+      return await this.#api.call(url, body, method);
     } catch (error) {
       if (leavesDoubt(error)) {
         await new Promise((resolve) => setTimeout(resolve, expiry - performance.now()));
@@ -271,13 +286,48 @@ export class TenantApi {
   /**
    * @template Answer
    * @param {string} call
-   * @param {Record<string, string | undefined>} query
+   * @param {Record<string, string | undefined>} [query]
    * @returns {Promise<Answer>}
    */
-  #get(call, query = {}) {
-    const given = Object.entries(query).flatMap(([name, value]) => (value === undefined ? [] : [[name, value]]));
+  async #get(call, query) {
+    return this.#api.call(await this.#url(call, query));
+  }
+
+  /** @param {string} call @param {Record<string, string | undefined>} [query] */
+  async #url(call, query) {
+    const { id } = await this.#identify();
+    const given = Object.entries({ ...query, tenant_id: id }).flatMap(([name, value]) =>
+      value === undefined ? [] : [[name, value]],
+    );
     // A node refuses a bare plus where it could be part of a phone number or an address.
     const encoded = new URLSearchParams(given).toString().replaceAll("+", "%20");
-    return this.#api.call(`${this.#path}/${call}?${encoded}`);
+    return `${this.#path}${call && `/${call}`}${encoded && `?${encoded}`}`;
+  }
+
+  #identify() {
+    this.#identity ??= this.#readIdentity().catch((error) => {
+      this.#identity = undefined;
+      throw error;
+    });
+    return this.#identity;
+  }
+
+  /** @returns {Promise<Identity>} */
+  async #readIdentity() {
+    /** @type {Tenant} */
+    const { tenant_id: id, position } = await this.#api.call(this.#path);
+    return id ? { id } : this.#api.call(`${this.#path}/changes?after=${position}&limit=1`);
+  }
+
+  async #requireSameHistory() {
+    const { cursor } = await this.#identify();
+    try {
+      if (cursor) {
+        await this.#get("changes", { cursor, limit: "1" });
+      }
+    } catch (error) {
+      const isOther = error instanceof ApiError && [409, 410].includes(error.status);
+      throw isOther ? new ApiError("other_history", "that happened after this page was read") : error;
+    }
   }
 }

@@ -1,7 +1,7 @@
 import { address, currentAddress, go, reload } from "./address.js";
 import { clusterPage } from "./cluster-page.js";
 import { html, setChildren } from "./dom.js";
-import { overviewPage } from "./overview-page.js";
+import { deletionNotice, overviewPage } from "./overview-page.js";
 import { pathPage } from "./path-page.js";
 import { profilePage } from "./profile-page.js";
 import { blockedPage, heldPage, refusalsPage } from "./review-pages.js";
@@ -54,6 +54,7 @@ function showPage() {
     main,
     html("div", { class: "row spread" }, heading, button("Refresh", reload)),
     isForeign && foreign(),
+    deletionNotice(),
     content,
   );
   // Arrow keys change the tenant at each press.

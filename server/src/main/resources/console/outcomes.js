@@ -14,6 +14,12 @@ const MOST_MEMBERS_NAMED = 3;
 
 /** @param {View} view @param {Event} event @param {Result} result */
 export async function outcomeOf(view, { op, identifiers: [first = "", second = ""] }, result) {
+  if (result.reason === "profile_changed") {
+    return notice("warning", "The profile has changed", "Nothing was erased. Close this to see who is in it now.");
+  }
+  if (result.status === "erased" && (op === "release" || op === "retry")) {
+    return notice("warning", "Not linked", "One of the two has been erased.");
+  }
   if (result.status === "refused") {
     return notice("bad", "Refused", visible(result.message ?? ""));
   }

@@ -2,7 +2,7 @@ import { actionButton } from "./actions.js";
 import { leavesDoubt } from "./api.js";
 import { html, setChildren } from "./dom.js";
 import { table } from "./tables.js";
-import { number, time } from "./text.js";
+import { count, number, time } from "./text.js";
 import { badge, card, facts, failedWriteNotice, field, form, hint, input, notice, row } from "./widgets.js";
 
 /**
@@ -10,10 +10,13 @@ import { badge, card, facts, failedWriteNotice, field, form, hint, input, notice
  * @import { View } from "./view.js"
  */
 
+const JUST_DELETED = "idgraph-deleted";
+
 /** @param {View} view */
 export async function overviewPage(view) {
   const [tenant, hotspots] = await Promise.all([view.tenant.summary(), view.tenant.hotspots()]);
   return [
+    quotaNotice(tenant),
     ...tenant.notices.map(({ message }) => notice("warning", "Many links are being held", message)),
     facts({
       Identifiers: number(tenant.identifiers),
@@ -27,6 +30,22 @@ export async function overviewPage(view) {
     quota(tenant),
     view.session.isClusterAdmin && deletion(view),
   ];
+}
+
+/** @param {Tenant} tenant */
+export function quotaNotice({ identifiers, quota: { identifiers: most } }) {
+  return (
+    most !== null &&
+    identifiers >= most &&
+    notice("warning", "Links are refused", `The tenant has reached its quota of ${count(most, "identifier")}.`)
+  );
+}
+
+/** Only on the first page after a deletion. */
+export function deletionNotice() {
+  const isDue = sessionStorage.getItem(JUST_DELETED) !== null;
+  sessionStorage.removeItem(JUST_DELETED);
+  return isDue && notice("good", "The tenant has been deleted");
 }
 
 /** @param {View} view @param {Hub[]} rows */
@@ -110,19 +129,26 @@ function deletion(view) {
   const name = input({});
   const outcome = html("div");
   let inDoubt = false;
+  let isSending = false;
 
   async function submit() {
+    if (isSending) {
+      return;
+    }
     if (name.value !== view.tenant.name) {
       setChildren(outcome, notice("warning", "That is not this tenant's name"));
       return;
     }
+    isSending = true;
     setChildren(outcome, hint("Deleting…"));
     try {
       await view.tenant.delete(name.value);
+      sessionStorage.setItem(JUST_DELETED, "");
       // The list of tenants and the address both name it.
       history.replaceState(null, "", location.pathname);
       location.reload();
     } catch (error) {
+      isSending = false;
       inDoubt ||= leavesDoubt(error);
       setChildren(outcome, failedWriteNotice(error, inDoubt));
     }

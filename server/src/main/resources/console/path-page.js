@@ -1,4 +1,4 @@
-import { actionButton } from "./actions.js";
+import { actionButton, timeOfRelease } from "./actions.js";
 import { go } from "./address.js";
 import { html } from "./dom.js";
 import { search } from "./search.js";
@@ -47,12 +47,13 @@ async function chainToLink({ tenant }, from, one, other) {
  * @param {string | null} via the other end of a link of the second
  */
 async function chain(view, typedFrom, typedTo, via) {
+  const ts = await timeOfRelease(view);
   const { identifier: from } = await search(view.tenant, trimmed(typedFrom));
   const { identifier: to } = await search(view.tenant, trimmed(typedTo));
   const toLink = via ? await chainToLink(view, from, via, to) : undefined;
   const { path, links, as_of } = toLink ?? (await view.tenant.explain(from, to));
   if (path === null) {
-    const release = actionButton(view, "release", [from, to]);
+    const release = actionButton(view, "release", [from, to], { ts });
     return [
       notice("neutral", "Not the same person", `No chain of links joins these two, as of position ${as_of}.`),
       release && row(hint("If they are one person, a release links them, even after a retraction."), release),

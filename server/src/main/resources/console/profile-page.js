@@ -1,4 +1,5 @@
 import { actionButton } from "./actions.js";
+import { go } from "./address.js";
 import { ApiError } from "./api.js";
 import { html, setChildren } from "./dom.js";
 import { drawGraph } from "./graph.js";
@@ -62,6 +63,8 @@ async function knownProfile(view, typed, { identifier, others, redirectedFrom })
 function privacy(view, identifier, profile) {
   const outcome = html("div");
   const logins = new Set(profile.links.flatMap((link) => link.pair).filter((end) => end.startsWith("login:")));
+  // Once this person is gone, the text that found them might find another.
+  const erasure = { shown: profile, afterwards: () => go(view.profileAddress(identifier)) };
 
   async function download() {
     try {
@@ -83,8 +86,8 @@ function privacy(view, identifier, profile) {
     ),
     row(
       button("Download this person's data", download, { class: "small" }),
-      actionButton(view, "erase", [identifier]),
-      actionButton(view, "erase", [identifier], { suppress: true }),
+      actionButton(view, "erase", [identifier], erasure),
+      actionButton(view, "erase", [identifier], { ...erasure, suppress: true }),
     ),
     outcome,
   );

@@ -1,6 +1,7 @@
 import { actionButton, confirmAction } from "./actions.js";
 import { html, setChildren } from "./dom.js";
 import { heldList } from "./held-list.js";
+import { quotaNotice } from "./overview-page.js";
 import { oneIdentifier } from "./search.js";
 import { pagedTable, table } from "./tables.js";
 import { shorten, time, trimmed, visible } from "./text.js";
@@ -16,10 +17,18 @@ export async function heldPage(view) {
 
 /** @param {View} view */
 export async function blockedPage(view) {
+  const isErased = (/** @type {string} */ identifier) => identifier.startsWith("#erased:");
   const list = pagedTable(
     [
-      { title: "Identifier", cell: (identifier) => view.link(identifier) },
-      { title: "", look: "actions", cell: (identifier) => actionButton(view, "unblock", [identifier]) },
+      {
+        title: "Identifier",
+        cell: (identifier) => (isErased(identifier) ? "An erased identifier" : view.link(identifier)),
+      },
+      {
+        title: "",
+        look: "actions",
+        cell: (identifier) => !isErased(identifier) && actionButton(view, "unblock", [identifier]),
+      },
     ],
     async (cursor) => {
       const page = await view.tenant.blocked({ cursor });
@@ -29,7 +38,12 @@ export async function blockedPage(view) {
   );
   return [
     view.session.mayChange && actionForm(view, "block", "Block", "device:kiosk-7"),
-    card("Blocked identifiers", hint("These link to nothing. An operator or automatic repair blocked them."), list),
+    card(
+      "Blocked identifiers",
+      hint("These link to nothing. An operator or automatic repair blocked them."),
+      list,
+      view.session.mayChange && actionForm(view, "unblock", "Unblock", "email:ada@example.com"),
+    ),
     view.session.mayChange &&
       card(
         "Suppressed identifiers",
@@ -42,7 +56,7 @@ export async function blockedPage(view) {
 /**
  * Acts on the one identifier that the entered text stands for.
  * @param {View} view
- * @param {"block" | "unsuppress"} op
+ * @param {"block" | "unblock" | "unsuppress"} op
  * @param {string} verb
  * @param {string} placeholder
  */
@@ -74,7 +88,7 @@ function actionForm(view, op, verb, placeholder) {
 
 /** @param {View} view */
 export async function refusalsPage(view) {
-  const { refusals } = await view.tenant.refusals();
+  const [{ refusals }, tenant] = await Promise.all([view.tenant.refusals(), view.tenant.summary()]);
   const list = table(
     [
       { title: "Received (UTC)", look: "time", cell: ({ received_at }) => time(received_at) },
@@ -88,9 +102,10 @@ export async function refusalsPage(view) {
   );
   const explanation = hint(
     "Refused events, and identifiers left out of Segment events, newest first. ",
-    "The list is kept in memory, so a restart empties it.",
+    "The list is kept in memory, so a restart empties it. ",
+    "Requests that were told to come again, as under a quota, are not in it.",
   );
-  return [card("Recent refusals", explanation, list)];
+  return [quotaNotice(tenant), card("Recent refusals", explanation, list)];
 }
 
 /** @param {string} text */

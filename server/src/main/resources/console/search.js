@@ -11,6 +11,8 @@ const EMAIL = /[^\s<>()[\]",;:'\p{Pi}\p{Pf}„‚][^\s<>()[\]",;:“”„«»]*
 /** The whole text, but for a label. Digits in a sentence are as likely an order's number. */
 const PHONE = /^(?:\p{L}+[.:]\s*)?(\(?\+?(?:[\s().\p{Pd}/]*\d){7,15})\.?$/u;
 const CONTACT_LABEL = /^(?:e-?mail|mailto|from|to|phone|tel|mobile)\s*:/i;
+/** Every character of it may belong to the address. */
+const EXACT_EMAIL = /^email\s*:\s*[^\s\p{Cf}<>@:]+@[\p{L}\p{M}\p{N}_.-]*[\p{L}\p{M}\p{N}]$/iu;
 const ID_TYPES = ["login", "device", "cookie"];
 const MOST_EMAILS = 5;
 
@@ -51,7 +53,10 @@ export async function oneIdentifier(tenant, typed) {
   const contacts = contactsIn(typed);
   const isWhole = typed.includes(":") && (!CONTACT_LABEL.test(typed) || /^(?:email|phone):/i.test(typed));
   const unseen = (contacts.length === 0 && isWhole) || contacts.includes(typed) ? [typed] : contactReadings(typed);
-  const meant = known.length > 0 && contacts.length < 2 ? known : unseen;
+  const isGuess = contacts.some(
+    (contact) => contact !== withoutMarkup(contact) && answers[tried.indexOf(contact)] === undefined,
+  );
+  const meant = known.length > 0 && contacts.length < 2 && !isGuess ? known : unseen;
   const [identifier] = meant;
   if (identifier === undefined) {
     throw new ApiError("malformed", "give a type and a value, as in device:kiosk-7, or a whole email or phone");
@@ -114,6 +119,9 @@ export function passesFilter(pair, filter) {
 
 /** The phone or the emails that a text gives. @param {string} typed */
 function contactsIn(typed) {
+  if (EXACT_EMAIL.test(typed)) {
+    return [];
+  }
   const text = withoutInvisibles(typed);
   const emails = [...new Set(text.match(EMAIL))].slice(0, MOST_EMAILS).map((email) => `email:${email}`);
   const [, type = "", space] = /^([a-z]\w*):(\s)?/i.exec(text) ?? [];

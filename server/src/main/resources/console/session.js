@@ -104,7 +104,7 @@ async function open(key) {
   const { tenant, scope, cluster_admin } = await api.ownKey();
   if (scope !== "read" && scope !== "admin") {
     throw new Error(
-      `a ${scope} key ${scope === "write" ? "can only send links" : "sees too little"}, so use a read or admin key`,
+      `${scope === "write" ? "a write key can only send links" : `this ${scope} key sees too little`}, so use a read or admin key`,
     );
   }
   const tenants = tenant === null ? await listTenants(api) : [tenant];

@@ -13,6 +13,9 @@ const ERROR_TITLES = {
   unauthorized: "The key is not valid",
   forbidden: "This key may not do that",
   unknown_tenant: "No such tenant",
+  tenant_deleted: "The tenant was deleted",
+  other_history: "The tenant was deleted, restored or purged",
+  profile_changed: "The profile has changed",
   unknown_identifier: "No such identifier",
   unknown_profile: "No such profile",
   profile_ended: "This profile has ended",
@@ -20,6 +23,8 @@ const ERROR_TITLES = {
   unavailable: "The cluster cannot answer now",
   no_answer: "This node did not answer",
 };
+
+const OF_OUTDATED_PAGES = ["unknown_tenant", "tenant_deleted", "other_history", "profile_changed"];
 
 /** @param {Tone} tone @param {string} title @param {Child[]} details */
 export function notice(tone, title, ...details) {
@@ -42,7 +47,9 @@ export function errorNotice(error, advice) {
 
 /** @param {unknown} error @param {boolean} inDoubt whether this attempt or an earlier one may have been saved */
 export function failedWriteNotice(error, inDoubt) {
-  const next = isAboutKey(error) ? "Sign out, and sign in with another key." : "It is safe to send this again.";
+  const isOutdated = error instanceof ApiError && OF_OUTDATED_PAGES.includes(error.code);
+  const again = isOutdated ? "Refresh the page before you act again." : "It is safe to send this again.";
+  const next = isAboutKey(error) ? "Sign out, and sign in with another key." : again;
   const doubt = inDoubt ? "It may have been saved, and may take effect once the cluster answers. " : "";
   return errorNotice(error, doubt + next);
 }
