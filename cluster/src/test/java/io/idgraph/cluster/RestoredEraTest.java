@@ -3,6 +3,7 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
@@ -51,7 +52,12 @@ class RestoredEraTest extends LossFixture {
 
         restoreAt(backup, start);
 
-        assertThat(write(tenant, "cookie:second")).isGreaterThan(first);
+        assertThat(write(cluster.put("new", 1), "cookie:second"))
+                .as("in the census's era")
+                .isGreaterThan(first);
+        cluster.recover(tenant, RecoveryRequest.WITH_LOSS);
+        assertThat(idOf(archive.find("t"), "cookie:first")).isNotNull();
+        assertThat(write(archive.find("t"), "cookie:second")).isGreaterThan(first);
     }
 
     @Test

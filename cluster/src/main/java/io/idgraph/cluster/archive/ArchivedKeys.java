@@ -30,7 +30,7 @@ public record ArchivedKeys(Loop loop, Archives archives, BackupCatalog catalog) 
                 }
                 long latest = registers.latestWithKeys().getAsLong();
                 return CompletableFuture.completedFuture(
-                        new Revocations(registers.revoked(), !registers.isClosed(latest)));
+                        new Revocations(registers.revoked(), !registers.mayLackRevocations(latest)));
             });
         });
     }

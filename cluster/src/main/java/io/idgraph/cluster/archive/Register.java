@@ -12,6 +12,7 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -86,6 +87,15 @@ public record Register(
         return Futures.all(
                         copies.stream().map(copy -> archive.put(copy, content)).toList())
                 .thenApply(_ -> copies);
+    }
+
+    /** That of the catalog in the cluster's newest, or 0. */
+    public static CompletableFuture<Long> newestVersion(Archive archive, long cluster) {
+        return archive.list(ArchivePaths.registers(cluster))
+                .thenApply(children -> children.stream()
+                        .filter(ArchivePaths::isRegister)
+                        .map(child -> HexFormat.fromHexDigitsToLong(child, 0, 16))
+                        .reduce(0L, Math::max));
     }
 
     /** Nothing reads them once that version is saved. */

@@ -60,7 +60,7 @@ public final class Registers {
         }
     }
 
-    private record Listed(long cluster, String name, TenantLineage lineage) {}
+    record Listed(long cluster, String name, TenantLineage lineage) {}
 
     /** Heirs copy a deletion, so it is also in registers later than that of the cluster which made it. */
     private record Deleted(long cluster, long firstCluster, Deletion deletion) {}
@@ -205,7 +205,14 @@ public final class Registers {
                 .reversed();
     }
 
-    /** Their removals, oldest first. */
+    /** The names under which any cluster had a tenant of this lineage, or one of its forebears. */
+    List<Listed> lineOf(TenantLineage lineage) {
+        return listed.getOrDefault(lineage.root(), List.of()).stream()
+                .filter(other -> lineage.descendsFrom(other.lineage().id()))
+                .toList();
+    }
+
+    /** The removals in a tenant's folders, oldest first. */
     public List<ArchivedBars> barsFor(Archive archive, long cluster, String name, TenantLineage lineage) {
         return foldersFor(cluster, name, lineage).reversed().stream()
                 .map(folder -> new ArchivedBars(archive, folder.cluster(), folder.lineage()))

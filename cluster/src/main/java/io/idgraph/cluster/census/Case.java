@@ -82,14 +82,14 @@ final class Case {
         return latestHome().map(home -> census.covers(home.shard())).orElse(true);
     }
 
-    /** @param archived the last position that the archive has, or 0 */
-    Ruling rule(long archived) {
+    Ruling rule(Reach reach) {
+        long archived = reach.position();
         Part latest = latestHome().orElse(null);
         // A recovery must not take part of a replay for all that there was.
         long furthest = parts.values().stream()
                 .mapToLong(part -> part.certainPosition() + (part.home() != null && isUnfinished(part) ? 1 : 0))
                 .reduce(archived, Math::max);
-        String flaw = latest == null ? lostHome() : flawOf(latest, archived);
+        String flaw = Verdict.causeOf(latest == null ? lostHome() : flawOf(latest, archived), reach.doubt());
         if (latest != null && flaw == null) {
             return Ruling.sound(
                     finding(latest, new Verdict(census.number(), stateOf(latest).position(), furthest, null)),

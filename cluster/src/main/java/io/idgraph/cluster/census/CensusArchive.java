@@ -4,25 +4,28 @@ import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.ArchivedKeys;
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.OwnFolders;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.archive.TenantFolder;
+import io.idgraph.cluster.census.ReachSearch.Sought;
 import io.idgraph.cluster.epoch.LeaderContext;
-import io.idgraph.cluster.logarchive.ArchivedLog;
-import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.cluster.snapshot.NewEras;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.BackupCatalog;
+import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Deletions;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.TenantLineage;
 import io.idgraph.platform.Loop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What a census asks of the cluster's archive, if it has one. The futures fail while that is out of reach. */
 final class CensusArchive {
@@ -33,9 +36,10 @@ final class CensusArchive {
     private final BackupCatalog backups;
     private final NewEras eras;
     private final Deletions deletions;
+    private final Censuses censuses;
 
-    /** By lineage. Closed shards add nothing to the archive, so one reading does for all the rounds of a census. */
-    private Map<Long, Long> lastPositions = Map.of();
+    /** By tenant. Closed shards add nothing to the archive, so one reading does for all the rounds of a census. */
+    private Map<Integer, Reach> reaches = Map.of();
 
     private int readFor;
 
@@ -44,6 +48,7 @@ final class CensusArchive {
         loop = context.loop();
         backups = context.directory().backups();
         deletions = context.directory().deletions();
+        censuses = context.directory().censuses();
         eras = new NewEras(context);
     }
 
@@ -60,14 +65,18 @@ final class CensusArchive {
                         archive, found.values().stream().map(Leap::eraOf).reduce(onRecord, Math::max)));
     }
 
-    /** Has the directory take the archive's revocations. Gives false if there is no archive, or it may lack some. */
-    CompletableFuture<Boolean> applyRevocations() {
-        return !backups.setting().hasArchive()
-                ? CompletableFuture.completedFuture(false)
-                : new ArchivedKeys(loop, archives, backups)
-                        .revocations()
-                        .thenCompose(revoked -> backups.revoke(revoked.hashes(), loop.millis() + COMMIT_MILLIS)
-                                .thenApply(_ -> revoked.areComplete()));
+    /** Has the directory take the archive's revocations, keys and quotas. Gives false if it has no archive, or that may lack revocations. */
+    CompletableFuture<Boolean> restoreAccess() {
+        if (!backups.setting().hasArchive()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return new ArchivedKeys(loop, archives, backups)
+                .revocations()
+                .thenCompose(revoked -> backups.revoke(revoked.hashes(), loop.millis() + COMMIT_MILLIS)
+                        .thenCompose(_ -> OwnFolders.read(archives, backups))
+                        .thenCompose(folders -> new ArchivedAccess(folders, censuses)
+                                .takeBack(backups.tenants(), () -> loop.millis() + COMMIT_MILLIS))
+                        .thenApply(_ -> revoked.areComplete()));
     }
 
     /** Has the directory take the archive's deletions. Any that ends a tenant begins the census again. */
@@ -77,7 +86,7 @@ final class CensusArchive {
         }
         long own = backups.ownClusters().stream().findFirst().orElse(0L);
         return Registers.read(archives.open(backups.setting().url())).thenCompose(registers -> {
-            List<Deletion> missing = registers.deletedFor(own).stream()
+            List<Deletion> missing = registers.deletionsFor(own, backups.tenants()).stream()
                     .filter(deletion ->
                             !deletions.coversLineage(deletion.lineage().id()))
                     .toList();
@@ -87,43 +96,69 @@ final class CensusArchive {
         });
     }
 
-    /** By lineage, the last positions in what these shards have forgotten archiving, and in these tenants' snapshots and removals. */
-    CompletableFuture<Map<Long, Long>> lastPositions(
-            OpenCensus census, List<ShardReport> reports, List<TenantEntry> tenants) {
+    /** By tenant. One that lacks a removal is set aside like any that lacks archived entries, and its recovery applies that. */
+    CompletableFuture<Map<Integer, Reach>> reaches(OpenCensus census, List<ShardReport> reports, List<Case> tenants) {
         if (!backups.setting().hasArchive()) {
             return CompletableFuture.completedFuture(Map.of());
         }
         if (readFor == census.number()) {
-            return CompletableFuture.completedFuture(lastPositions);
+            return CompletableFuture.completedFuture(reaches);
         }
-        Archive archive = archives.open(backups.setting().url());
-        Map<Long, Long> found = new HashMap<>();
-        return Sweep.over(
-                        backups.ownClusters(),
-                        1,
-                        cluster -> readLogs(archive, cluster, census, reports, found)
-                                .thenCompose(_ -> readSnapshots(archive, cluster, tenants, found)))
-                .thenCompose(_ -> readRemovals(archive, census, tenants, found))
-                .thenApply(_ -> {
+        return (census.coversAll() ? inAllFolders(census, reports, tenants) : inOwnFolders(census, reports, tenants))
+                .thenApply(found -> {
                     readFor = census.number();
-                    lastPositions = found;
+                    reaches = found;
                     return found;
                 });
     }
 
-    private static CompletableFuture<Void> readLogs(
-            Archive archive, long cluster, OpenCensus census, List<ShardReport> reports, Map<Long, Long> found) {
-        Map<Integer, Long> objectsKnown = reports.stream()
-                .filter(report -> report.archivedUnder() == cluster)
-                .collect(Collectors.toMap(ShardReport::shard, ShardReport::objectsArchived));
-        return LogObjectName.shards(archive, cluster)
-                .thenCompose(shards -> Sweep.over(
-                        shards.stream().filter(census::covers).toList(),
-                        1,
-                        shard -> ArchivedLog.lastPositions(
-                                        archive, cluster, shard, objectsKnown.getOrDefault(shard, 0L))
-                                .thenAccept(last -> last.forEach(
-                                        (lineage, position) -> found.merge(lineage, position, Math::max)))));
+    /** Only a cluster that has gone back whole can lack what other folders have. */
+    private CompletableFuture<Map<Integer, Reach>> inAllFolders(
+            OpenCensus census, List<ShardReport> reports, List<Case> tenants) {
+        return OwnFolders.read(archives, backups)
+                .thenCompose(folders -> new ReachSearch(
+                                folders.archive(),
+                                census,
+                                reports,
+                                latest -> folders.doubtAfter(Math.max(latest, folders.own())))
+                        .find(tenants.stream()
+                                .map(tenant -> soughtIn(folders, tenant))
+                                .toList()));
+    }
+
+    private Sought soughtIn(OwnFolders folders, Case tenant) {
+        TenantEntry listed = tenant.listed();
+        if (listed == null || listed.isStandIn()) {
+            TenantLineage lineage =
+                    listed == null ? TenantLineage.ofSeed(tenant.tenant().seed()) : listed.lineage();
+            return new Sought(tenant.tenant().id(), List.of(), folders.removalsOfLost(lineage));
+        }
+        Stream<TenantFolder> later = folders.sourcesOf(listed).stream()
+                .map(Registers.Source::folder)
+                .filter(folder -> folder.cluster() > folders.own());
+        return new Sought(
+                listed.id(), Stream.concat(later, ownFoldersOf(listed)).toList(), folders.removalsOf(listed));
+    }
+
+    private CompletableFuture<Map<Integer, Reach>> inOwnFolders(
+            OpenCensus census, List<ShardReport> reports, List<Case> tenants) {
+        Archive archive = archives.open(backups.setting().url());
+        return new ReachSearch(archive, census, reports, _ -> Optional.empty())
+                .find(tenants.stream()
+                        .flatMap(tenant -> Stream.ofNullable(tenant.listed()))
+                        .filter(listed -> !listed.isStandIn())
+                        .map(listed -> new Sought(
+                                listed.id(),
+                                ownFoldersOf(listed).toList(),
+                                ownFoldersOf(listed)
+                                        .map(folder -> new ArchivedBars(archive, folder.cluster(), folder.lineage()))
+                                        .toList()))
+                        .toList());
+    }
+
+    private Stream<TenantFolder> ownFoldersOf(TenantEntry tenant) {
+        return backups.ownClusters().stream()
+                .map(cluster -> new TenantFolder(cluster, tenant.lineage().id()));
     }
 
     private static CompletableFuture<Void> readSnapshots(
@@ -134,24 +169,5 @@ final class CensusArchive {
                         .thenAccept(listing -> listing.saved()
                                 .forEach(snapshot ->
                                         found.merge(tenant.lineage().id(), snapshot.position(), Math::max))));
-    }
-
-    /** A tenant that lacks one is set aside like any that lacks archived entries, and its recovery applies it. */
-    private CompletableFuture<Void> readRemovals(
-            Archive archive, OpenCensus census, List<TenantEntry> tenants, Map<Long, Long> found) {
-        long own = backups.ownClusters().stream().findFirst().orElse(0L);
-        // Only a cluster that has gone back whole can lack those of other folders.
-        CompletableFuture<Function<TenantEntry, List<ArchivedBars>>> folders = census.coversAll()
-                ? Registers.read(archive)
-                        .thenApply(all -> tenant -> all.barsFor(archive, own, tenant.name(), tenant.lineage()))
-                : CompletableFuture.completedFuture(tenant ->
-                        List.of(new ArchivedBars(archive, own, tenant.lineage().id())));
-        return folders.thenCompose(of -> Sweep.over(
-                tenants,
-                tenant -> Sweep.over(
-                        of.apply(tenant),
-                        folder -> folder.lastPosition()
-                                .thenAccept(
-                                        position -> found.merge(tenant.lineage().id(), position, Math::max)))));
     }
 }

@@ -120,7 +120,7 @@ public final class CensusTaker {
                 censuses.listed(),
                 ref -> directory.isReplaced(ref.id(), ref.seed()),
                 ref -> directory.deletions().covers(ref.id(), ref.seed()));
-        return archive.lastPositions(census, reports, tally.mayHaveLostEntries())
+        return archive.reaches(census, reports, tally.mayHaveLostEntries())
                 .thenApply(tally::rulings)
                 .thenCompose(rulings -> {
                     Set<Part> before = foundBefore;
@@ -139,7 +139,7 @@ public final class CensusTaker {
                 rulings.stream().map(Ruling::finding).toList();
         return order(rulings)
                 .thenCompose(
-                        _ -> census.coversAll() ? archive.applyRevocations() : CompletableFuture.completedFuture(false))
+                        _ -> census.coversAll() ? archive.restoreAccess() : CompletableFuture.completedFuture(false))
                 .thenCompose(revoked -> (census.coversAll()
                                 ? archive.claimEra(eraOnRecord(reports, findings), censuses.listed())
                                 : CompletableFuture.completedFuture(0L))

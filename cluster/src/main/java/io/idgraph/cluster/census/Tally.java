@@ -17,8 +17,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** One round of reports, sorted by tenant and matched with the directory. It has no effect on anything. */
 final class Tally {
@@ -67,18 +65,15 @@ final class Tally {
     }
 
     /** The tenants that the archive must be asked about. */
-    List<TenantEntry> mayHaveLostEntries() {
-        return judged.stream()
-                .filter(Case::mayHaveLostEntries)
-                .flatMap(tenant -> Stream.ofNullable(tenant.listed()))
-                .filter(entry -> !entry.isStandIn())
-                .toList();
+    List<Case> mayHaveLostEntries() {
+        return judged.stream().filter(Case::mayHaveLostEntries).toList();
     }
 
-    /** @param archived by lineage, the last position that the archive has */
-    List<Ruling> rulings(Map<Long, Long> archived) {
+    /** @param archived by tenant */
+    List<Ruling> rulings(Map<Integer, Reach> archived) {
         List<Ruling> rulings = new ArrayList<>();
-        judged.forEach(tenant -> rulings.add(tenant.rule(archivedOf(tenant.listed(), archived))));
+        judged.forEach(tenant ->
+                rulings.add(tenant.rule(archived.getOrDefault(tenant.tenant().id(), Reach.NONE))));
         Set<Long> unsoundSeeds = rulings.stream()
                 .map(Ruling::finding)
                 .filter(finding -> !finding.verdict().isSound())
@@ -87,15 +82,8 @@ final class Tally {
         // What has taken its place is no longer whole, so these may be the best records left.
         replaced.stream()
                 .filter(old -> unsoundSeeds.contains(old.tenant().seed()))
-                .forEach(old -> rulings.add(old.rule(0)));
+                .forEach(old -> rulings.add(old.rule(Reach.NONE)));
         return rulings;
-    }
-
-    /** One that is to be listed as lost gets a lineage of its own. */
-    private static long archivedOf(@Nullable TenantEntry tenant, Map<Long, Long> archived) {
-        return tenant == null || tenant.isStandIn()
-                ? 0
-                : archived.getOrDefault(tenant.lineage().id(), 0L);
     }
 
     List<Integer> givenUp() {

@@ -27,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Some tenants' archived logs since their snapshots. An object holds all the tenants of a shard, so each is fetched once,
@@ -79,24 +80,11 @@ public final class ArchivedLog {
                 .whenComplete((_, thrown) -> Optional.ofNullable(thrown).ifPresent(_ -> log.close()));
     }
 
-    /**
-     * By lineage, the highest positions in a shard's objects from this one on. With the number that a shard's own marks give,
-     * they are what the archive has of the history that the shard has gone back from. Damaged objects are left out.
-     */
-    public static CompletableFuture<Map<Long, Long>> lastPositions(
-            Archive archive, long cluster, int shard, long sequence) {
-        Map<Long, Long> last = new TreeMap<>();
-        return LogObjectName.list(archive, cluster, shard)
-                .thenCompose(names -> Sweep.over(
-                        names.stream()
-                                .filter(name -> name.sequence() >= sequence)
-                                .toList(),
-                        name -> fetch(archive, name, _ -> {})
-                                .thenAccept(found -> found.ifPresent(object -> object.tenants()
-                                        .values()
-                                        .forEach(owner ->
-                                                last.merge(owner.lineage(), owner.lastPosition(), Math::max))))))
-                .thenApply(_ -> last);
+    /** By lineage, the highest positions in one object. */
+    public static CompletableFuture<Map<Long, Long>> lastPositions(Archive archive, LogObjectName name) {
+        return archive.get(name.text())
+                .thenApply(content -> LogObject.read(content).tenants().values().stream()
+                        .collect(Collectors.toMap(LogObject.Owner::lineage, LogObject.Owner::lastPosition, Math::max)));
     }
 
     public CompletableFuture<ArchivedRun> runOf(long lineage) {

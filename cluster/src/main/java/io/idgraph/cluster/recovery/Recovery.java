@@ -3,7 +3,9 @@ package io.idgraph.cluster.recovery;
 import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.Eras;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.LogSource;
 import io.idgraph.cluster.history.ScratchFile;
@@ -55,7 +57,7 @@ final class Recovery {
     private final StandIns standIns;
     private final Patience patience;
     private final Replay replay;
-    private @Nullable ArchivedTenant archived;
+    private @Nullable ArchiveFindings findings;
     private @Nullable TenantEntry standIn;
     private long reached;
     private long end;
@@ -87,7 +89,7 @@ final class Recovery {
                 .thenApply(Remains::requireSetAside)
                 .thenCompose(remains -> request.discards() ? discard(remains) : rebuild(remains))
                 .whenComplete((_, thrown) -> {
-                    Optional.ofNullable(archived).ifPresent(ArchivedTenant::close);
+                    archived().close();
                     if (thrown != null && standIn != null) {
                         Futures.detach(standIns.giveUp(standIn, context.deadline()));
                     }
@@ -96,13 +98,25 @@ final class Recovery {
 
     private CompletableFuture<RecoveryProgress> discard(Remains found) {
         Policy known = policyOf(found);
-        return survey(true).thenCompose(remains -> {
-            Policy policy = Objects.requireNonNullElse(remains.policy(), known);
-            end = remains.furthest();
-            return makeStandIn(1, 0)
-                    .thenCompose(made ->
-                            open(made, Math.max(end, furthestOnRecord()), _ -> policy, false, laterBars(0, remains)));
-        });
+        return remainingBars()
+                .flawAfter(0, null)
+                .thenCompose(flaw -> {
+                    if (flaw.isPresent() && !request.acceptsLoss()) {
+                        throw new ServiceException(Failure.CONFLICT, flaw.get() + RecoveryPlan.CONSENT);
+                    }
+                    return survey(true);
+                })
+                .thenCompose(remains -> {
+                    Policy policy = Objects.requireNonNullElse(remains.policy(), known);
+                    end = remains.furthest();
+                    return makeStandIn(1, 0)
+                            .thenCompose(made -> open(
+                                    made,
+                                    Math.max(end, furthestOnRecord()),
+                                    _ -> policy,
+                                    false,
+                                    laterBars(0, remains)));
+                });
     }
 
     /** Under the default policy, the events that are sent again could merge strangers. */
@@ -136,7 +150,7 @@ final class Recovery {
                                     Math.max(plan.furthest(), plan.remains().furthest()),
                                     Objects::requireNonNull,
                                     !plan.isWhole(),
-                                    plan.isWhole()
+                                    !needsLaterBars(plan)
                                             ? CompletableFuture.completedFuture(LaterBars.NONE)
                                             : laterBars(end, plan.remains())));
                 });
@@ -145,17 +159,32 @@ final class Recovery {
     /** A tenant whose shards lack nothing comes back also while the archive is down. */
     private CompletableFuture<RecoveryPlan> planWithArchiveIfNeeded(Remains remains) {
         return plan(remains)
-                .thenCompose(plan -> archived != null || (plan.isWhole() && !request.freesFirst())
+                .thenCompose(plan -> findings != null || (plan.isWhole() && !request.freesFirst())
                         ? CompletableFuture.completedFuture(plan)
-                        : ArchivedTenant.find(context, patience, archives, scratch, tenant)
+                        : ArchiveFindings.gather(context, patience, archives, scratch, tenant)
                                 .thenCompose(found -> {
-                                    archived = found.orElse(null);
+                                    findings = found;
                                     return plan(remains);
                                 }));
     }
 
     private CompletableFuture<RecoveryPlan> plan(Remains remains) {
-        return patience.with(() -> RecoveryPlan.make(context, tenant, remains, furthestOnRecord(), archived));
+        return patience.with(() ->
+                        RecoveryPlan.make(context, tenant, remains, furthestOnRecord(), archived(), doubtOnRecord()))
+                .thenCompose(plan -> plan.prefix() == null || !needsLaterBars(plan)
+                        ? CompletableFuture.completedFuture(plan)
+                        : remainingBars()
+                                .flawAfter(plan.prefix().end(), remains.home())
+                                .thenApply(plan::withLostRemovals));
+    }
+
+    /** A copy that was kept has lost nothing of its own, but the tenant has gone on beside it. */
+    private boolean needsLaterBars(RecoveryPlan plan) {
+        return !plan.isWhole() || tenant.isListedAsLost();
+    }
+
+    private ArchiveFindings archived() {
+        return Objects.requireNonNullElse(findings, ArchiveFindings.NONE);
     }
 
     /** Once the records are freed, the home's log may go too, so the archive must have all by itself. */
@@ -164,13 +193,14 @@ final class Recovery {
         if (!request.freesFirst()) {
             return longest;
         }
+        ArchivedTenant archived = archived().best();
         if (archived == null
                 || archived.run().end() < plan.furthest()
                 || (plan.doubt() != null && plan.remains().home() != null)) {
             throw new ServiceException(
                     Failure.CONFLICT,
                     "the old records can be freed first only if the archive has all of the tenant, up to position "
-                            + plan.furthest());
+                            + plan.furthest() + plan.remarks());
         }
         return new Prefix.OfArchive(archived, null);
     }
@@ -178,10 +208,7 @@ final class Recovery {
     private CompletableFuture<Void> freeIfAsked(Remains remains) {
         return !request.freesFirst()
                 ? CompletableFuture.completedFuture(null)
-                : Objects.requireNonNull(archived)
-                        .verify(patience)
-                        .thenCompose(
-                                _ -> patience.with(() -> remains.free(context.groups(), tenant, context.deadline())))
+                : patience.with(() -> remains.free(context.groups(), tenant, context.deadline()))
                         .thenCompose(_ -> Futures.sleep(context.loop(), FREEING_MILLIS));
     }
 
@@ -269,31 +296,41 @@ final class Recovery {
 
     /** What was removed in the lost positions must not come back. */
     private CompletableFuture<LaterBars> laterBars(long kept, Remains remains) {
-        return new RemainingBars(context, patience, archives, tenant)
-                .after(kept, request.freesFirst() ? null : remains.home());
+        return remainingBars().after(kept, request.freesFirst() ? null : remains.home(), request.acceptsLoss());
     }
 
-    /** What came from the archive may lack positions that no shard knows of, so it leaps as a restore does. */
+    private RemainingBars remainingBars() {
+        return new RemainingBars(context, patience, archives, tenant);
+    }
+
+    /**
+     * What came from the archive may lack positions that no shard knows of, so it leaps as a restore does. So does a
+     * discarded tenant, which a restore may have put in an era that only the archive's claims show.
+     */
     private CompletableFuture<Long> eraPast(long furthest) {
         long nowMillis = context.directory().roughMillis();
-        long onRecord = Leap.eraOf(furthest);
-        if (archived != null) {
-            return new NewEras(context)
-                    .claim(archived.archive(), onRecord)
-                    .exceptionally(Futures.fallingBackTo(() -> Leap.eraPast(onRecord, nowMillis)));
+        long lossSeconds = context.directory().lossSeconds();
+        if (!archives.setting().hasArchive() || (findings == null && !request.discards())) {
+            return CompletableFuture.completedFuture(
+                    Math.max(Leap.eraOf(Leap.firstPositionAfter(furthest, nowMillis)), lossSeconds));
         }
-        boolean mayHaveBeenRestored = request.discards() && archives.setting().hasArchive();
-        return CompletableFuture.completedFuture(
-                mayHaveBeenRestored
-                        ? Leap.eraPast(onRecord, nowMillis)
-                        : Math.max(
-                                Leap.eraOf(Leap.firstPositionAfter(furthest, nowMillis)),
-                                context.directory().lossSeconds()));
+        Archive archive = archives.open(archives.setting().url());
+        long onRecord = Math.max(Leap.eraOf(furthest), lossSeconds);
+        // An archive that is full must not keep the tenant out.
+        return new NewEras(context)
+                .claim(archive, onRecord)
+                .exceptionallyCompose(_ -> Eras.pastClaims(archive)
+                        .thenApply(claimed -> Leap.eraPast(Math.max(onRecord, claimed), nowMillis)));
     }
 
     private CompletableFuture<Remains> survey(boolean stops) {
         return patience.with(
                 () -> Remains.survey(context.groups(), context.directory(), tenant, stops, context.deadline()));
+    }
+
+    private @Nullable String doubtOnRecord() {
+        Verdict verdict = context.directory().censuses().verdictOn(tenant.id());
+        return verdict == null ? null : verdict.doubt();
     }
 
     private long furthestOnRecord() {

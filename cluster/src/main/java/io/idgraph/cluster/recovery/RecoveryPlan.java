@@ -7,8 +7,11 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,32 +20,50 @@ import org.jspecify.annotations.Nullable;
  * @param prefix the longest, or null if none is left
  * @param furthest the highest position that is known to have been given out
  * @param doubt why the prefix may lack others, or null
+ * @param remarks what else the operator should know of the archive, as clauses that each begin with a semicolon
  */
 record RecoveryPlan(
         Remains remains,
         @Nullable Prefix prefix,
         long furthest,
-        @Nullable String doubt) {
+        @Nullable String doubt,
+        String remarks) {
+    static final String CONSENT = ". Accept that loss with --yes, or over HTTP with accept_loss";
+
     /** Any shard has room for a tenant of this size, or is about to be full anyway. */
     private static final long SMALL_BYTES = 4 << 20;
 
-    /** @param furthestOnRecord what the last census found, or 0 */
+    /**
+     * @param furthestOnRecord what the last census found, or 0
+     * @param doubtOnRecord why that may not have been all
+     */
     static CompletableFuture<RecoveryPlan> make(
             LeaderContext context,
             TenantEntry tenant,
             Remains remains,
             long furthestOnRecord,
-            @Nullable ArchivedTenant archived) {
+            ArchiveFindings findings,
+            @Nullable String doubtOnRecord) {
         HomeRemains home = remains.home();
+        ArchivedTenant archived = findings.best();
+        String unsettled = findings.isBeyondDoubt() ? null : doubtOnRecord;
+        String remarks = Stream.of(
+                        unsettled,
+                        findings.damage(),
+                        archived == null ? null : archived.run().flaw())
+                .filter(Objects::nonNull)
+                .distinct()
+                .map("; "::concat)
+                .collect(Collectors.joining());
         long furthest = Math.max(
                 home == null
                         ? Math.max(remains.furthest(), furthestOnRecord)
                         : Math.max(home.asGivenOut(remains.furthest()), home.asGivenOut(furthestOnRecord)),
-                archived == null ? 0 : archived.run().highest());
+                findings.highest());
         if (home == null) {
             Prefix prefix = archived == null ? null : new Prefix.OfArchive(archived, null);
-            return CompletableFuture.completedFuture(
-                    new RecoveryPlan(remains, prefix, furthest, "its home is lost, and may have gone further"));
+            return CompletableFuture.completedFuture(new RecoveryPlan(
+                    remains, prefix, furthest, "its home is lost, and may have gone further", remarks));
         }
         var log = new HomeLog(context, tenant.id(), home);
         return log.keptAfter(0)
@@ -73,7 +94,25 @@ record RecoveryPlan(
                             .orElse(null);
                 })
                 .thenCompose(longest -> doubtOf(longest, home, furthestOnRecord)
-                        .thenApply(doubt -> new RecoveryPlan(remains, longest, furthest, doubt.orElse(null))));
+                        .thenApply(doubt -> doubt.orElse(
+                                unsettled != null || endsAtFlaw(longest) ? "more of it may have been archived" : null))
+                        .thenApply(doubt -> new RecoveryPlan(remains, longest, furthest, doubt, remarks)));
+    }
+
+    private static boolean endsAtFlaw(@Nullable Prefix prefix) {
+        return prefix instanceof Prefix.OfArchive of
+                && of.tail() == null
+                && of.archived().run().flaw() != null;
+    }
+
+    RecoveryPlan withLostRemovals(Optional<String> flaw) {
+        return flaw.map(why -> new RecoveryPlan(
+                        remains,
+                        prefix,
+                        furthest,
+                        Objects.requireNonNullElse(doubt, "not with all its removals"),
+                        remarks + "; " + why))
+                .orElse(this);
     }
 
     /**
@@ -118,12 +157,11 @@ record RecoveryPlan(
             throw new ServiceException(
                     Failure.CONFLICT,
                     "no exact prefix of the tenant's log is left: the log is no longer whole, its shards do not show one moment, "
-                            + "and no archive has a snapshot of it. Restore a backup; or save what is left with export --remains, "
+                            + "and no archive has a sound snapshot of it" + remarks
+                            + ". Restore a backup; or save what is left with export --remains, "
                             + "and start it empty with --discard");
         }
         if (!isWhole() && !request.acceptsLoss()) {
-            String flaw =
-                    prefix instanceof Prefix.OfArchive of ? of.archived().run().flaw() : null;
             throw new ServiceException(
                     Failure.CONFLICT,
                     "the tenant can come back up to position " + prefix.rank()
@@ -131,8 +169,7 @@ record RecoveryPlan(
                                     ? ", but had reached " + furthest
                                     : doubt == null ? "" : ", but " + doubt)
                             + (renumbers() ? "; its log is from before 0.5.0, so every profile gets a new ID" : "")
-                            + (flaw == null ? "" : "; " + flaw)
-                            + ". Accept that loss with --yes, or over HTTP with accept_loss. The old records are then kept");
+                            + remarks + CONSENT + ". The old records are then kept");
         }
         return prefix;
     }

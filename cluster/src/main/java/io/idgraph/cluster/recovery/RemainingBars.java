@@ -1,9 +1,8 @@
 package io.idgraph.cluster.recovery;
 
-import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Archives;
-import io.idgraph.cluster.archive.Registers;
+import io.idgraph.cluster.archive.OwnFolders;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.LogSource;
@@ -16,15 +15,30 @@ import io.idgraph.graph.state.Bars;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the horizons and floors of the positions that a recovery loses: in the archive, and at the home if that is left. */
 record RemainingBars(LeaderContext context, Patience patience, Archives archives, TenantEntry tenant) {
-    CompletableFuture<LaterBars> after(long position, @Nullable HomeRemains home) {
-        // Entries that a loss has left in doubt have positions beyond the lost ones.
-        long after = home == null || home.unearned() == 0 ? position : Math.min(position, home.certainPosition());
+    /** Why some of the archive's cannot be applied. */
+    CompletableFuture<Optional<String>> flawAfter(long position, @Nullable HomeRemains home) {
+        List<String> flaws = new ArrayList<>();
+        return patience.with(this::folders)
+                .thenCompose(folders -> Sweep.over(
+                        folders,
+                        1,
+                        folder -> patience.with(() -> folder.flawsAfter(keptOf(position, home)))
+                                .thenAccept(flaws::addAll)))
+                .thenApply(_ -> flaws.stream().findFirst().map("erased people may come back, since "::concat));
+    }
+
+    CompletableFuture<LaterBars> after(long position, @Nullable HomeRemains home, boolean acceptsLoss) {
+        long after = keptOf(position, home);
         var archivedTo = new LongSummaryStatistics();
         List<LaterBars.Source> sources = new ArrayList<>();
         return patience.with(this::folders)
@@ -32,14 +46,22 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                         folders,
                         1,
                         folder -> patience.with(folder::lastPosition).thenAccept(last -> {
-                            sources.add(folder::forEach);
+                            sources.add(
+                                    acceptsLoss
+                                            ? (since, taker) -> folder.forEachLeft(since, taker)
+                                                    .thenAccept(_ -> {})
+                                            : folder::forEach);
                             archivedTo.accept(last);
                         })))
                 .thenApply(_ -> {
                     if (home != null) {
                         boolean isBehind = archivedTo.getMax() > home.certainPosition();
-                        sources.add(isBehind ? 0 : sources.size(), (since, taker) -> fromHome(home, since, taker));
+                        sources.add(
+                                isBehind ? 0 : sources.size(),
+                                (since, taker) -> fromHome(() -> new Address(home.shard(), tenant.id()), since, taker));
                     }
+                    successors()
+                            .forEach(next -> sources.add((since, taker) -> fromHome(() -> homeOf(next), since, taker)));
                     return new LaterBars(
                             after, sources, LogSource.NONE, context.directory().roughMillis());
                 });
@@ -49,17 +71,35 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
         if (!archives.setting().hasArchive()) {
             return CompletableFuture.completedFuture(List.of());
         }
-        Archive archive = archives.open(archives.setting().url());
-        long own =
-                context.directory().backups().ownClusters().stream().findFirst().orElse(0L);
-        return Registers.read(archive).thenApply(all -> all.barsFor(archive, own, tenant.name(), tenant.lineage()));
+        return OwnFolders.read(archives, context.directory().backups()).thenApply(own -> own.removalsOf(tenant));
     }
 
-    private CompletableFuture<Void> fromHome(HomeRemains home, long after, Function<Bars, CompletableFuture<?>> taker) {
-        var address = new Address(home.shard(), tenant.id());
+    /** Entries that a loss has left in doubt have positions beyond the lost ones. */
+    private static long keptOf(long position, @Nullable HomeRemains home) {
+        return home == null || home.unearned() == 0 ? position : Math.min(position, home.certainPosition());
+    }
+
+    /** The tenants that went on in the place of a kept copy. */
+    private Stream<TenantEntry> successors() {
+        return !tenant.isListedAsLost()
+                ? Stream.empty()
+                : context.directory().backups().tenants().stream()
+                        .filter(other -> other.id() != tenant.id()
+                                && tenant.lineage().descendsFrom(other.lineage().id()));
+    }
+
+    private Address homeOf(TenantEntry other) {
+        return new Address(
+                Objects.requireNonNullElse(context.directory().cachedTenant(other.id()), other)
+                        .home(),
+                other.id());
+    }
+
+    private CompletableFuture<Void> fromHome(
+            Supplier<Address> home, long after, Function<Bars, CompletableFuture<?>> taker) {
         return BarsPage.forEach(
                 context.loop(),
-                key -> patience.with(() -> BarsPage.ask(context.groups(), address, after, key, context.deadline())),
+                key -> patience.with(() -> BarsPage.ask(context.groups(), home.get(), after, key, context.deadline())),
                 0,
                 taker);
     }

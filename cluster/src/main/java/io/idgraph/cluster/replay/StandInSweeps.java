@@ -23,6 +23,7 @@ import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.sweep.SweepSearch;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
@@ -43,6 +44,7 @@ final class StandInSweeps {
     private final LeaderContext context;
     private final Shards shards;
     private final Map<Integer, Sweep> byStandIn = new HashMap<>();
+    private final Map<Integer, CompletableFuture<Void>> lastTurns = new HashMap<>();
 
     StandInSweeps(LeaderContext context, Shards shards) {
         this.context = context;
@@ -54,9 +56,9 @@ final class StandInSweeps {
         calls.serve(Method.BAR_STAND_IN, (_, in) -> {
             var request = BarStandIn.read(in);
             var log = new Log(shards.leader(request.shard()), request.standIn());
-            return log.whenStill(tenant -> {
+            return log.extend(tenant -> {
                         Home home = tenant.ownership().require().rules();
-                        return log.append(
+                        return CompletableFuture.completedFuture(
                                 request.bars().entriesFor(home.erasures(), request.keptThrough(), home.position()));
                     })
                     .thenApply(_ -> new ByteWriter());
@@ -107,16 +109,15 @@ final class StandInSweeps {
         }
 
         void step() {
-            Futures.whenDone(
-                    log.whenStill(tenant -> log.find(tenant, search)).thenCompose(log::append), (_, thrown) -> {
-                        if (thrown != null) {
-                            ended.completeExceptionally(thrown);
-                        } else if (search.isDone()) {
-                            ended.complete(null);
-                        } else {
-                            context.loop().execute(this::step);
-                        }
-                    });
+            Futures.whenDone(log.extend(tenant -> log.find(tenant, search)), (_, thrown) -> {
+                if (thrown != null) {
+                    ended.completeExceptionally(thrown);
+                } else if (search.isDone()) {
+                    ended.complete(null);
+                } else {
+                    context.loop().execute(this::step);
+                }
+            });
         }
     }
 
@@ -130,6 +131,19 @@ final class StandInSweeps {
             this.shard = shard;
             this.standIn = standIn;
             epochs = new LoneEpochs(context, shard, standIn, new EpochSender(context, shard, standIn));
+        }
+
+        /** Only the position shows what was appended, so calls take turns. A repeated one would else count another's entries as its own. */
+        CompletableFuture<Void> extend(Function<TenantReplica, CompletableFuture<EventBatch>> entries) {
+            var turn = new CompletableFuture<Void>();
+            CompletableFuture<Void> before = lastTurns.put(standIn.id(), turn);
+            return (before == null ? CompletableFuture.<Void>completedFuture(null) : before)
+                    .thenCompose(_ -> whenStill(entries))
+                    .thenCompose(this::append)
+                    .whenComplete((_, _) -> {
+                        lastTurns.remove(standIn.id(), turn);
+                        turn.complete(null);
+                    });
         }
 
         /** Once the slices have every epoch. */
@@ -171,6 +185,9 @@ final class StandInSweeps {
                         : epochs.replay(home, home.view(), List.of(record));
                 return saved.thenCompose(_ -> whenStill(later -> {
                     int taken = (int) (later.ownership().require().view().position() - after);
+                    if (taken < 0 || taken > entries.count()) {
+                        throw new ServiceException(Failure.UNAVAILABLE, "the shard's leader changed");
+                    }
                     return taken == entries.count()
                             ? CompletableFuture.completedFuture(null)
                             : append(entries.slice(taken, entries.count()));

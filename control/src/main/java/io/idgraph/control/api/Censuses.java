@@ -1,6 +1,8 @@
 package io.idgraph.control.api;
 
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,12 @@ public interface Censuses {
 
     /** Every tenant and stand-in that the directory lists. */
     List<TenantEntry> listed();
+
+    /** The version that the directory had in the backup, while the census of a restore is open. The first level does not keep it. */
+    OptionalLong restoredVersion();
+
+    /** Adds those of the keys that are neither known nor revoked, and sets the quotas of these tenants. */
+    CompletableFuture<Void> takeBack(List<KeyEntry> keys, Map<Integer, Quota> quotas, long deadline);
 
     /** Saves the verdicts in one entry. Fails if the census has been extended or ended since it had that number. */
     CompletableFuture<Void> end(CensusResult result, long deadline);

@@ -57,6 +57,21 @@ public record TenantEntry(
         return name.endsWith(STAND_IN_SUFFIX);
     }
 
+    /** These records under a name of their own. Another tenant may go on with the lineage, so they get a child of it. */
+    public TenantEntry listedAsLost(String lostName) {
+        return new TenantEntry(
+                id, lostName, seed, lineage.child(lostLineage(lostName)), home, wantedHome, wantedShards);
+    }
+
+    /** It stays so through recoveries. */
+    public boolean isListedAsLost() {
+        return lineage.id() == lostLineage(name);
+    }
+
+    private long lostLineage(String lostName) {
+        return KeyHash.of(lostName + seed).first();
+    }
+
     /** Whether all of it is on this shard, as far as is known, and is to stay there. */
     public boolean isSettledOn(int shard) {
         return home == shard && wantedHome == shard && isMeantToBeWhole();

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Verdict(
         int census, long position, long furthest, @Nullable String cause) {
+    /** Shards keep only the cause, so a doubt is part of that text. It is stored, and must not be reworded. */
+    private static final String DOUBT = "more of it may have been archived: ";
+
     public static Verdict read(ByteReader in) {
         return new Verdict(in.smallVarint(), in.varint(), in.varint(), in.optional(ByteReader::string));
     }
@@ -26,7 +29,24 @@ public record Verdict(
     public Verdict followedBy(Verdict later) {
         return isSound()
                 ? later
-                : new Verdict(later.census, later.position, Math.max(furthest, later.furthest), later.cause);
+                : new Verdict(
+                        later.census,
+                        later.position,
+                        Math.max(furthest, later.furthest),
+                        later.isSound() ? null : causeOf(later.cause, doubt()));
+    }
+
+    /** The cause for a flaw in a tenant's shards, a doubt about its archive, or both. */
+    public static @Nullable String causeOf(@Nullable String flaw, @Nullable String doubt) {
+        if (doubt == null || (flaw != null && flaw.contains(DOUBT))) {
+            return flaw;
+        }
+        return (flaw == null ? "" : flaw + ", and ") + DOUBT + doubt;
+    }
+
+    /** Why the tenant may have got past {@link #furthest}, or null. */
+    public @Nullable String doubt() {
+        return cause == null || !cause.contains(DOUBT) ? null : cause.substring(cause.indexOf(DOUBT) + DOUBT.length());
     }
 
     public boolean isSound() {

@@ -384,6 +384,7 @@ public final class Catalog {
             case Change.KeysResumed _ -> losses.resumeKeys();
             case Change.Leapt leapt -> {
                 if (leapt.lossSeconds() > 0) {
+                    losses.noteLoss(version, level);
                     lossSeconds = Math.toIntExact(Counters.secondsPast(lossSeconds, leapt.lossSeconds()));
                 }
                 nextTenantId = leapt.nextTenantId() > 0 ? leapt.nextTenantId() : nextTenantId;

@@ -13,6 +13,9 @@ final class CatalogFormat {
     private static final int HAS_EARLIER_GENERATIONS = 2;
     private static final int HAS_FORMER_TENANTS = 4;
 
+    /** Never at the first level. */
+    private static final int HAS_VERSION_AT_LOSS = 8;
+
     /** Up to release 0.3.0, the version's top bits counted the losses, and each had its own range of IDs. */
     private static final int LOSS_SHIFT = 40;
 
@@ -42,6 +45,7 @@ final class CatalogFormat {
             if ((flags & HAS_EARLIER_GENERATIONS) != 0) {
                 in.list(ByteReader::varint);
             }
+            catalog.losses().versionAtLoss = (flags & HAS_VERSION_AT_LOSS) != 0 ? in.varint() : 0;
             catalog.lossSeconds = in.smallVarint();
             catalog.nextTenantId = in.smallVarint();
             catalog.nextShardId = in.smallVarint();
@@ -77,7 +81,11 @@ final class CatalogFormat {
     private static ByteWriter writeTail(Catalog catalog, ByteWriter out) {
         catalog.cells().writeTo(out);
         catalog.skipped.writeTo(out.i64(catalog.mark));
-        out.u8(HAS_FORMER_TENANTS);
+        if (catalog.losses().versionAtLoss == 0) {
+            out.u8(HAS_FORMER_TENANTS);
+        } else {
+            out.u8(HAS_FORMER_TENANTS | HAS_VERSION_AT_LOSS).varint(catalog.losses().versionAtLoss);
+        }
         out.varint(catalog.lossSeconds).varint(catalog.nextTenantId).varint(catalog.nextShardId);
         catalog.replaced().writeTo(out);
         out.list(

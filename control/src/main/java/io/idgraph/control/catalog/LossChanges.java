@@ -1,9 +1,7 @@
 package io.idgraph.control.catalog;
 
 import io.idgraph.control.api.CensusResult;
-import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.TenantEntry;
-import io.idgraph.control.api.TenantLineage;
 import java.util.List;
 import java.util.Objects;
 
@@ -32,19 +30,14 @@ record LossChanges(Catalog catalog) {
         }
     }
 
-    /** Keeps a tenant's records under a name of their own. Another tenant may go on with its lineage. */
     void listAsLost(TenantRecord tenant) {
         TenantEntry old = tenant.entry();
         String name = LOST_PREFIX + old.id();
         while (catalog.tenant(name) != null) {
             name += "-0";
         }
-        TenantLineage lineage =
-                old.lineage().child(KeyHash.of(name + old.seed()).first());
-        var entry =
-                new TenantEntry(old.id(), name, old.seed(), lineage, old.home(), old.wantedHome(), old.wantedShards());
         catalog.replaced().remove(old.id());
-        catalog.put(new TenantRecord(entry, tenant.partitions(), tenant.homeMoves()));
+        catalog.put(new TenantRecord(old.listedAsLost(name), tenant.partitions(), tenant.homeMoves()));
     }
 
     private void list(CensusResult.Finding found) {

@@ -2,6 +2,7 @@ package io.idgraph.control.catalog;
 
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.CensusResult;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
@@ -35,6 +36,20 @@ public final class LossRecords {
 
     /** Whether keys will be suspended unless the open census applies the archive's revocations. */
     private boolean awaitsRevocations;
+
+    /** The version from which the catalog leapt at its last loss. It is 0 once a census has ended. */
+    long versionAtLoss;
+
+    public long versionAtLoss() {
+        return versionAtLoss;
+    }
+
+    /** Nothing has served since a restore whose census is open, so the version before that one still counts. */
+    void noteLoss(long version, int level) {
+        if (level >= Levels.SECOND && !holdsAllTenants()) {
+            versionAtLoss = version;
+        }
+    }
 
     public @Nullable OpenCensus openCensus() {
         return open;
@@ -106,6 +121,7 @@ public final class LossRecords {
         result.findings().forEach(finding -> verdicts.merge(finding.tenant(), finding.verdict(), Verdict::followedBy));
         keysSuspended |= awaitsRevocations && !result.hasAppliedRevocations();
         awaitsRevocations = false;
+        versionAtLoss = 0;
         lastEnded = census.number();
         return true;
     }

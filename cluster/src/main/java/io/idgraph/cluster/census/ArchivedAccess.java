@@ -1,0 +1,59 @@
+package io.idgraph.cluster.census;
+
+import io.idgraph.cluster.archive.OwnFolders;
+import io.idgraph.cluster.archive.Register;
+import io.idgraph.cluster.archive.Registers;
+import io.idgraph.control.api.Censuses;
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.Quota;
+import io.idgraph.control.api.TenantEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+
+/** Gives a cluster that has gone back the keys and quotas which its archive got since. */
+record ArchivedAccess(OwnFolders folders, Censuses censuses) {
+    CompletableFuture<Void> takeBack(List<TenantEntry> tenants, LongSupplier deadline) {
+        return isOwnRegisterNewer().thenCompose(isNewer -> {
+            long own = folders.own();
+            LongPredicate isLater = cluster -> cluster > own || (cluster == own && isNewer);
+            List<KeyEntry> keys = new ArrayList<>();
+            SortedMap<Integer, Quota> quotas = new TreeMap<>();
+            // Only this cluster keeps its tenants' lineages. Another's keys for every tenant must open nothing here.
+            long latestSelf = own;
+            for (TenantEntry tenant : tenants) {
+                List<Registers.Source> sources = folders.sourcesOf(tenant).stream()
+                        .filter(source -> !source.isLone() && source.cluster() >= own)
+                        .toList();
+                if (!sources.isEmpty()) {
+                    Registers.Source latest = sources.getFirst();
+                    keys.addAll(latest.keys());
+                    if (isLater.test(latest.cluster()) && !latest.quota().equals(tenant.quota())) {
+                        quotas.put(tenant.id(), latest.quota());
+                    }
+                }
+                latestSelf = sources.stream()
+                        .filter(source ->
+                                source.lineage().id() == tenant.lineage().id())
+                        .map(Registers.Source::cluster)
+                        .reduce(latestSelf, Math::max);
+            }
+            keys.addAll(folders.registers().clusterKeys(latestSelf));
+            return censuses.takeBack(keys, quotas, deadline.getAsLong());
+        });
+    }
+
+    /** An older one has no key that the directory has not got or revoked, but its quotas may be outdated. */
+    private CompletableFuture<Boolean> isOwnRegisterNewer() {
+        OptionalLong restored = censuses.restoredVersion();
+        return folders.own() == 0 || restored.isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : Register.newestVersion(folders.archive(), folders.own())
+                        .thenApply(version -> version > restored.getAsLong());
+    }
+}

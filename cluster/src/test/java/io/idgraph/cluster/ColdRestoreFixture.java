@@ -1,0 +1,75 @@
+package io.idgraph.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.api.RecoveryProgress;
+import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Op;
+import io.idgraph.rpc.TimeLimit;
+import io.idgraph.simulated.Drive;
+import io.idgraph.simulated.Machine;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** A cluster with an archive, and a cold backup in which the tenant has only ada. */
+abstract class ColdRestoreFixture extends LossFixture {
+    final RestoreFixture archive = new RestoreFixture(cluster);
+    final TenantEntry original = archive.tenant("shop", 1);
+    final List<Drive.Image> backup;
+
+    ColdRestoreFixture() {
+        cluster.write("n1", original, TestCluster.link(1, "login:ada"));
+        archive.archive();
+        cluster.world.runFor(10_000);
+        backup = backUp();
+    }
+
+    void archiveLink(String identifier) {
+        write(archive.find("shop"), identifier);
+        cluster.world.runFor(10_000);
+    }
+
+    void archiveErasureOfAda() {
+        cluster.write("n1", archive.find("shop"), TestCluster.operator(Op.ERASE, "e", 5, "login:ada"));
+        cluster.world.runFor(10_000);
+    }
+
+    void setArchive(String url) {
+        cluster.call("n0", _ -> cluster.node("n0").backups().set(url, OptionalLong.empty(), TimeLimit.NONE));
+        cluster.world.runFor(10_000);
+    }
+
+    void turnArchiveOff() {
+        cluster.call("n0", _ -> cluster.node("n0").backups().turnOff(TimeLimit.NONE));
+    }
+
+    void restoreBackup() {
+        restore(backup);
+        awaitCensus();
+    }
+
+    RecoveryProgress recover(String name, RecoveryRequest request) {
+        return cluster.recover(archive.find(name), request);
+    }
+
+    boolean has(String name, String identifier) {
+        return idOf(archive.find(name), identifier) != null;
+    }
+
+    /** The names of the objects that the step adds. */
+    List<String> objectsOf(String folder, Runnable step) {
+        List<String> before = archive.store().names();
+        step.run();
+        List<String> added = archive.store().names().stream()
+                .filter(name -> name.contains(folder) && !before.contains(name))
+                .toList();
+        assertThat(added).isNotEmpty();
+        return added;
+    }
+
+    void stopAndDamage(List<String> objects) {
+        cluster.nodeMachines().forEach(Machine::kill);
+        objects.forEach(archive.store()::damage);
+    }
+}

@@ -1,0 +1,10 @@
+# A discard took positions back
+
+- **Found by** a model testing recovery.
+- **How it showed.** A restored tenant lost its whole shard. After `--discard` its positions were 26 billion below
+  acknowledged ones.
+- **Cause.** A restore claims an era that leads the clock by hours. The discard went by the clock.
+- **Fix.** It claims an era in the archive too. If the archive takes no claim, a recovery still passes those that it
+  has.
+- **Cost.** One object in the archive.
+- **Test.** `ColdRestoreTest.aDiscardPassesEveryEraThatWasClaimedInTheArchive`.
