@@ -16,4 +16,5 @@ objects or for a replacement.
 **Cost.** One listing for each save. Older names prove nothing, so each tenant's floors are copied once more after the
 upgrade is finalized. Until then a missing object shows only if it is the newest.
 
-**Test.** `HarmedArchiveTest`.
+**Tests.** `HarmedArchiveTest` and `RemovalsChainTest`. The second showed that the first version made that copy only at a
+tenant's next change.

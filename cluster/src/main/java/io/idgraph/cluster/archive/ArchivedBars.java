@@ -135,27 +135,25 @@ public record ArchivedBars(Archive archive, long cluster, long lineage) {
     }
 
     /** Joins the small objects at the end, if they are many. It deletes only what it has copied, so two writers lose nothing. */
-    public CompletableFuture<Void> joinSmall(RandomGenerator random) {
-        return list().thenCompose(names -> {
-            List<Name> small = names.reversed().stream()
-                    .takeWhile(name ->
-                            name.is(Kind.SMALL) && name.index == 0 && name.isChained == names.getLast().isChained)
-                    .toList()
-                    .reversed();
-            long after = small.stream().mapToLong(Name::after).min().orElse(0);
-            if (small.size() < SMALL_OBJECTS_MAX
-                    || !new BarsChain(small, Map.of()).flawsAfter(after).isEmpty()) {
-                return CompletableFuture.completedFuture(null);
-            }
-            var joined = new ByteWriter();
-            return Sweep.over(
-                            small,
-                            1,
-                            name -> get(name).thenAccept(in -> joined.raw(in.array(), in.position(), in.remaining())))
-                    .thenApply(_ -> Name.unchained(small.getLast().position(), kindOf(joined), random.nextLong()))
-                    .thenCompose(name -> add(small.getLast().isChained ? name.chained(after, 0) : name, joined))
-                    .thenCompose(_ -> delete(small));
-        });
+    public CompletableFuture<Void> joinSmall(List<Name> names, RandomGenerator random) {
+        List<Name> small = names.reversed().stream()
+                .takeWhile(
+                        name -> name.is(Kind.SMALL) && name.index == 0 && name.isChained == names.getLast().isChained)
+                .toList()
+                .reversed();
+        long after = small.stream().mapToLong(Name::after).min().orElse(0);
+        if (small.size() < SMALL_OBJECTS_MAX
+                || !new BarsChain(small, Map.of()).flawsAfter(after).isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var joined = new ByteWriter();
+        return Sweep.over(
+                        small,
+                        1,
+                        name -> get(name).thenAccept(in -> joined.raw(in.array(), in.position(), in.remaining())))
+                .thenApply(_ -> Name.unchained(small.getLast().position(), kindOf(joined), random.nextLong()))
+                .thenCompose(name -> add(small.getLast().isChained ? name.chained(after, 0) : name, joined))
+                .thenCompose(_ -> delete(small));
     }
 
     /** For the last object of a position. */

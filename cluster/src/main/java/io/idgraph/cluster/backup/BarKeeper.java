@@ -19,13 +19,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Archives each tenant's horizons and floors when a survey shows that they have changed. What fails waits for the next survey. */
 final class BarKeeper {
     private static final int TENANTS_AT_ONCE = 16;
-    private static final int SAVES_PER_JOINING = 16;
 
     private final BackupContext context;
     private final Archives.Destination destination;
@@ -33,11 +31,13 @@ final class BarKeeper {
     /** By lineage, the position through which the archive has every change. */
     private final Map<Long, Long> saved = new HashMap<>();
 
+    private int level;
     private boolean isBusy;
 
     BarKeeper(BackupContext context, Archives.Destination destination) {
         this.context = context;
         this.destination = destination;
+        level = context.directory().level();
     }
 
     /** The position up to which the archive has all the tenant's erasures and horizons. */
@@ -49,6 +49,11 @@ final class BarKeeper {
     void update(LogSurvey survey) {
         if (isBusy) {
             return;
+        }
+        if (level != context.directory().level()) {
+            // Each tenant then starts its chain, even one that never changes again.
+            level = context.directory().level();
+            saved.clear();
         }
         Map<TenantEntry, Long> changed = new LinkedHashMap<>();
         for (int id : survey.tenantsWithBars()) {
@@ -74,11 +79,11 @@ final class BarKeeper {
     /** Completes once the archive has every change up to a position that the home has reached. */
     CompletableFuture<Void> save(TenantEntry tenant, long through) {
         ArchivedBars folder = folderOf(tenant);
-        RandomGenerator random = context.loop().random();
         return folder.chain()
-                .thenCompose(chain -> fill(tenant, chain, through))
-                .thenCompose(
-                        _ -> random.nextInt(SAVES_PER_JOINING) == 0 ? folder.joinSmall(random) : completedFuture(null));
+                .thenCompose(chain -> fill(tenant, chain, through)
+                        .thenCompose(_ -> folder.joinSmall(
+                                        chain.names(), context.loop().random())
+                                .exceptionally(Futures.fallingBackTo(() -> null))));
     }
 
     /** Reads all the tenant's objects, and gives what is wrong with them. The home replaces what is lost, if it can. */
