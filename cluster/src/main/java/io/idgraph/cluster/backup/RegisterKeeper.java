@@ -37,6 +37,7 @@ final class RegisterKeeper {
 
     private @Nullable String lastFailure;
     private boolean isBusy;
+    private boolean isDeleting;
     private long saveAt = Long.MIN_VALUE;
     private long checkAt;
 
@@ -112,9 +113,8 @@ final class RegisterKeeper {
                 + register.keys().size()
                 + register.revoked().size();
         isBusy = true;
-        CompletableFuture<List<String>> saving = register.save(
-                        archive, cluster, version, context.loop().random())
-                .thenCompose(saved -> deleteBefore(version).thenApply(_ -> saved));
+        CompletableFuture<List<String>> saving =
+                register.save(archive, cluster, version, context.loop().random());
         Futures.whenDone(saving, (saved, failure) -> {
             isBusy = false;
             long now = context.loop().millis();
@@ -124,6 +124,7 @@ final class RegisterKeeper {
                 copies = saved;
                 writtenVersion = version;
                 savedVersion = version;
+                deleteOlder();
                 tick();
             }
         });
@@ -133,10 +134,9 @@ final class RegisterKeeper {
     private void check() {
         isBusy = true;
         checkAt = context.loop().millis() + CHECK_MILLIS;
-        CompletableFuture<Void> checking = Sweep.over(copies, archive::get)
-                .thenCompose(_ -> noteRivals())
-                .thenCompose(_ -> denySuccession())
-                .thenCompose(_ -> deleteBefore(writtenVersion));
+        CompletableFuture<Void> checking =
+                Sweep.over(copies, archive::get).thenCompose(_ -> noteRivals()).thenCompose(_ -> denySuccession());
+        deleteOlder();
         Futures.whenDone(checking, (_, failure) -> {
             isBusy = false;
             if (failure != null) {
@@ -145,11 +145,18 @@ final class RegisterKeeper {
         });
     }
 
-    /** Never fails: a store that refuses deletes must still get its snapshots. The refusal is listed as a problem. */
-    private CompletableFuture<Void> deleteBefore(long version) {
-        return Register.deleteBefore(archive, cluster, version)
-                .thenAccept(_ -> {})
-                .exceptionally(Futures.fallingBackTo(() -> null));
+    /** Nothing waits for it: a store that refuses deletes must still get all else. The refusal is listed as a problem. */
+    private void deleteOlder() {
+        if (!isDeleting) {
+            isDeleting = true;
+            long version = writtenVersion;
+            Futures.whenDone(Register.deleteBefore(archive, cluster, version), (_, _) -> {
+                isDeleting = false;
+                if (writtenVersion > version) {
+                    deleteOlder();
+                }
+            });
+        }
     }
 
     /** Whoever took itself for this running cluster's heir was a drill. Never fails. */
