@@ -99,6 +99,12 @@ public interface Replicas {
     /** False while the disk is too full or failing to take writes. */
     boolean canWrite();
 
+    /** Whether the log has taken no write for seconds, through errors or a sync that hangs. */
+    boolean hasFailedDisk();
+
+    /** Whether only the reserve is left. */
+    boolean hasFullDisk();
+
     /** True from some time before the disk is too full. */
     boolean isShortOfSpace();
 

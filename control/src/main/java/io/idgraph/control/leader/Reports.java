@@ -43,6 +43,7 @@ final class Reports {
     /** By group, as its latest leader has them. */
     private final Map<Integer, List<String>> members = new HashMap<>();
 
+    private final Map<String, Long> diskFailedSince = new HashMap<>();
     private long listeningSince;
     private long lastAwake;
 
@@ -57,6 +58,11 @@ final class Reports {
     /** @param isInStep whether the node's copy of the catalog is from this history, so that it has nothing untold */
     void take(Report report, boolean isInStep, long now) {
         heard.putLast(report.info().id(), new Heard(report.withLoad(null), isInStep, now));
+        if (report.hasFailedDisk()) {
+            diskFailedSince.putIfAbsent(report.info().id(), now);
+        } else {
+            diskFailedSince.remove(report.info().id());
+        }
 
         leadsOf(report).forEach(lead -> members.put(lead.group(), lead.members()));
         if (report.load() != null) {
@@ -173,6 +179,10 @@ final class Reports {
     private Health healthOf(String node, long now) {
         Heard last = heard.get(node);
         if (last != null && isRecent(last, now)) {
+            Long failedAt = diskFailedSince.get(node);
+            if (failedAt != null && now - failedAt >= settings.rebuildAfterMillis()) {
+                return Health.GONE;
+            }
             return last.report().healthy() ? Health.UP : Health.RECOVERING;
         }
         long silence = now - (last == null ? listeningSince : Math.max(listeningSince, last.millis()));

@@ -32,6 +32,8 @@ public record Report(
         long controlGeneration,
 
         @Nullable NodeLoad load) {
+    /** The kind of problem for which the control leader rebuilds a node's replicas, as if it were silent. */
+    public static final String DISK_FAILED = "disk_failed";
 
     /**
      * A group that the node leads.
@@ -47,6 +49,10 @@ public record Report(
             List<String> members,
             boolean settled,
             List<String> laggards) {}
+
+    public boolean hasFailedDisk() {
+        return problems.stream().anyMatch(problem -> problem.kind().equals(DISK_FAILED));
+    }
 
     public static Report read(ByteReader in) {
         return new Report(

@@ -65,7 +65,7 @@ public final class LocalReplicas {
                 member == null ? OptionalLong.empty() : OptionalLong.of(member.incarnation()),
                 copy.activeAtStart(),
                 copy.startedAfterRetirement(),
-                steady && member != null && complete && replicas.canWrite(),
+                steady && member != null && complete && replicas.canWrite() && !hasFailedDisk(),
                 led().stream()
                         .map(group -> new Report.Lead(
                                 group.id(),
@@ -78,6 +78,23 @@ public final class LocalReplicas {
                 problems,
                 copy.catalog().generationOf(ShardEntry.CONTROL_GROUP),
                 null);
+    }
+
+    boolean hasFailedDisk() {
+        return replicas.hasFailedDisk();
+    }
+
+    List<Problem> problems() {
+        if (hasFailedDisk()) {
+            return List.of(new Problem(
+                    Report.DISK_FAILED,
+                    "its disk fails or hangs, so it saves nothing. Repair the disk, or start the node on an empty one."
+                            + " After --rebuild-after it counts as down, and other nodes get its replicas"));
+        }
+        return replicas.hasFullDisk()
+                ? List.of(new Problem(
+                        "disk_full", "its disk is full, so it saves nothing. Free some space, or enlarge the disk"))
+                : List.of();
     }
 
     boolean isLoading() {

@@ -5,6 +5,7 @@ import io.idgraph.platform.Loop;
 import io.idgraph.platform.Problem;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ public final class Readiness implements NodeHealth {
     private volatile @Nullable String obstacle = "this node is starting";
     private volatile boolean leaving;
     private BooleanSupplier listens = () -> true;
+    private Supplier<List<Problem>> diskProblems = List::of;
     private boolean warm;
     private long catchUpEnd;
 
@@ -43,6 +45,7 @@ public final class Readiness implements NodeHealth {
     }
 
     public void start(LocalReplicas replicas) {
+        diskProblems = replicas::problems;
         loop.every(TICK_MILLIS, () -> obstacle = findObstacle(replicas));
     }
 
@@ -82,7 +85,7 @@ public final class Readiness implements NodeHealth {
     public List<Problem> problems() {
         return warm && isCutOff()
                 ? List.of(new Problem("cut_off", "it hears from no other node, and answers 503"))
-                : List.of();
+                : diskProblems.get();
     }
 
     private @Nullable String findObstacle(LocalReplicas replicas) {
@@ -99,6 +102,9 @@ public final class Readiness implements NodeHealth {
                 return "this node is starting";
             }
             warm = true;
+        }
+        if (replicas.hasFailedDisk()) {
+            return "this node's disk has failed";
         }
         return heartbeats.wasAnsweredWithin(LEADERLESS_MILLIS) || replicas.anyWithin(LEADERLESS_MILLIS)
                 ? null

@@ -47,14 +47,13 @@ final class NodeBalancer {
         var idle = new Weight(shard.weight.bytes(), 0, shard.weight.count());
         Fill fill = shard.weight.takesMemory() ? fillToRelieve(from) : Fill.AMPLE;
         Move best = null;
-        for (Host to : new ReplicaTargets(layout, shard).within(from, fill)) {
+        for (Host to : new ReplicaTargets(layout, shard).within(fill)) {
             double gain = offer - to.replicas.costOf(shard.weight);
             if (gain > (best == null ? gainMin : best.gain())
                     && (mustShed
                             || (from.effort.mayShedWork() && to.effort.hasTimeToSpare())
                             || to.replicas.costOf(idle) < from.replicas.offerFor(idle))
                     && layout.canReceive(to)
-                    && (!to.node.equals(from.node) || isWorthMovingWithinNode(from, to))
                     && keepsZones(shard, from, to)) {
                 best = new Move(shard, to, gain);
             }
@@ -64,12 +63,6 @@ final class NodeBalancer {
 
     private static boolean shedsForCpu(Host host) {
         return host.needsRelief() && host.effort.relief() == Relief.REPLICAS;
-    }
-
-    /** Such a move leaves the shard two voters for a moment, so small differences are left to moves of tenants. */
-    private static boolean isWorthMovingWithinNode(Host from, Host to) {
-        return !from.isAbove(Fill.AMPLE)
-                && from.replicas.load().count() >= to.replicas.load().count() + 2;
     }
 
     /** A target may be filled up to the level that the node is above, so the replica never comes back. */

@@ -108,9 +108,9 @@ final class PlannedShard {
         return hosts.stream().filter(host -> !host.equals(leaving)).toList();
     }
 
-    /** No need is great enough to put two replicas on one machine. */
-    boolean mayMove(Host from, Host to) {
-        return !hosts.contains(to) && (from.node.equals(to.node) || !to.sharesNodeWith(hosts));
+    /** No need is great enough to put two replicas on one machine, even during a move. */
+    boolean mayMoveTo(Host to) {
+        return !to.sharesNodeWith(hosts);
     }
 
     boolean isAtHome(Host host) {

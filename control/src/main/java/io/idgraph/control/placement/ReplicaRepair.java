@@ -36,8 +36,8 @@ final class ReplicaRepair {
     }
 
     /**
-     * A move cannot end if its target has gone silent, nor if it would drop a live replica and keep a silent one. One that
-     * gets nowhere goes on only while nothing else could save the replica.
+     * A move cannot end if its target has gone silent or is on the same machine, nor if it would drop a live replica
+     * and keep a silent one. One that gets nowhere goes on only while nothing else could save the replica.
      */
     private boolean isStuck(PlannedShard shard) {
         ShardEntry entry = shard.entry;
@@ -53,7 +53,9 @@ final class ReplicaRepair {
                 && (leaving.stream().allMatch(Host::isMember)
                         || arriving.stream().anyMatch(targets::hasOtherThanShunned));
         return hasChoice
-                || arriving.stream().anyMatch(host -> host.health.isSilent() || targets.wouldOverfill(host))
+                || arriving.stream()
+                        .anyMatch(host ->
+                                host.health.isSilent() || targets.wouldOverfill(host) || host.sharesNodeWith(leaving))
                 || (dropsLive && shard.hosts.stream().anyMatch(host -> host.health.isSilent()));
     }
 
@@ -106,7 +108,7 @@ final class ReplicaRepair {
     private void replaceInCell(PlannedShard shard, Host leaving, Fill fill, int zonesMin) {
         if (layout.canSend(shard)) {
             List<Host> targets = new ReplicaTargets(layout, shard)
-                    .within(leaving, fill).stream()
+                    .within(fill).stream()
                             .filter(host -> Host.zoneCount(shard.hostsWith(leaving, host)) >= zonesMin)
                             .toList();
             replace(shard, leaving, Host.apartFrom(shard.hostsWithout(leaving), targets));

@@ -8,10 +8,8 @@ import java.util.stream.Stream;
 /** Which nodes may be given a replica of one shard, and whether one that is being sent it should still get it. */
 record ReplicaTargets(Layout layout, PlannedShard shard) {
     /** For a move that can wait: the nodes of its cell that have this much room, and that take their copies. */
-    List<Host> within(Host leaving, Fill fill) {
-        return among(
-                layout.availableFor(shard),
-                host -> !host.shunned && shard.mayMove(leaving, host) && hasRoom(host, fill));
+    List<Host> within(Fill fill) {
+        return among(layout.availableFor(shard), host -> !host.shunned && shard.mayMoveTo(host) && hasRoom(host, fill));
     }
 
     /** The best there are for a replica that cannot stay. Three replicas matter most, then room, then their cell and zones. */
@@ -32,7 +30,7 @@ record ReplicaTargets(Layout layout, PlannedShard shard) {
     }
 
     private List<Host> inPlaceOf(Host leaving, Predicate<Host> trusted) {
-        Predicate<Host> allowed = trusted.and(host -> shard.mayMove(leaving, host));
+        Predicate<Host> allowed = trusted.and(shard::mayMoveTo);
         List<Host> staying = shard.hostsWithout(leaving);
         List<Host> near = among(layout.availableFor(shard), allowed);
         List<Host> found = among(near, host -> host.isApartFrom(staying) && hasRoom(host, Fill.TIGHT));

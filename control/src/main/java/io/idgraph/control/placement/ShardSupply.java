@@ -4,8 +4,11 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.replication.Member;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * Adds shards to each cell until it has one for each loop, and enough for the tenant that asks for most. Writes are paid
@@ -36,13 +39,31 @@ final class ShardSupply {
             List<PlannedShard> supply =
                     cell.shards.stream().filter(this::counts).toList();
             long missing = Math.max(
-                    Math.max(Math.max(Sizing.SHARDS_MIN, cell.members().size()), asked) - supply.size(),
+                    Math.max(Math.max(Sizing.SHARDS_MIN, forLoops(cell)), asked) - supply.size(),
                     missingForPartitions(cell, supply));
             List<Host> hosts = cell.availableHosts();
             for (; missing > 0 && room > 0 && canFound(cell, hosts); missing--, room--) {
                 create(hosts);
             }
         }
+    }
+
+    /**
+     * Fewer than the loops if a small machine would need a replica of each. Replicas never move between a machine's
+     * loops, so one that gains loops later could not share them out.
+     */
+    private static int forLoops(Cell cell) {
+        Collection<Long> loopsByNode = cell.members().stream()
+                .collect(Collectors.groupingBy(host -> host.node, Collectors.counting()))
+                .values();
+        LongUnaryOperator places = shards -> loopsByNode.stream()
+                .mapToLong(loops -> Math.min(ShardEntry.REPLICAS * loops, shards))
+                .sum();
+        int shards = cell.members().size();
+        while (places.applyAsLong(shards) < (long) ShardEntry.REPLICAS * shards) {
+            shards--;
+        }
+        return shards;
     }
 
     /** A node's first loop joins before its others, and would get all of a new cluster's shards. */

@@ -206,7 +206,11 @@ public final class NodeStore {
     }
 
     public boolean canWrite() {
-        return !log.isFailing() && freeBytes >= settings.reservedDiskBytes();
+        return !log.isFailing() && !isFull();
+    }
+
+    public boolean isFull() {
+        return freeBytes < settings.reservedDiskBytes();
     }
 
     /** Part of the reserve is for finishing work under way, and the rest for votes. */

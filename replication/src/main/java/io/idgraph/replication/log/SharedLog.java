@@ -103,8 +103,13 @@ public final class SharedLog {
 
     /** How long syncs have lately taken, or the age of one that has already taken longer than a heartbeat. */
     public long syncMillis() {
-        long waitedMillis = syncing == null ? 0 : loop.millis() - flushedAtMillis;
+        long waitedMillis = stuckMillis();
         return Math.max(syncTimes.median(), waitedMillis > settings.heartbeatMillis() ? waitedMillis : 0);
+    }
+
+    /** For how long the present write has been failing or hanging. */
+    public long stuckMillis() {
+        return syncing == null ? 0 : loop.millis() - flushedAtMillis;
     }
 
     public long unsyncedBytes() {

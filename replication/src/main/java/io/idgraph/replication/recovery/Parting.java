@@ -47,10 +47,17 @@ public final class Parting {
         this.stopReplica = stopReplica;
     }
 
-    /** Completes once the word is saved, or none is needed or given. */
-    public CompletableFuture<Void> begin() {
+    /**
+     * Completes once the word is saved, or none is needed or given.
+     *
+     * @param leader is asked if both others seem alive, since it alone hears of a stuck disk
+     */
+    public CompletableFuture<Void> begin(@Nullable String leader) {
         List<String> living =
                 otherVoters().stream().filter(voter -> !isDead(voter)).toList();
+        if (leader != null && living.contains(leader)) {
+            living = List.of(leader);
+        }
         if (isUnderWay() || context.settings().trustsDisk() || !isSettledVoter() || living.size() != 1) {
             return CompletableFuture.completedFuture(null);
         }
@@ -156,9 +163,11 @@ public final class Parting {
                 .toList();
     }
 
+    /** One whose disk is stuck still answers probes, but no roll call. */
     private boolean isDead(String node) {
-        return !context.surroundings()
-                .hasHeardSince(
-                        node, context.now() - DEAD_SILENCES * context.settings().silenceMillis());
+        long deadMillis = DEAD_SILENCES * context.settings().silenceMillis();
+        long since = context.now() - deadMillis;
+        return !context.surroundings().hasHeardSince(node, since)
+                || context.surroundings().syncMillisOf(node, since) >= deadMillis;
     }
 }

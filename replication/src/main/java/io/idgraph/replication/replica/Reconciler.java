@@ -4,7 +4,6 @@ import io.idgraph.platform.LoopIds;
 import io.idgraph.replication.model.Membership;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +30,10 @@ final class Reconciler {
             Predicate<String> hasFailed) {
         String learner =
                 members.learners().isEmpty() ? null : members.learners().getFirst();
-        String twin = learner == null ? null : voterBeside(learner, members);
-        if (learner != null
-                && twin == null
-                && members.voters().size() < Membership.VOTERS
-                && isCaughtUp.test(learner)) {
+        if (learner != null && isBesideVoter(learner, members)) {
+            return new Change(members.without(learner));
+        }
+        if (learner != null && members.voters().size() < Membership.VOTERS && isCaughtUp.test(learner)) {
             return new Change(members.promoting(learner));
         }
         if (wanted.isEmpty()) {
@@ -44,25 +42,18 @@ final class Reconciler {
         if (members.voters().size() > Membership.VOTERS) {
             return dropVoter(members, leader, wanted, isCaughtUp, hasFailed);
         }
-        List<String> missing =
-                wanted.stream().filter(node -> !members.contains(node)).toList();
-        List<String> missingElsewhere = missing.stream()
-                .filter(node -> voterBeside(node, members) == null)
-                .toList();
-        if (learner != null && (!wanted.contains(learner) || (twin != null && !missingElsewhere.isEmpty()))) {
+        if (learner != null && !wanted.contains(learner)) {
             return new Change(members.without(learner));
         }
         if (learner == null) {
-            return Stream.concat(missingElsewhere.stream(), missing.stream())
+            return wanted.stream()
+                    .filter(node -> !isBesideVoter(node, members))
                     .findFirst()
                     .map(node -> new Change(members.withLearner(node)))
                     .orElse(null);
         }
         if (!isCaughtUp.test(learner)) {
             return null;
-        }
-        if (twin != null) {
-            return dropTwin(twin, members, leader, isCaughtUp);
         }
         List<String> failed =
                 members.without(leader).voters().stream().filter(hasFailed).toList();
@@ -72,21 +63,9 @@ final class Reconciler {
         return wanted.containsAll(failed) ? null : dropVoter(members, leader, wanted, isCaughtUp, hasFailed);
     }
 
-    private static @Nullable String voterBeside(String loop, Membership members) {
-        return members.voters().stream()
-                .filter(voter -> LoopIds.shareNode(voter, loop))
-                .findFirst()
-                .orElse(null);
-    }
-
-    /** In a move between two loops of one node the old voter goes first, so that no machine ever has two votes. */
-    private static @Nullable Step dropTwin(
-            String twin, Membership members, String leader, Predicate<String> isCaughtUp) {
-        List<String> followers = members.without(leader).without(twin).voters();
-        if (members.voters().size() < Membership.VOTERS || !followers.stream().allMatch(isCaughtUp)) {
-            return null;
-        }
-        return twin.equals(leader) ? new HandOver(followers.getFirst()) : new Change(members.without(twin));
+    /** In either order, a move between two loops of a node has a step in which the loss of one machine stops the group. */
+    private static boolean isBesideVoter(String loop, Membership members) {
+        return members.voters().stream().anyMatch(voter -> LoopIds.shareNode(voter, loop));
     }
 
     /** A sound voter is dropped only if all that remain are well. */

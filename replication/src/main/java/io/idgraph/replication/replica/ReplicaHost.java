@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All of one node's replicas: routes their messages, gives them a heartbeat, and lets them checkpoint in turn. */
 public final class ReplicaHost implements Replicas {
+    private static final long FAILED_DISK_MILLIS = 10_000;
 
     private final NodeContext context;
     private final NodeStore store;
@@ -221,8 +222,9 @@ public final class ReplicaHost implements Replicas {
     @Override
     public CompletableFuture<Void> part() {
         context.availability().retire();
-        return CompletableFuture.allOf(
-                all().stream().map(replica -> replica.parting().begin()).toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(all().stream()
+                .map(replica -> replica.parting().begin(replica.leader()))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     @Override
@@ -241,6 +243,16 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public boolean hasFailedDisk() {
+        return store.log().stuckMillis() >= FAILED_DISK_MILLIS;
+    }
+
+    @Override
+    public boolean hasFullDisk() {
+        return store.isFull();
+    }
+
+    @Override
     public CompletableFuture<Void> rewriteFiles() {
         all().forEach(replica -> replica.checkpoints().renew());
         return store.leaveSegments(
@@ -249,6 +261,9 @@ public final class ReplicaHost implements Replicas {
 
     private void receive(String from, Envelope envelope) {
         context.surroundings().heardFrom(from, context.now());
+        if (envelope.message() instanceof Message.ProbeAck ack) {
+            context.surroundings().noteSyncs(from, ack.fitness().syncMillis(), context.now());
+        }
         if (!runCheck.admits(from, envelope)) {
             return;
         }

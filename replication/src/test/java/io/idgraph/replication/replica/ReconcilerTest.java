@@ -11,14 +11,25 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ReconcilerTest {
     @ParameterizedTest
-    @CsvSource({"a, a~1 b c", "b, a~1 b c", "a, a~1 b~1 c~1", "c, a~1 b d"})
-    void aMoveWithinANodeNeverGivesItTwoVotesNorLeavesOneVoter(String firstLeader, String wish) {
-        assertThat(carryOut(firstLeader, List.of(wish.split(" ")), "")).containsExactlyInAnyOrder(wish.split(" "));
+    @CsvSource({"a, a~1 b c, a b c", "b, a~1 b c, a b c", "a, a~1 b~1 c~1, a b c", "c, a~1 b d, a~1 b d"})
+    void aWishForAMoveWithinANodeNeverGivesItTwoVotesNorLeavesTwoVoters(String firstLeader, String wish, String end) {
+        assertThat(carryOut(firstLeader, List.of(wish.split(" ")), "")).containsExactlyInAnyOrder(end.split(" "));
     }
 
     @Test
-    void aFailedVoterIsReplacedBeforeAMoveWithinANode() {
-        assertThat(carryOut("b", List.of("a~1", "b", "d"), "c")).containsExactlyInAnyOrder("a~1", "b", "d");
+    void aFailedVoterIsReplacedDespiteSuchAWish() {
+        assertThat(carryOut("b", List.of("a~1", "b", "d"), "c")).containsExactlyInAnyOrder("a", "b", "d");
+    }
+
+    @Test
+    void suchAMoveOfAnEarlierReleaseIsUndoneOrFinished() {
+        List<String> wanted = List.of("a~1", "b", "c");
+        var begun = new Membership(List.of("a", "b", "c"), List.of("a~1"));
+
+        assertThat(Reconciler.next(begun, "b", wanted, _ -> true, _ -> false))
+                .isEqualTo(new Reconciler.Change(begun.without("a~1")));
+        assertThat(Reconciler.next(begun.without("a"), "b", wanted, _ -> true, _ -> false))
+                .isEqualTo(new Reconciler.Change(begun.without("a").promoting("a~1")));
     }
 
     @Test
@@ -39,7 +50,7 @@ class ReconcilerTest {
             }
             assertThat(LoopIds.nodesOf(members.voters()))
                     .hasSameSizeAs(members.voters())
-                    .hasSizeGreaterThan(1);
+                    .hasSizeGreaterThan(failed.isEmpty() ? 2 : 1);
             assertThat(members.voters()).contains(leader);
         }
         throw new AssertionError("the move does not end: " + members);

@@ -45,7 +45,6 @@ class SimulationTest {
                         "in a log: UNSUPPRESS",
                         "in a log: CONCEAL",
                         "windows borrowed from another loop",
-                        "looks at a move between two loops of a node",
                         "hurried steps of sweeps",
                         "replicas admitted by a parting word",
                         "values found before their purge",

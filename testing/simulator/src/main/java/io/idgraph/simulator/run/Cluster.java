@@ -104,7 +104,8 @@ public final class Cluster {
         }
         if (group.isLeader()
                 && LoopIds.nodesOf(group.members()).size() < group.members().size()) {
-            observer.count("looks at a move between two loops of a node", 1);
+            observer.fail(
+                    "a promise was broken: group " + group.id() + " moves within a machine: " + group.members(), null);
         }
     }
 
